@@ -1,0 +1,1 @@
+"""Compression of the tensors and adapters that cross the link."""

@@ -1,0 +1,109 @@
+"""What phones, shards and aggregators require of a codec."""
+
+import enum
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+import numpy as np
+import torch
+
+from splittune.model.batch import BatchLayout
+
+
+class TensorKind(enum.IntEnum):
+    """The four tensors of a step, in the order in which they cross the link."""
+
+    CUT_ACTIVATION = 0
+    FINAL_HIDDEN = 1
+    HEAD_GRADIENT = 2
+    CUT_GRADIENT = 3
+
+
+@dataclass(frozen=True)
+class Reference:
+    """What one side holds from earlier visits of a batch."""
+
+    links: tuple[bytes, ...] = ()
+    """One link for each acknowledged visit since the last refresh, identical on both sides."""
+    digest: bytes = b""
+    """Hash chain over `links`, bound to the run, codec profile, phone and batch."""
+    derived: bytes = b""
+    """Local data computed from the first link, which saves recomputation. Never sent; may be empty."""
+
+    @property
+    def version(self) -> int:
+        return len(self.links)
+
+
+@dataclass(frozen=True, kw_only=True)
+class StepContext:
+    """Inputs of one attempt. All but `random_generator` are equal on both sides."""
+
+    layout: BatchLayout
+    reference: Reference
+    epoch_index: int
+    random_generator: np.random.Generator
+
+
+class StepCoder(Protocol):
+    """Codes the tensors of one attempt on one side, in `TensorKind` order. It never mutates the reference."""
+
+    @property
+    def exchanges_head_tensors(self) -> bool:
+        """False if the final hidden state and the head gradient are not sent in this attempt."""
+
+    @property
+    def max_activation_error(self) -> float:
+        """Largest relative error of a sample in the cut activation that this coder encoded."""
+
+    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+        """Return the frame of a float32 [row_count, hidden_size] tensor. Raises FrameError if not finite."""
+
+    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+        """Return the tensor of a frame. Raises ReferenceMismatchError or FrameError."""
+
+    def resolve_head_gradient(
+        self,
+        frame: bytes | None,
+        final_hidden: torch.Tensor,
+        expect_rows: Callable[[torch.Tensor], torch.Tensor],
+    ) -> torch.Tensor:
+        """On the shard, return the head gradient to backpropagate from the exact `final_hidden`.
+
+        `frame` is None if `exchanges_head_tensors` is False. `expect_rows(h)` is `softmax(h W^T) W`.
+        """
+
+    def build_link(self) -> tuple[bytes, bytes] | None:
+        """Return this visit's link and the new `Reference.derived`, or None if the codec keeps no reference."""
+
+
+class AdapterCodec(Protocol):
+    """Codes the phone's adapters and their gradient, each a flat float32 vector."""
+
+    def encode_gradient(self, gradient: torch.Tensor, random_generator: np.random.Generator) -> bytes: ...
+
+    def decode_gradient(self, frame: bytes) -> torch.Tensor: ...
+
+    def quantize(self, weights: torch.Tensor, previous: bytes | None) -> bytes:
+        """Return a version's canonical form for phones, given that of the previous version."""
+
+    def dequantize(self, canonical: bytes) -> torch.Tensor: ...
+
+    def encode_sync(self, canonical: bytes, base: bytes | None) -> bytes:
+        """Return a frame that turns the canonical form `base`, of any older version, into `canonical`."""
+
+    def decode_sync(self, frame: bytes, base: bytes | None) -> bytes:
+        """Return exactly the canonical form that `encode_sync` was given."""
+
+
+class Codec(Protocol):
+    """Stateless and safe to share between threads."""
+
+    @property
+    def adapters(self) -> AdapterCodec: ...
+
+    @property
+    def keeps_references(self) -> bool: ...
+
+    def open_step(self, context: StepContext) -> StepCoder: ...

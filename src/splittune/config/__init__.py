@@ -1,0 +1,1 @@
+"""Settings, one module per subsystem. Nothing here imports torch."""

@@ -1,0 +1,69 @@
+"""The error hierarchy. The command line prints a `SplittuneError` without a traceback."""
+
+import enum
+
+
+class SplittuneError(Exception):
+    """Base class. The message names the parameter, its value and the fix."""
+
+
+class ConfigurationError(SplittuneError, ValueError):
+    """A setting is unknown, out of range or inconsistent with the run."""
+
+
+class DataError(SplittuneError, ValueError):
+    """A data file cannot be used."""
+
+
+class ModelError(SplittuneError, ValueError):
+    """A checkpoint or adapter is missing, unsupported or inconsistent with the run."""
+
+
+class FrameError(SplittuneError, ValueError):
+    """A frame or message is malformed, or a tensor is not finite."""
+
+
+class ReferenceMismatchError(SplittuneError):
+    """A residual frame names a reference that the decoder does not hold."""
+
+
+class StoreUnavailableError(SplittuneError):
+    """The store did not confirm a transaction. Its outcome is unknown, and a retry is safe."""
+
+
+class LedgerRollbackError(SplittuneError):
+    """The store lacks something that it once acknowledged. The run is halted."""
+
+
+class ShardUnreachableError(SplittuneError):
+    """A request got no reply. Its outcome is unknown."""
+
+
+class RefusalCode(enum.StrEnum):
+    """Reasons for which a shard refuses a request."""
+
+    OVERLOADED = "overloaded"
+    TOO_MANY_PHONES = "too_many_phones"
+    KEYFRAME_BUDGET = "keyframe_budget"
+    AGGREGATION_BACKLOG = "aggregation_backlog"
+    STORE_UNAVAILABLE = "store_unavailable"
+    RUN_PAUSED = "run_paused"
+    SHARD_DRAINING = "shard_draining"
+    ATTEMPT_EXPIRED = "attempt_expired"
+    REFERENCE_MISMATCH = "reference_mismatch"
+    AUDIT_FAILED = "audit_failed"
+    MALFORMED = "malformed"
+    TOO_LARGE = "too_large"
+    UNAUTHORIZED = "unauthorized"
+    RUN_CLOSED = "run_closed"
+    LEDGER_ROLLBACK = "ledger_rollback"
+
+
+class RefusalError(SplittuneError):
+    """A refusal of one request. It covers one attempt only."""
+
+    def __init__(self, code: RefusalCode, detail: str = "", retry_after_seconds: float = 0.0) -> None:
+        super().__init__(f"{code}: {detail}" if detail else str(code))
+        self.code = code
+        self.detail = detail
+        self.retry_after_seconds = retry_after_seconds

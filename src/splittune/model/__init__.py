@@ -1,0 +1,1 @@
+"""A transformers checkpoint split into a phone part and a shard part, with LoRA on both."""

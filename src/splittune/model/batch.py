@@ -1,0 +1,61 @@
+"""The row layout that every tensor of a step shares."""
+
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import torch
+
+
+@dataclass(frozen=True)
+class BatchLayout:
+    """Shape of a batch without its tokens.
+
+    A step's tensors are float32 [row_count, hidden_size] with no padding. Row 0 is the BOS position, which
+    all samples share; in a gradient it is the sum over the samples. The samples' other input positions
+    follow in order. A sample's last token is a label only and has no row.
+    """
+
+    sample_row_counts: tuple[int, ...]
+    """Rows of each sample, BOS excluded. Each is at least 1."""
+
+    @property
+    def sample_count(self) -> int:
+        return len(self.sample_row_counts)
+
+    @property
+    def row_count(self) -> int:
+        return 1 + sum(self.sample_row_counts)
+
+    @property
+    def token_count(self) -> int:
+        """Predicted tokens: one for each row of a sample, and one for its BOS."""
+        return self.sample_count + sum(self.sample_row_counts)
+
+    def get_sample_rows(self, sample_index: int) -> slice:
+        start = 1 + sum(self.sample_row_counts[:sample_index])
+        return slice(start, start + self.sample_row_counts[sample_index])
+
+
+@dataclass(frozen=True)
+class TokenBatch:
+    """A batch with its tokens. It never leaves the phone."""
+
+    layout: BatchLayout
+    input_ids: torch.Tensor
+    """int64 [row_count]: the input token of each row."""
+    first_labels: torch.Tensor
+    """int64 [sample_count]: the labels of row 0."""
+    labels: torch.Tensor
+    """int64 [row_count - 1]: the labels of the other rows."""
+
+
+def build_token_batch(samples: Sequence[Sequence[int]]) -> TokenBatch:
+    """Stack samples. Each starts with the same BOS token and has at least two tokens after it."""
+    chain = itertools.chain.from_iterable
+    return TokenBatch(
+        layout=BatchLayout(tuple(len(sample) - 2 for sample in samples)),
+        input_ids=torch.tensor([samples[0][0], *chain(sample[1:-1] for sample in samples)]),
+        first_labels=torch.tensor([sample[1] for sample in samples]),
+        labels=torch.tensor(list(chain(sample[2:] for sample in samples))),
+    )

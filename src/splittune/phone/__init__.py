@@ -1,0 +1,1 @@
+"""The client that trains on one user's text."""

@@ -1,0 +1,1 @@
+"""Messages between phones and shards, and their binary encoding."""

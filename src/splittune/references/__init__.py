@@ -1,0 +1,1 @@
+"""Frame chains that residual frames are decoded against, and their storage."""

@@ -1,0 +1,1 @@
+"""Evaluation and reports of a run."""

@@ -1,0 +1,1 @@
+"""Simulated phones and a whole cluster on one machine."""

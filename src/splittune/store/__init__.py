@@ -1,0 +1,1 @@
+"""The ledger: phones, updates, rounds and adapter versions."""
