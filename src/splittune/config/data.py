@@ -1,0 +1,38 @@
+"""Settings for reading a data file and for turning its messages into batches."""
+
+from dataclasses import dataclass
+
+from splittune.config.validation import require_range
+from splittune.errors import ConfigurationError
+
+
+@dataclass(frozen=True, kw_only=True)
+class SampleSettings:
+    """How messages become samples and batches. Part of the run's identity."""
+
+    pack: bool = False
+    """Join a user's messages into full-length samples, instead of one sample for each message."""
+    max_sample_tokens: int = 128
+    """Tokens of a sample after its BOS. Without `pack`, longer messages are truncated."""
+    batch_token_count: int = 1024
+    """Target tokens of one step. A batch has at most `batch_token_count + max_sample_tokens`."""
+
+    def __post_init__(self) -> None:
+        require_range(self, "max_sample_tokens", minimum=4, maximum=8192)
+        require_range(self, "batch_token_count", minimum=4, maximum=32768)
+
+
+@dataclass(frozen=True, kw_only=True)
+class DataFileSettings:
+    """Which JSON keys or CSV columns to read. Letter case and surrounding spaces are ignored."""
+
+    user_column: str = "user"
+    """The column that identifies the author of a message."""
+    text_column: str = "text"
+    """The column that holds the message."""
+
+    def __post_init__(self) -> None:
+        if self.user_column.strip().casefold() == self.text_column.strip().casefold():
+            raise ConfigurationError(
+                f"user_column and text_column are both {self.text_column!r}; they must name two columns"
+            )
