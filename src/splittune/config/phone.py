@@ -1,0 +1,21 @@
+"""Settings of a phone."""
+
+from dataclasses import dataclass
+
+from splittune.config.validation import require_range
+
+MAX_PIPELINE_DEPTH = 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class PhoneSettings:
+    pipeline_depth: int = 2
+    """Steps in flight at once, so that transfers overlap with compute. Each holds a forward pass in memory."""
+    reference_budget_bytes: int = 2 * 2**30
+    """Storage for references."""
+    offline_timeout_seconds: float = 600.0
+    """Time without a reply from any shard after which the phone stops. It resumes when started again."""
+
+    def __post_init__(self) -> None:
+        require_range(self, "pipeline_depth", minimum=1, maximum=MAX_PIPELINE_DEPTH)
+        require_range(self, "reference_budget_bytes", "offline_timeout_seconds", minimum=0)

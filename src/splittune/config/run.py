@@ -1,0 +1,22 @@
+"""Settings that determine a run's result. They are fixed when the run is created."""
+
+from dataclasses import dataclass, field
+
+from splittune.config.codec import CodecSettings
+from splittune.config.data import SampleSettings
+from splittune.config.model import ModelSettings
+from splittune.config.training import TrainingSettings
+from splittune.config.validation import require_range
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunSettings:
+    seed: int = 0
+    """Seeds the initial adapters, and the batch order and links of simulated phones."""
+    model: ModelSettings = field(default_factory=ModelSettings)
+    samples: SampleSettings = field(default_factory=SampleSettings)
+    codec: CodecSettings = field(default_factory=CodecSettings)
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+
+    def __post_init__(self) -> None:
+        require_range(self, "seed", minimum=0, maximum=2**32 - 1)

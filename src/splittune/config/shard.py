@@ -1,0 +1,44 @@
+"""Settings of a shard."""
+
+from dataclasses import dataclass
+
+from splittune.config.validation import require_range
+
+
+@dataclass(frozen=True, kw_only=True)
+class ShardSettings:
+    worker_count: int | None = None
+    """Steps that are computed at once. Default: the usable cores divided by `threads_per_worker`."""
+    threads_per_worker: int = 1
+    """Threads of one step's matrix products. More threads lower the latency and the throughput per core."""
+    max_in_flight_tokens_per_worker: int = 65_536
+    """Limit on admitted tokens, most of which wait for their phones. It bounds the shard's memory."""
+    graph_budget_bytes: int = 8 * 2**30
+    """Memory for forward passes that wait for their head gradient. Past it, they are recomputed."""
+    reference_budget_bytes: int = 32 * 2**30
+    """Disk space for references."""
+    max_reference_age: int = 32
+    """Visits of a batch after which its reference is refreshed at the latest. Jittered per batch."""
+    keyframe_bytes_per_second: int = 256 * 10**6
+    """Uplink budget for keyframes of the whole fleet, divided among the shards. Set it alike on all."""
+    audit_fraction: float = 0.01
+    """Share of the uplink that is spent on auditing the error bound."""
+    turn_timeout_seconds: float = 30.0
+    """Time that a phone has for each of its parts of a step, transfers excluded."""
+    max_unclaimed_rounds: int = 16
+    """Backlog of acknowledged, unaggregated tokens, in rounds, past which new steps are refused."""
+
+    def __post_init__(self) -> None:
+        require_range(
+            self,
+            "worker_count",
+            "threads_per_worker",
+            "max_in_flight_tokens_per_worker",
+            "max_reference_age",
+            "keyframe_bytes_per_second",
+            "max_unclaimed_rounds",
+            minimum=1,
+        )
+        require_range(self, "graph_budget_bytes", "reference_budget_bytes", minimum=0)
+        require_range(self, "audit_fraction", minimum=0, maximum=100)
+        require_range(self, "turn_timeout_seconds", minimum=0.1)

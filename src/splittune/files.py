@@ -1,0 +1,42 @@
+"""File operations that phones, servers and the simulation share."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from splittune.errors import ConfigurationError
+
+
+def replace_file(path: Path, content: bytes, *, is_durable: bool = True) -> None:
+    """Replace `path` atomically, readable by its owner only. Without `is_durable`, power loss may empty it."""
+    temporary_path = path.with_name(path.name + ".partial")
+    with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(content)
+        if is_durable:
+            file.flush()
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+    if is_durable:
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and exclude other processes from it."""
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        file = (directory / "lock").open("w")
+    except OSError as error:
+        raise ConfigurationError(f"cannot use the directory {directory}: {error.strerror}") from error
+    with file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(f"another process uses {directory}; stop it first") from None
+        yield
