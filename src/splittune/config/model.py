@@ -1,0 +1,48 @@
+"""Which model is trained, and how one process computes it."""
+
+import re
+import typing
+from dataclasses import dataclass
+from typing import Literal
+
+from splittune.config.validation import require_range
+from splittune.errors import ConfigurationError
+
+Precision = Literal["auto", "float32", "bfloat16"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelSettings:
+    """Part of a run's identity."""
+
+    name: str = "distilbert/distilgpt2"
+    """Hugging Face Hub name, or directory, of a GPT-2, GPT-NeoX or Llama checkpoint in safetensors format."""
+    cut_block: int = 2
+    """Number of transformer blocks that run on the phone."""
+    lora_rank: int = 8
+    """Rank of every LoRA adapter."""
+    lora_alpha: float = 16.0
+    """An adapter's output is scaled by `lora_alpha / lora_rank`."""
+
+    def __post_init__(self) -> None:
+        if not self.name:
+            raise ConfigurationError("name is empty; it must be a Hugging Face Hub model name or a directory")
+        require_range(self, "cut_block", minimum=1)
+        require_range(self, "lora_rank", minimum=1, maximum=256)
+        require_range(self, "lora_alpha", minimum=1e-3)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ComputeSettings:
+    """Local to a process, and not part of a run's identity."""
+
+    device: str = "cpu"
+    """`cpu`, `cuda` or `cuda:INDEX`."""
+    precision: Precision = "auto"
+    """Type of the matrix products. `auto` is bfloat16 where the device supports it natively, else float32."""
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"cpu|cuda(:\d+)?", self.device):
+            raise ConfigurationError(f"device is {self.device!r}; it must be cpu, cuda or cuda:INDEX")
+        if self.precision not in typing.get_args(Precision):
+            raise ConfigurationError(f"precision is {self.precision!r}; it must be auto, float32 or bfloat16")

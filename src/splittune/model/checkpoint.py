@@ -1,0 +1,166 @@
+"""Finds a checkpoint's files and reads single tensors from them."""
+
+import functools
+import hashlib
+import json
+from pathlib import Path
+from typing import Any
+
+import torch
+from safetensors import SafetensorError, safe_open
+
+from splittune.errors import ModelError
+from splittune.model.architecture import Architecture
+
+_WEIGHT_FILE = "model.safetensors"
+_WEIGHT_INDEX_FILE = "model.safetensors.index.json"
+_HEAD_MODULES = ("lm_head", "embed_out")
+_DOWNLOAD_PATTERNS = [
+    "config.json",
+    "generation_config.json",
+    "special_tokens_map.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+    _WEIGHT_FILE,
+    _WEIGHT_INDEX_FILE,
+    "model-*.safetensors",
+]
+
+
+def locate_checkpoint(name: str) -> Path:
+    """Return the directory of a checkpoint. A Hub model is downloaded unless the cache holds all of it."""
+    path = Path(name).expanduser()
+    if path.is_dir():
+        return path.resolve()
+    if path.is_absolute() or path.exists() or name.startswith("."):
+        raise ModelError("it is not a directory; pass a checkpoint directory or a Hugging Face Hub name")
+    # Imported here because a process that is given a directory does not need the HTTP stack.
+    from huggingface_hub import snapshot_download, try_to_load_from_cache
+
+    try:
+        cached_config = try_to_load_from_cache(name, "config.json")
+        if isinstance(cached_config, str) and _is_complete(Path(cached_config).parent):
+            return Path(cached_config).parent
+        return Path(snapshot_download(name, allow_patterns=_DOWNLOAD_PATTERNS))
+    except Exception as error:  # The Hub client also lets the errors of its HTTP library through.
+        cause = str(error).strip().partition("\n")[0] or type(error).__name__
+        raise ModelError(
+            f"it is not a directory, and its download from the Hugging Face Hub failed ({cause}); "
+            "check the name and the network"
+        ) from error
+
+
+def read_json_object(path: Path) -> dict[str, Any]:
+    try:
+        content = json.loads(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise ModelError(f"cannot read {path}: {error}") from error
+    if not isinstance(content, dict):
+        raise ModelError(f"{path} must hold a JSON object")
+    return content
+
+
+def list_weight_files(directory: Path) -> list[Path]:
+    if (directory / _WEIGHT_FILE).is_file():
+        return [directory / _WEIGHT_FILE]
+    if (directory / _WEIGHT_INDEX_FILE).is_file():
+        weight_map = read_json_object(directory / _WEIGHT_INDEX_FILE).get("weight_map", {})
+        return [directory / name for name in sorted(set(weight_map.values()))]
+    raise ModelError(f"{directory} has no {_WEIGHT_FILE}; convert the model with save_pretrained")
+
+
+def compute_checkpoint_digest(directory: Path) -> bytes:
+    """SHA-256 over the configuration, tokenizer and weights. It does not depend on the directory's path."""
+    digest = hashlib.sha256()
+    for path in [directory / "config.json", directory / "tokenizer.json", *list_weight_files(directory)]:
+        status = path.stat()
+        digest.update(_hash_file(path, (status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
+    return digest.digest()
+
+
+@functools.cache
+def _hash_file(path: Path, _file_version: tuple[int, ...]) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def _is_complete(directory: Path) -> bool:
+    try:
+        return all(path.is_file() for path in [directory / "tokenizer.json", *list_weight_files(directory)])
+    except ModelError:
+        return False
+
+
+class Checkpoint:
+    """Tensors by name, without the family's prefix, which some checkpoints omit."""
+
+    def __init__(self, directory: Path, architecture: Architecture) -> None:
+        self.architecture = architecture
+        self._locations: dict[str, tuple[Path, str]] = {}
+        for path in list_weight_files(directory):
+            try:
+                with safe_open(path, "pt") as file:
+                    stored_names = file.keys()
+            except (OSError, SafetensorError) as error:
+                raise ModelError(f"cannot read {path}: {error}") from error
+            for stored_name in stored_names:
+                self._locations[stored_name.removeprefix(architecture.names.prefix)] = (path, stored_name)
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._locations
+
+    def get_location(self, name: str) -> tuple[Path, str]:
+        """Return the file of a tensor and its name in that file."""
+        if name not in self._locations:
+            raise ModelError(f"the checkpoint lacks the tensor {name}; it must be a causal language model")
+        return self._locations[name]
+
+    def get_head_module(self) -> str:
+        for module in _HEAD_MODULES:
+            if f"{module}.weight" in self:
+                return module
+        return self.architecture.names.token_embedding if self.architecture.has_tied_head else "lm_head"
+
+    def map_tensor(self, name: str) -> torch.Tensor:
+        """Return a memory-mapped tensor in its stored type. Its pages are released together with it."""
+        path, stored_name = self.get_location(name)
+        with safe_open(path, "pt") as file:
+            return file.get_tensor(stored_name)
+
+    def read_bias(self, module: str) -> torch.Tensor | None:
+        name = f"{module}.bias"
+        return self.map_tensor(name).to(torch.float32, copy=True) if name in self else None
+
+    def list_weight_shapes(self, block_indices: range) -> dict[str, tuple[int, ...]]:
+        """Return the stored weight shape that the configuration implies for each module of these blocks."""
+        architecture, names = self.architecture, self.architecture.names
+        hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
+        shapes: dict[str, tuple[int, ...]] = {
+            names.attention_norm: (hidden_size,),
+            names.mlp_norm: (hidden_size,),
+            names.attention_output: (hidden_size, architecture.head_count * architecture.head_size),
+            names.mlp_output: (hidden_size, intermediate_size),
+        }
+        shapes.update(dict.fromkeys(names.mlp_inputs, (intermediate_size, hidden_size)))
+        for module, size in zip(names.attention_inputs, architecture.attention_input_sizes, strict=True):
+            shapes[module] = (size, hidden_size)
+        return {
+            f"{names.blocks}.{index}.{module}": shape[::-1] if architecture.has_transposed_weights else shape
+            for index in block_indices
+            for module, shape in shapes.items()
+        }
+
+    def measure_modules(self, weight_shapes: dict[str, tuple[int, ...]]) -> int:
+        """Return the stored bytes of these modules. Raise ModelError unless each has the given shape."""
+        byte_count = 0
+        for module, expected_shape in weight_shapes.items():
+            weight = self.map_tensor(f"{module}.weight")
+            if weight.shape != expected_shape or not weight.is_floating_point():
+                raise ModelError(
+                    f"{module}.weight is {weight.dtype} {tuple(weight.shape)}, "
+                    f"but config.json implies floating point {expected_shape}"
+                )
+            byte_count += weight.nbytes
+            if f"{module}.bias" in self:
+                byte_count += self.map_tensor(f"{module}.bias").nbytes
+        return byte_count

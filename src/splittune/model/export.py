@@ -1,0 +1,134 @@
+"""Adapters in PEFT's format, and checkpoints with the adapters merged in."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import torch
+from safetensors import SafetensorError
+from safetensors.torch import load_file, save_file
+
+from splittune.errors import ModelError
+from splittune.model.checkpoint import Checkpoint, list_weight_files, read_json_object
+from splittune.model.spec import ModelSpec
+
+_CONFIG_FILE = "adapter_config.json"
+_WEIGHT_FILE = "adapter_model.safetensors"
+_COPIED_FILES = (
+    "generation_config.json",
+    "special_tokens_map.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+)
+_UNSUPPORTED_PEFT_OPTIONS = (
+    "use_rslora",
+    "use_dora",
+    "alpha_pattern",
+    "rank_pattern",
+    "alora_invocation_tokens",
+)
+
+
+def export_adapter(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
+    """Write `weights` (the phone's values, then the shard's) for `PeftModel.from_pretrained`."""
+    matrices = spec.full_layout.split_matrices(weights)
+    tensors = {name: matrix.clone() for name, matrix in zip(_list_peft_names(spec), matrices, strict=True)}
+    is_local = Path(spec.settings.name).expanduser().is_dir()
+    config = {
+        "peft_type": "LORA",
+        "task_type": "CAUSAL_LM",
+        "base_model_name_or_path": str(spec.directory) if is_local else spec.settings.name,
+        "r": spec.settings.lora_rank,
+        "lora_alpha": spec.settings.lora_alpha,
+        "lora_dropout": 0.0,
+        "bias": "none",
+        "fan_in_fan_out": spec.architecture.has_transposed_weights,
+        "target_modules": [target.rpartition(".")[2] for target in spec.architecture.names.lora_targets],
+        "inference_mode": True,
+    }
+    directory.mkdir(parents=True, exist_ok=True)
+    _write_tensors(tensors, directory / _WEIGHT_FILE)
+    (directory / _CONFIG_FILE).write_text(json.dumps(config, indent=2) + "\n", encoding="utf-8")
+
+
+def export_merged_model(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
+    """Write a float32 transformers checkpoint. A 16-bit type would round away much of a small update."""
+    if directory.resolve() == spec.directory.resolve():
+        raise ModelError(f"the output directory {directory} is the base model's; choose another")
+    matrices = spec.full_layout.split_matrices(weights)
+    checkpoint = Checkpoint(spec.directory, spec.architecture)
+    factors = {
+        checkpoint.get_location(f"{module}.weight")[1]: (down, up)
+        for module, down, up in zip(spec.full_layout.modules, matrices[::2], matrices[1::2], strict=True)
+    }
+    tensors = {}
+    for path in list_weight_files(spec.directory):
+        for name, tensor in load_file(path).items():
+            tensors[name] = tensor.float() if tensor.is_floating_point() else tensor
+    for name, (down, up) in factors.items():
+        update = spec.lora_scale * up @ down
+        tensors[name] = tensors[name] + (update.T if spec.architecture.has_transposed_weights else update)
+
+    directory.mkdir(parents=True, exist_ok=True)
+    _write_tensors(tensors, directory / "model.safetensors")
+    config = read_json_object(spec.directory / "config.json")
+    config.update(dtype="float32", torch_dtype="float32")
+    (directory / "config.json").write_text(json.dumps(config, indent=2) + "\n", encoding="utf-8")
+    for name in _COPIED_FILES:
+        if (spec.directory / name).is_file():
+            shutil.copyfile(spec.directory / name, directory / name)
+
+
+def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
+    """Return the flat weights of a PEFT adapter. Raises ModelError unless it matches `spec` exactly."""
+    config = read_json_object(directory / _CONFIG_FILE)
+    expected_values = {
+        "peft_type": "LORA",
+        "r": spec.settings.lora_rank,
+        "lora_alpha": spec.settings.lora_alpha,
+    }
+    for field, expected in expected_values.items():
+        if config.get(field) != expected:
+            raise ModelError(
+                f"{field} in {directory / _CONFIG_FILE} is {config.get(field)!r}; expected {expected!r}"
+            )
+    for field in _UNSUPPORTED_PEFT_OPTIONS:
+        if config.get(field):
+            raise ModelError(f"{field} in {directory / _CONFIG_FILE} is set; only plain LoRA is supported")
+    path = directory / _WEIGHT_FILE
+    try:
+        tensors = load_file(path)
+    except (OSError, SafetensorError) as error:
+        raise ModelError(f"cannot read {path}: {error}") from error
+    expected_shapes = dict(zip(_list_peft_names(spec), spec.full_layout.shapes, strict=True))
+    for name in sorted(expected_shapes.keys() | tensors.keys()):
+        shape = tuple(tensors[name].shape) if name in tensors else None
+        if shape != expected_shapes.get(name):
+            raise ModelError(
+                f"{path} does not fit model {spec.settings.name!r}: "
+                f"{name} is {shape or 'absent'}; expected {expected_shapes.get(name, 'no such tensor')}"
+            )
+    weights = torch.cat([tensors[name].float().flatten() for name in expected_shapes])
+    if not weights.isfinite().all():
+        raise ModelError(f"{path} holds values that are not finite")
+    return weights
+
+
+def _list_peft_names(spec: ModelSpec) -> list[str]:
+    prefix = f"base_model.model.{spec.architecture.names.prefix}"
+    return [
+        f"{prefix}{module}.lora_{factor}.weight" for module in spec.full_layout.modules for factor in "AB"
+    ]
+
+
+def _write_tensors(tensors: dict[str, torch.Tensor], path: Path) -> None:
+    """Replace `path` atomically, so that a crash never leaves a partial file under its name."""
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    try:
+        save_file(tensors, temporary_path, metadata={"format": "pt"})
+        temporary_path.replace(path)
+    except SafetensorError as error:
+        raise ModelError(f"cannot write {path}: {error}") from error
+    finally:
+        temporary_path.unlink(missing_ok=True)

@@ -1,0 +1,170 @@
+"""A validated description of a checkpoint and of its split."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+from tokenizers import Tokenizer
+
+from splittune.config.model import ModelSettings
+from splittune.errors import ModelError
+from splittune.model.architecture import Architecture, parse_architecture
+from splittune.model.checkpoint import (
+    Checkpoint,
+    compute_checkpoint_digest,
+    locate_checkpoint,
+    read_json_object,
+)
+
+
+@dataclass(frozen=True)
+class AdapterLayout:
+    """The matrices inside one side's flat adapter vector."""
+
+    shapes: tuple[tuple[int, int], ...]
+    """For each module in order, A [rank, input_size] and then B [output_size, rank], both row-major."""
+    modules: tuple[str, ...] = ()
+    """Checkpoint name of each module, without the family's prefix."""
+
+    @property
+    def value_count(self) -> int:
+        return sum(math.prod(shape) for shape in self.shapes)
+
+    def split_matrices(self, values: torch.Tensor) -> list[torch.Tensor]:
+        """Return a view of each matrix in the flat vector `values`."""
+        if values.shape != (self.value_count,):
+            raise ModelError(f"the adapters have shape {tuple(values.shape)}; expected ({self.value_count},)")
+        parts = values.split([math.prod(shape) for shape in self.shapes])
+        return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelSpec:
+    settings: ModelSettings
+    directory: Path
+    architecture: Architecture
+    bos_token_id: int
+    eos_token_id: int
+    digest: bytes
+    """Identifies the configuration, tokenizer and weights."""
+    phone_layout: AdapterLayout
+    shard_layout: AdapterLayout
+    phone_weight_bytes: int
+    """Stored size of the embeddings, first blocks and head: a phone's one-time download."""
+
+    @property
+    def family(self) -> str:
+        return self.architecture.family
+
+    @property
+    def hidden_size(self) -> int:
+        return self.architecture.hidden_size
+
+    @property
+    def block_count(self) -> int:
+        return self.architecture.block_count
+
+    @property
+    def vocabulary_size(self) -> int:
+        return self.architecture.vocabulary_size
+
+    @property
+    def max_position_count(self) -> int:
+        return self.architecture.max_position_count
+
+    @property
+    def lora_scale(self) -> float:
+        return self.settings.lora_alpha / self.settings.lora_rank
+
+    @property
+    def full_layout(self) -> AdapterLayout:
+        """The phone's adapters followed by the shard's."""
+        phone, shard = self.phone_layout, self.shard_layout
+        return AdapterLayout(phone.shapes + shard.shapes, phone.modules + shard.modules)
+
+
+def inspect_model(settings: ModelSettings) -> ModelSpec:
+    """Download the checkpoint if necessary and validate it. Raises ModelError."""
+    try:
+        return _build_spec(settings, locate_checkpoint(settings.name))
+    except ModelError as error:
+        raise ModelError(f"cannot use model {settings.name!r}: {error}") from error
+
+
+def load_tokenizer(spec: ModelSpec) -> Tokenizer:
+    """Return a tokenizer that adds no tokens, never pads or truncates, and encodes any text as plain text."""
+    path = spec.directory / "tokenizer.json"
+    try:
+        tokenizer = Tokenizer.from_file(str(path))
+    except Exception as error:  # tokenizers raises the base class.
+        raise ModelError(f"cannot read {path}: {error}") from error
+    if tokenizer.get_vocab_size() > spec.vocabulary_size:
+        raise ModelError(
+            f"{path} has {tokenizer.get_vocab_size()} tokens, but vocab_size is {spec.vocabulary_size}"
+        )
+    tokenizer.encode_special_tokens = True
+    tokenizer.post_processor = None
+    tokenizer.no_padding()
+    tokenizer.no_truncation()
+    return tokenizer
+
+
+def _build_spec(settings: ModelSettings, directory: Path) -> ModelSpec:
+    config = read_json_object(directory / "config.json")
+    architecture = parse_architecture(config)
+    if settings.cut_block >= architecture.block_count:
+        raise ModelError(
+            f"cut_block is {settings.cut_block}, but the model has {architecture.block_count} blocks; "
+            f"it must be from 1 to {architecture.block_count - 1}"
+        )
+    if not (directory / "tokenizer.json").is_file():
+        raise ModelError(f"{directory} has no tokenizer.json; save the tokenizer with save_pretrained")
+    eos_token_id = _read_token_id(config, "eos_token_id")
+    bos_token_id = (
+        eos_token_id if config.get("bos_token_id") is None else _read_token_id(config, "bos_token_id")
+    )
+
+    phone_blocks = range(settings.cut_block)
+    shard_blocks = range(settings.cut_block, architecture.block_count)
+    checkpoint, names = Checkpoint(directory, architecture), architecture.names
+    phone_shapes = checkpoint.list_weight_shapes(phone_blocks)
+    for module in (names.token_embedding, checkpoint.get_head_module()):
+        phone_shapes[module] = (architecture.vocabulary_size, architecture.hidden_size)
+    if names.position_embedding:
+        phone_shapes[names.position_embedding] = (architecture.max_position_count, architecture.hidden_size)
+    checkpoint.measure_modules(
+        checkpoint.list_weight_shapes(shard_blocks) | {names.final_norm: (architecture.hidden_size,)}
+    )
+    return ModelSpec(
+        settings=settings,
+        directory=directory,
+        architecture=architecture,
+        bos_token_id=bos_token_id,
+        eos_token_id=eos_token_id,
+        phone_weight_bytes=checkpoint.measure_modules(phone_shapes),
+        digest=compute_checkpoint_digest(directory),
+        phone_layout=_build_adapter_layout(architecture, phone_blocks, settings.lora_rank),
+        shard_layout=_build_adapter_layout(architecture, shard_blocks, settings.lora_rank),
+    )
+
+
+def _read_token_id(config: dict[str, Any], field: str) -> int:
+    value = config.get(field)
+    token_id = value[0] if isinstance(value, list) and value else value
+    if not isinstance(token_id, int) or not 0 <= token_id < config["vocab_size"]:
+        raise ModelError(f"{field} in config.json is {value!r}; it must be a token ID below vocab_size")
+    return token_id
+
+
+def _build_adapter_layout(architecture: Architecture, block_indices: range, rank: int) -> AdapterLayout:
+    names = architecture.names
+    output_sizes = dict(zip(names.attention_inputs, architecture.attention_input_sizes, strict=True))
+    shapes: list[tuple[int, int]] = []
+    modules = []
+    for index in block_indices:
+        for target in names.lora_targets:
+            shapes += [(rank, architecture.hidden_size), (output_sizes[target], rank)]
+            modules.append(f"{names.blocks}.{index}.{target}")
+    return AdapterLayout(tuple(shapes), tuple(modules))

@@ -1,0 +1,122 @@
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+
+from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.errors import ConfigurationError, ModelError
+from splittune.model.batch import build_token_batch
+from splittune.model.export import export_adapter
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.spec import inspect_model
+from tests.model.reference import (
+    compute_relative_error,
+    compute_stock_gradient,
+    create_random_adapters,
+    load_stock_model,
+    run_split_step,
+)
+from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
+
+FLOAT32 = ComputeSettings(precision="float32")
+ROW_COUNTS = [(3, 1, 17, 9, 2, 40, 5, 1, 22), (127, 127), (1,), (30, 29, 20)]
+VARIANTS = [
+    *((family, {}) for family in FAMILIES),
+    ("gpt2", {"tie_word_embeddings": False, "activation_function": "gelu"}),
+    ("gpt_neox", {"use_parallel_residual": False, "rotary_pct": 1.0, "rotary_emb_base": 50}),
+    (
+        "gpt_neox",
+        {"rope_parameters": {"rope_type": "default", "rope_theta": 30, "partial_rotary_factor": 0.25}},
+    ),
+    ("llama", {"tie_word_embeddings": False, "head_dim": 12, "rope_theta": 70, "num_key_value_heads": 4}),
+]
+
+
+def build_parts(family, directory, compute=FLOAT32, **config_overrides):
+    model_directory = create_tiny_model(family, directory / "model", **config_overrides)
+    spec = inspect_model(ModelSettings(name=str(model_directory)))
+    return PhoneModel(spec, compute), ShardModel(spec, compute), create_random_adapters(spec)
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.04)])
+@pytest.mark.parametrize(("family", "config_overrides"), VARIANTS)
+def test_split_step_matches_unsplit_peft(tmp_path, family, config_overrides, precision, tolerance):
+    phone, shard, weights = build_parts(
+        family, tmp_path, ComputeSettings(precision=precision), **config_overrides
+    )
+    layout = phone.spec.full_layout
+    export_adapter(phone.spec, weights, tmp_path / "adapter")
+    stock_model = load_stock_model(phone.spec.directory, tmp_path / "adapter")
+    for row_counts in ROW_COUNTS:
+        samples = create_random_samples(row_counts)
+        loss, gradient = run_split_step(phone, shard, weights, samples)
+        expected_loss, expected_gradient = compute_stock_gradient(stock_model, samples)
+        assert loss == pytest.approx(expected_loss, rel=tolerance / 10)
+        assert compute_relative_error(gradient, expected_gradient) < tolerance
+        if precision == "float32":
+            matrices = zip(
+                layout.split_matrices(gradient), layout.split_matrices(expected_gradient), strict=True
+            )
+            assert max(compute_relative_error(actual, expected) for actual, expected in matrices) < tolerance
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_concurrent_steps_match_sequential_steps(tmp_path, family):
+    phone, shard, weights = build_parts(family, tmp_path, ComputeSettings())
+    batches = [create_random_samples(row_counts) for row_counts in ROW_COUNTS * 4]
+    expected = [run_split_step(phone, shard, weights, samples) for samples in batches]
+    with ThreadPoolExecutor(4) as executor:
+        actual = list(executor.map(lambda samples: run_split_step(phone, shard, weights, samples), batches))
+    torch.testing.assert_close(actual, expected)
+
+
+def test_backward_on_another_thread_uses_the_adapters_of_forward(tmp_path):
+    phone, _, weights = build_parts("gpt_neox", tmp_path)
+    adapters = weights[: phone.spec.phone_layout.value_count]
+    batch = build_token_batch(create_random_samples(ROW_COUNTS[0]))
+    first_pass, second_pass = phone.forward(batch, adapters), phone.forward(batch, adapters)
+    cut_gradient = first_pass.output.clone()
+    expected = first_pass.backward(cut_gradient)
+    adapters.zero_()
+    with ThreadPoolExecutor(1) as executor:
+        torch.testing.assert_close(executor.submit(second_pass.backward, cut_gradient).result(), expected)
+
+
+def test_sample_longer_than_the_context_is_refused(tmp_path):
+    phone, shard, weights = build_parts("gpt2", tmp_path)
+    with pytest.raises(ModelError, match="257 input tokens"):
+        run_split_step(phone, shard, weights, create_random_samples([256]))
+
+
+def test_missing_cuda_device_is_refused(tmp_path):
+    with pytest.raises(ConfigurationError, match="cuda:99"):
+        build_parts("gpt2", tmp_path, ComputeSettings(device="cuda:99"))
+
+
+FORK_SCRIPT = """
+import os, signal, sys, torch
+from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.model.adapters import initialize_adapters
+from splittune.model.batch import build_token_batch
+from splittune.model.parts import PhoneModel
+from splittune.model.spec import inspect_model
+
+spec = inspect_model(ModelSettings(name=sys.argv[1]))
+phone = PhoneModel(spec, ComputeSettings())
+adapters = initialize_adapters(spec, 0)[: spec.phone_layout.value_count]
+assert not {"transformers", "peft", "huggingface_hub"} & sys.modules.keys()
+if os.fork() == 0:
+    signal.alarm(120)
+    assert phone.forward(build_token_batch([list(range(200))] * 4), adapters).output.isfinite().all()
+    os._exit(0)
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+def test_child_forked_after_loading_can_use_several_threads(tmp_path):
+    directory = create_tiny_model("gpt2", tmp_path, hidden_size=256)
+    environment = os.environ | {"OMP_NUM_THREADS": "2"}
+    assert subprocess.run([sys.executable, "-c", FORK_SCRIPT, directory], env=environment).returncode == 0
