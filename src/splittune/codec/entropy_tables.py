@@ -1,0 +1,73 @@
+"""The tokens and the fixed probability tables of the entropy coder.
+
+An integer becomes a token and, if its magnitude is 16 or more, raw low bits. Magnitudes below 16 have their
+own class, and each higher octave has four classes. Class `c` has the token `2c - 1` when positive and `2c`
+when negative.
+
+Table `4 * scale_index + shape_index` integrates the density `(1 + x^2 / (2 n v))^-n` over each token's
+interval. `n` is 2, 4, 8 or 64 (nearly Gaussian), and `v = (4 + scale_index % 4) * 2^(scale_index // 4 - 14)`.
+Frequencies use only IEEE 754 additions, multiplications and divisions in a fixed order, so they are identical
+on every processor.
+"""
+
+import functools
+
+import constriction
+import numpy as np
+
+DIRECT_MAGNITUDE_COUNT = 16
+MAX_MAGNITUDE = 2**24 - 1
+CLASS_LOW_BIT_COUNTS = np.concatenate([np.zeros(DIRECT_MAGNITUDE_COUNT, int), np.repeat(np.arange(2, 22), 4)])
+CLASS_STARTS = np.cumsum(1 << CLASS_LOW_BIT_COUNTS) - (1 << CLASS_LOW_BIT_COUNTS)
+TOKEN_COUNT = 2 * len(CLASS_STARTS) - 1
+TOKEN_CLASSES = (np.arange(TOKEN_COUNT) + 1) // 2
+TOKEN_SIGNS = np.where(np.arange(TOKEN_COUNT) % 2 == 1, 1, -1)
+
+SCALE_COUNT = 176
+SHAPE_COUNT = 4
+OFFSET_COUNT = 8
+"""Offset index `i` centres the density on `(i + 1/2) / 16`, for symbols that were rounded after dithering."""
+CENTRED = OFFSET_COUNT
+"""The offset index of a density that is centred on zero."""
+
+_SHAPE_SQUARING_COUNTS = (1, 2, 3, 6)
+_PRECISION = 2**24
+_POINTS_PER_TOKEN = 16
+
+
+def _compute_weights(scale_indexes: np.ndarray, shape_index: int, offset_index: int) -> np.ndarray:
+    """Return unnormalized probabilities, [len(scale_indexes), TOKEN_COUNT], by the midpoint rule."""
+    squaring_count = _SHAPE_SQUARING_COUNTS[shape_index]
+    divisors = np.ldexp(4.0 + scale_indexes % 4, scale_indexes // 4 - 13 + squaring_count)[:, None]
+    centre = 0.0 if offset_index == CENTRED else (offset_index + 0.5) / (2 * OFFSET_COUNT)
+    widths = (1 << CLASS_LOW_BIT_COUNTS)[TOKEN_CLASSES]
+    fractions = (np.arange(_POINTS_PER_TOKEN)[:, None, None] + 0.5) / _POINTS_PER_TOKEN
+    points = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + widths * fractions) - centre
+    with np.errstate(under="ignore"):
+        densities = 1.0 / (1.0 + points * points / divisors)
+        for _ in range(squaring_count):
+            densities *= densities
+    return np.cumsum(densities, axis=0)[-1] * widths
+
+
+@functools.lru_cache(maxsize=1024)
+def build_token_model(table_index: int, offset_index: int, token_count: int) -> object:
+    """Return the model of a table, cut to its first `token_count` tokens (at least 2).
+
+    The integers below sum to `2^24 - token_count`. constriction adds 1 to each and rounds nothing.
+    """
+    scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
+    weights = _compute_weights(np.array([scale_index]), shape_index, offset_index)[0, :token_count]
+    total = _PRECISION - token_count
+    frequencies = np.floor(weights / np.cumsum(weights)[-1] * total)
+    frequencies[0] += total - frequencies.sum()
+    return constriction.stream.model.Categorical(frequencies, perfect=False)
+
+
+@functools.cache
+def compute_token_costs(offset_index: int) -> np.ndarray:
+    """Return the bits of each token under each table, float32 [TOKEN_COUNT, table_count]. Encoder only."""
+    scale_indexes = np.arange(SCALE_COUNT)
+    weights = np.stack([_compute_weights(scale_indexes, i, offset_index) for i in range(SHAPE_COUNT)], axis=1)
+    probabilities = (weights / weights.sum(axis=2, keepdims=True)).reshape(-1, TOKEN_COUNT)
+    return np.ascontiguousarray(-np.log2(probabilities + 1 / _PRECISION).T, dtype=np.float32)

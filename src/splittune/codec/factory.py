@@ -1,0 +1,26 @@
+"""Constructs the codec that a run's settings name."""
+
+from collections.abc import Callable
+
+from splittune.codec.interface import Codec
+from splittune.codec.svd import SvdCodec
+from splittune.codec.uncompressed import UncompressedCodec
+from splittune.config.codec import CodecSettings
+from splittune.config.training import TrainingSettings
+from splittune.model.spec import ModelSpec
+
+
+def build_profile(
+    settings: CodecSettings, spec: ModelSpec, on_progress: Callable[[str, float], None]
+) -> bytes:
+    """Return the codec profile, which ships with the base weights. It is empty if the codec needs none."""
+    return b""
+
+
+def create_codec(
+    settings: CodecSettings, spec: ModelSpec, profile: bytes, training: TrainingSettings
+) -> Codec:
+    adapter_value_count = spec.phone_layout.value_count
+    if settings.name == "svd":
+        return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)
+    return UncompressedCodec(spec.hidden_size, adapter_value_count)

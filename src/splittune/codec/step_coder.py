@@ -1,0 +1,61 @@
+"""The part of a `StepCoder` that is common to codecs which send all four tensors in every attempt."""
+
+import abc
+from collections.abc import Callable
+
+import torch
+
+from splittune.codec.error_bound import compute_sample_errors, require_finite
+from splittune.codec.frames import build_frame, open_frame
+from splittune.codec.interface import StepContext, TensorKind
+from splittune.errors import FrameError
+
+
+class FourTensorCoder(abc.ABC):
+    """Adds the frame header and the checks around a subclass's payloads."""
+
+    exchanges_head_tensors = True
+
+    def __init__(self, context: StepContext, hidden_size: int) -> None:
+        self.context = context
+        self.shape = (context.layout.row_count, hidden_size)
+        self.max_activation_error = 0.0
+        self.frames: dict[TensorKind, bytes] = {}
+
+    @abc.abstractmethod
+    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+        """Return the payload, the tensor that it decodes to, and whether it is a keyframe."""
+
+    @abc.abstractmethod
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor: ...
+
+    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+        assert tensor.shape == self.shape, f"{kind.name} has shape {tensor.shape}; expected {self.shape}"
+        tensor = tensor.detach()
+        require_finite(tensor, kind.name)
+        payload, decoded, is_keyframe = self.encode_payload(kind, tensor)
+        if kind == TensorKind.CUT_ACTIVATION:
+            self.max_activation_error = float(
+                compute_sample_errors(decoded, tensor, self.context.layout).max()
+            )
+        self.frames[kind] = build_frame(kind, payload, None if is_keyframe else self.context.reference)
+        return self.frames[kind]
+
+    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+        header, payload = open_frame(frame, kind, self.context.reference)
+        tensor = self.decode_payload(kind, payload, header.is_keyframe)
+        self.frames[kind] = frame
+        return tensor
+
+    def resolve_head_gradient(
+        self,
+        frame: bytes | None,
+        final_hidden: torch.Tensor,
+        expect_rows: Callable[[torch.Tensor], torch.Tensor],
+    ) -> torch.Tensor:
+        if frame is None:
+            raise FrameError("the HEAD_GRADIENT frame is missing; this codec needs one in every step")
+        return self.decode(TensorKind.HEAD_GRADIENT, frame)
+
+    def build_link(self) -> tuple[bytes, bytes] | None:
+        return None

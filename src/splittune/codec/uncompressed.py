@@ -1,0 +1,59 @@
+"""Codec `none`, the baseline: every tensor and adapter at 16 bits a value."""
+
+import numpy as np
+import torch
+
+from splittune.codec.frames import AdapterKind, build_frame, open_frame
+from splittune.codec.half_precision import decode_half_precision, encode_half_precision
+from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.step_coder import FourTensorCoder
+from splittune.errors import FrameError
+
+
+class HalfPrecisionAdapterCodec:
+    """The canonical form is a 16-bit payload of one row. A sync is that payload, or empty if unchanged."""
+
+    def __init__(self, value_count: int) -> None:
+        self._value_count = value_count
+
+    def encode_gradient(self, gradient: torch.Tensor, random_generator: np.random.Generator) -> bytes:
+        return build_frame(AdapterKind.ADAPTER_GRADIENT, encode_half_precision(gradient[None]))
+
+    def decode_gradient(self, frame: bytes) -> torch.Tensor:
+        return self.dequantize(open_frame(frame, AdapterKind.ADAPTER_GRADIENT)[1])
+
+    def quantize(self, weights: torch.Tensor, previous: bytes | None) -> bytes:
+        return encode_half_precision(weights[None])
+
+    def dequantize(self, canonical: bytes) -> torch.Tensor:
+        return decode_half_precision(canonical, 1, self._value_count)[0]
+
+    def encode_sync(self, canonical: bytes, base: bytes | None) -> bytes:
+        return build_frame(AdapterKind.ADAPTER_SYNC, b"" if canonical == base else canonical)
+
+    def decode_sync(self, frame: bytes, base: bytes | None) -> bytes:
+        canonical = open_frame(frame, AdapterKind.ADAPTER_SYNC)[1] or base
+        if canonical is None:
+            raise FrameError("the ADAPTER_SYNC frame is empty, but the decoder holds no base version")
+        self.dequantize(canonical)  # Validates the size and the values.
+        return canonical
+
+
+class UncompressedStepCoder(FourTensorCoder):
+    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+        payload = encode_half_precision(tensor)
+        return payload, decode_half_precision(payload, *self.shape), True
+
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+        return decode_half_precision(payload, *self.shape)
+
+
+class UncompressedCodec:
+    keeps_references = False
+
+    def __init__(self, hidden_size: int, adapter_value_count: int) -> None:
+        self._hidden_size = hidden_size
+        self.adapters = HalfPrecisionAdapterCodec(adapter_value_count)
+
+    def open_step(self, context: StepContext) -> UncompressedStepCoder:
+        return UncompressedStepCoder(context, self._hidden_size)

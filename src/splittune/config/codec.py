@@ -1,0 +1,43 @@
+"""Settings of the codec that compresses tensors and adapters."""
+
+from dataclasses import dataclass, field
+
+from splittune.config.validation import require_range
+from splittune.errors import ConfigurationError
+
+CODEC_NAMES = ("none", "svd")
+MIN_ERROR_BOUND = 0.001
+"""Twice the rounding error of a 16-bit tensor, which is every codec's last resort."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SvdSettings:
+    """Largest relative error of a sample in each tensor under the `svd` codec."""
+
+    activation_error_bound: float = 0.05
+    """For the cut activation. `CodecSettings.error_bound` applies instead where it is smaller."""
+    hidden_error_bound: float = 0.004
+    """For the final hidden state. A few huge dimensions dominate its norm, so the bound must be tight."""
+    gradient_error_bound: float = 0.1
+    """For the head gradient and the cut gradient. Truncation biases them, which training does not average."""
+
+    def __post_init__(self) -> None:
+        names = ("activation_error_bound", "hidden_error_bound", "gradient_error_bound")
+        require_range(self, *names, minimum=MIN_ERROR_BOUND, maximum=1)
+
+
+@dataclass(frozen=True, kw_only=True)
+class CodecSettings:
+    """Part of a run's identity."""
+
+    name: str = "svd"
+    """One of `CODEC_NAMES`."""
+    error_bound: float = 0.2
+    """Largest relative error, in the Frobenius norm, of any sample's decoded cut activation."""
+    svd: SvdSettings = field(default_factory=SvdSettings)
+    """Used when `name` is "svd"."""
+
+    def __post_init__(self) -> None:
+        if self.name not in CODEC_NAMES:
+            raise ConfigurationError(f"codec is {self.name!r}; it must be one of {', '.join(CODEC_NAMES)}")
+        require_range(self, "error_bound", minimum=MIN_ERROR_BOUND, maximum=1)
