@@ -1,0 +1,32 @@
+"""Settings of the store that holds the ledger."""
+
+from dataclasses import dataclass, field
+
+from splittune.config.validation import require_range
+from splittune.errors import ConfigurationError
+
+SQLITE_PREFIX = "sqlite:///"
+POSTGRESQL_PREFIXES = ("postgresql://", "postgres://")
+
+
+@dataclass(frozen=True, kw_only=True)
+class StoreSettings:
+    url: str = field(repr=False)
+    """`sqlite:///PATH`, or a libpq URL that lists every member: `postgresql://user@a:5432,b:5432/name`."""
+    declared_durable: bool = False
+    """Accept a remote PostgreSQL server without a synchronous standby, such as one on replicated storage."""
+    timeout_seconds: float = 5.0
+    """Deadline of one transaction. After it, the outcome is unknown and the connection is replaced."""
+    lease_seconds: float = 5.0
+    """A shard that has not renewed its lease for this long is no longer offered to phones."""
+    write_budget_bytes_per_second: float = 50e6
+    """Rate at which all shards together write gradient sums. It paces the group commits."""
+
+    def __post_init__(self) -> None:
+        if not self.url.startswith((SQLITE_PREFIX, *POSTGRESQL_PREFIXES)) or self.url == SQLITE_PREFIX:
+            # The value is omitted because it may contain a password.
+            raise ConfigurationError(
+                "the store url must be sqlite:///PATH or postgresql://USER@HOSTS/DATABASE"
+            )
+        require_range(self, "timeout_seconds", "lease_seconds", minimum=0.1, maximum=3600)
+        require_range(self, "write_budget_bytes_per_second", minimum=1e3)

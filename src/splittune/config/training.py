@@ -1,0 +1,58 @@
+"""Settings of the optimizer and of the aggregation rounds."""
+
+from dataclasses import dataclass
+
+from splittune.config.validation import require_range
+
+NOMINAL_STEP_TOKEN_COUNT = 1024
+PLANNED_ROUND_COUNT = 300
+MIN_ROUND_STEP_COUNT = 2
+IN_FLIGHT_ROUND_COUNT = 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class TrainingSettings:
+    epochs: int = 3
+    """Passes of each phone over its samples."""
+    planned_token_count: int | None = None
+    """Tokens of all phones over all epochs. It sets the round size and the learning-rate decay."""
+    active_phone_limit: int = 5000
+    """Phones that may train at once. The others are told when to return."""
+    learning_rate: float = 2e-3
+    """Peak learning rate of Adam for a full round."""
+    round_token_count: int | None = None
+    """Tokens that close a round. By default it follows the plan and the fleet."""
+    round_timeout_seconds: float = 60.0
+    """A round that is not full closes this long after its first update, with a smaller learning rate."""
+    in_flight_token_count: int | None = None
+    """Fleet-wide limit on tokens of admitted steps. By default it is a few rounds."""
+    max_gradient_norm: float = 1.0
+    """A round's mean gradient is clipped to this norm."""
+    max_update_norm: float = 10.0
+    """One update's mean gradient is clipped to this norm before it is acknowledged."""
+
+    def __post_init__(self) -> None:
+        require_range(self, "epochs", "planned_token_count", "active_phone_limit", minimum=1)
+        require_range(self, "round_token_count", "in_flight_token_count", minimum=1)
+        require_range(self, "learning_rate", minimum=1e-9, maximum=1)
+        require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
+
+    @property
+    def resolved_round_token_count(self) -> int:
+        if self.round_token_count is not None:
+            return self.round_token_count
+        if self.planned_token_count is None:
+            token_count = self.active_phone_limit * NOMINAL_STEP_TOKEN_COUNT // IN_FLIGHT_ROUND_COUNT
+        else:
+            token_count = self.planned_token_count // PLANNED_ROUND_COUNT
+        return max(token_count, MIN_ROUND_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT)
+
+    @property
+    def max_in_flight_token_count(self) -> int:
+        """Fleet-wide limit on tokens of admitted steps. It bounds the staleness of gradients."""
+        return self.in_flight_token_count or IN_FLIGHT_ROUND_COUNT * self.resolved_round_token_count
+
+    @property
+    def max_unclaimed_token_count(self) -> int:
+        """Shards admit no step while more acknowledged tokens than this await a round."""
+        return 2 * self.resolved_round_token_count + self.max_in_flight_token_count
