@@ -1,0 +1,1 @@
+"""One member of the replicated store: etcd, Patroni and PostgreSQL under a supervisor."""

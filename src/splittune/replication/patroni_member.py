@@ -1,0 +1,148 @@
+"""Configures and starts a member's Patroni, and has a standby cloned again when it cannot catch up."""
+
+import importlib.resources
+import json
+import logging
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from splittune.config.replicated_store import MemberSettings
+from splittune.replication.api_client import ApiClient
+from splittune.replication.credentials import (
+    CLIENT_DATABASE,
+    CLIENT_ROLE,
+    TLS_OPTIONS,
+    TlsFiles,
+    derive_password,
+)
+from splittune.replication.processes import (
+    create_service_directory,
+    find_patroni_interpreter,
+    find_postgres_directory,
+    start_program,
+    write_service_file,
+)
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT_SECONDS = 20.0
+_RESOURCES = importlib.resources.files("splittune.replication")
+
+
+def build_superuser_options(settings: MemberSettings) -> dict[str, dict[str, Any]]:
+    """Return each member's libpq options, by member name."""
+    password = derive_password(settings.secret, "postgres")
+    common = {
+        "user": "postgres",
+        "password": password,
+        "dbname": "postgres",
+        "connect_timeout": 2,
+        **TLS_OPTIONS,
+    }
+    return {settings.get_member_name(m): {"host": m.host, "port": m.port, **common} for m in settings.members}
+
+
+class PatroniMember:
+    def __init__(self, settings: MemberSettings, tls_files: TlsFiles, client: ApiClient) -> None:
+        self._settings = settings
+        self._client = client
+        self._name = settings.get_member_name(settings.address)
+        self._interpreter = find_patroni_interpreter()
+        self._program_directory = find_postgres_directory()
+        self._data_directory = create_service_directory(settings.directory / "postgres") / "data"
+        self._configuration_path = self._write_configuration(tls_files)
+        self._stall: tuple[object, float] | None = None
+
+    def has_data(self) -> bool:
+        # A base backup writes this file last.
+        return (self._data_directory / "global" / "pg_control").exists()
+
+    def start_server(self) -> subprocess.Popen:
+        if not self.has_data():
+            # Patroni does not start on the remains of an interrupted clone.
+            shutil.rmtree(self._data_directory, ignore_errors=True)
+        command: list[str | Path] = [*self._interpreter, "-m", "patroni", self._configuration_path]
+        return start_program(command, self._settings.directory)
+
+    def reclone_if_stalled(self, now_seconds: float) -> None:
+        """Clone again if this standby neither streams nor replays beside a running primary.
+
+        That happens when the primary has recycled the WAL that the standby needs.
+        """
+        url = self._settings.address.patroni_url
+        members = (self._client.request_json(f"{url}/cluster") or {}).get("members", [])
+        own = next((member for member in members if member["name"] == self._name), None)
+        if own is None or own["role"] == "leader" or own["state"] in ("streaming", "creating replica"):
+            self._stall = None
+        elif self._stall is None or self._stall[0] != own.get("lsn") or not self._has_primary_peer():
+            self._stall = (own.get("lsn"), now_seconds)
+        elif now_seconds - self._stall[1] >= STALL_TIMEOUT_SECONDS:
+            logger.warning("no WAL replayed for %g s; cloning the primary", STALL_TIMEOUT_SECONDS)
+            self._client.request_json(f"{url}/reinitialize", {"force": False})
+            self._stall = None
+
+    def _has_primary_peer(self) -> bool:
+        replies = (self._client.request_json(f"{peer.patroni_url}/patroni") for peer in self._settings.peers)
+        return any(reply and reply["role"] == "primary" and reply["state"] == "running" for reply in replies)
+
+    def _write_configuration(self, tls_files: TlsFiles) -> Path:
+        import yaml  # Installed with Patroni, whose presence the constructor has checked.
+
+        settings, address = self._settings, self._settings.address
+        authority, certificate, key = map(str, (tls_files.authority, tls_files.certificate, tls_files.key))
+        api_url = urlsplit(address.patroni_url)
+        configuration = yaml.safe_load(_RESOURCES.joinpath("patroni.yaml").read_bytes())
+        configuration["name"] = self._name
+        configuration["restapi"] = {
+            "listen": f"{settings.listen_host}:{api_url.port}",
+            "connect_address": api_url.netloc,
+            "cafile": authority,
+            "certfile": certificate,
+            "keyfile": key,
+            "verify_client": "required",
+        }
+        configuration["ctl"] = {"cacert": authority, "certfile": certificate, "keyfile": key}
+        # Only the local etcd server is used, so that Patroni never waits for another machine that is gone.
+        configuration["etcd3"] = {
+            "proxy": address.etcd_client_url,
+            "cacert": authority,
+            "cert": certificate,
+            "key": key,
+        }
+        configuration["bootstrap"]["post_bootstrap"] = self._write_bootstrap_script()
+        configuration["postgresql"]["parameters"].update(ssl_cert_file=certificate, ssl_key_file=key)
+        configuration["postgresql"].update(
+            listen=f"{settings.listen_host}:{address.port}",
+            connect_address=str(address),
+            data_dir=str(self._data_directory),
+            bin_dir=str(self._program_directory),
+            pgpass=str(self._data_directory.parent / "pgpass"),
+            pre_promote=self._write_fence_script(),
+            authentication={
+                kind: {"username": role, "password": derive_password(settings.secret, role), **TLS_OPTIONS}
+                for kind, role in (("superuser", "postgres"), ("replication", "replicator"))
+            },
+        )
+        return write_service_file(settings.directory / "patroni.yaml", yaml.safe_dump(configuration).encode())
+
+    def _write_bootstrap_script(self) -> str:
+        """Return the command that creates the clients' role and database."""
+        password = derive_password(self._settings.secret, CLIENT_ROLE)
+        script = (
+            f"CREATE ROLE {CLIENT_ROLE} LOGIN CREATEDB PASSWORD '{password}' IN ROLE pg_read_all_stats;\n"
+            f"CREATE DATABASE {CLIENT_DATABASE} OWNER {CLIENT_ROLE};\n"
+        )
+        path = write_service_file(self._settings.directory / "bootstrap.sql", script.encode())
+        return shlex.join([str(self._program_directory / "psql"), "--set=ON_ERROR_STOP=1", f"--file={path}"])
+
+    def _write_fence_script(self) -> str:
+        """Return the command that Patroni runs before a promotion."""
+        directory = self._settings.directory
+        members = json.dumps(build_superuser_options(self._settings)).encode()
+        script_path = write_service_file(directory / "fence.py", _RESOURCES.joinpath("fence.py").read_bytes())
+        members_path = write_service_file(directory / "fence.json", members)
+        return shlex.join([*self._interpreter, str(script_path), self._name, str(members_path)])
