@@ -1,0 +1,148 @@
+"""The run's certificate authority and the shards' TLS contexts. Certificates and keys are PEM strings."""
+
+import datetime
+import ipaddress
+import ssl
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NoReturn
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from splittune.errors import ConfigurationError
+
+_AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
+_SERVER_LIFETIME = datetime.timedelta(days=820)  # iOS refuses more than 825 days.
+_CLOCK_SKEW = datetime.timedelta(days=1)
+
+
+def create_authority() -> tuple[str, str]:
+    """Return the certificate and the private key of a new authority."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _create_name("splittune CA")
+    key_usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    certificate = (
+        _create_builder(name, name, key, _AUTHORITY_LIFETIME)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .sign(key, hashes.SHA256())
+    )
+    return _encode_pem(certificate, key)
+
+
+def issue_server_certificate(
+    authority_certificate_pem: str, authority_key_pem: str, host_names: Iterable[str]
+) -> tuple[str, str]:
+    """Return a certificate that is valid for `host_names` (DNS names and IP addresses) and its key."""
+    alternative_names = [_parse_host_name(host_name) for host_name in dict.fromkeys(host_names)]
+    if not alternative_names:
+        raise ConfigurationError("host_names is empty; a certificate needs a DNS name or an IP address")
+    try:
+        authority = x509.load_pem_x509_certificate(authority_certificate_pem.encode())
+        authority_key = serialization.load_pem_private_key(authority_key_pem.encode(), password=None)
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise ConfigurationError("the CA certificate and CA key must be unencrypted PEM") from error
+    if authority_key.public_key() != authority.public_key():
+        raise ConfigurationError("the CA key does not match the CA certificate")
+    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
+        raise ConfigurationError(
+            "the CA key is not an EC key; issue server certificates with that CA's tools"
+        )
+    key = ec.generate_private_key(ec.SECP256R1())
+    key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    certificate = (
+        _create_builder(_create_name("splittune shard"), authority.subject, key, _SERVER_LIFETIME)
+        .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+        .add_extension(key_identifier, critical=False)
+        .sign(authority_key, hashes.SHA256())
+    )
+    return _encode_pem(certificate, key)
+
+
+def create_server_context(certificate_path: str | Path, key_path: str | Path) -> ssl.SSLContext:
+    """Return a TLS 1.3 context. The certificate file holds the server's certificate, then any chain."""
+
+    def refuse_encrypted_key() -> NoReturn:
+        raise ConfigurationError(f"the TLS key {key_path} is encrypted; provide it without a passphrase")
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.num_tickets = 0  # Phones never resume a session, so tickets would only cost bytes.
+    _check_certificate_file(Path(certificate_path))
+    try:
+        context.load_cert_chain(certificate_path, key_path, password=refuse_encrypted_key)
+    except ssl.SSLError as error:
+        raise ConfigurationError(
+            f"the TLS key {key_path} is not a usable PEM private key for the certificate "
+            f"{certificate_path} ({error.reason or 'no PEM key found'})"
+        ) from error
+    except OSError as error:
+        raise ConfigurationError(f"cannot read the TLS key {key_path}: {error.strerror}") from error
+    return context
+
+
+def _check_certificate_file(path: Path) -> None:
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    except OSError as error:
+        raise ConfigurationError(f"cannot read the TLS certificate {path}: {error.strerror}") from error
+    except ValueError as error:
+        raise ConfigurationError(f"the TLS certificate {path} is not a PEM certificate") from error
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if not start <= datetime.datetime.now(datetime.UTC) <= end:
+        raise ConfigurationError(f"the TLS certificate {path} is valid only from {start} to {end}")
+
+
+def _parse_host_name(host_name: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host_name))
+    except ValueError:
+        pass
+    try:
+        if not host_name or set(host_name) & set(":/ "):
+            raise ValueError("empty, or contains a scheme, port or path")
+        return x509.DNSName(host_name.encode("idna").decode())
+    except ValueError as error:
+        raise ConfigurationError(
+            f"the host name is {host_name!r}; it must be a DNS name or an IP address, with no scheme or port"
+        ) from error
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _create_builder(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, lifetime: datetime.timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=now - _CLOCK_SKEW,
+        not_valid_after=now + lifetime,
+    )
+
+
+def _encode_pem(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> tuple[str, str]:
+    pem = serialization.Encoding.PEM
+    key_pem = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return certificate.public_bytes(pem).decode(), key_pem.decode()

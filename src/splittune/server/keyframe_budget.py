@@ -1,0 +1,138 @@
+"""One shard's share of the fleet-wide keyframe byte rate (journal/admission.md)."""
+
+import collections
+import dataclasses
+import math
+from collections.abc import Hashable
+
+from splittune.errors import RefusalCode, RefusalError
+from splittune.server.virtual_queue import VirtualQueue
+
+_BUCKETS_PER_WINDOW = 100
+_MIN_SAMPLE_COUNT = 8
+_ESTIMATE_MARGIN = 1.15
+
+
+@dataclasses.dataclass(slots=True)
+class _Reservation:
+    token_count: int
+    remaining_bytes: int
+    recorded_bytes: int = 0
+
+
+@dataclasses.dataclass(slots=True)
+class _Bucket:
+    start: float
+    byte_count: int = 0
+
+
+@dataclasses.dataclass(slots=True)
+class _SizeClass:
+    """Completed steps whose token counts have one bit length. Small steps cost more bytes per token."""
+
+    sample_count: int = 0
+    max_bytes_per_token: float = 0.0
+
+
+class KeyframeBudget:
+    """Admits a step only if its keyframes fit the sliding window whenever they arrive. Not thread-safe.
+
+    Invariant: the bytes recorded in any window of `window_seconds` are at most
+    `max(share * window_seconds, the largest single reservation)`, plus the bytes that no reservation
+    covered, which `unreserved_bytes` counts. A lower share applies to reservations made after it is set.
+    """
+
+    def __init__(self, initial_bytes_per_token: float, window_seconds: float = 10.0) -> None:
+        self.unreserved_bytes = 0
+        self._initial_bytes_per_token = initial_bytes_per_token
+        self._window_seconds = window_seconds
+        self._bucket_seconds = window_seconds / _BUCKETS_PER_WINDOW
+        self._bytes_per_second = 0.0
+        self._buckets: collections.deque[_Bucket] = collections.deque()
+        self._window_bytes = 0
+        self._reservations: dict[Hashable, _Reservation] = {}
+        self._reserved_bytes = 0
+        self._last_reserved_record_at = -math.inf
+        self._size_classes: dict[int, _SizeClass] = collections.defaultdict(_SizeClass)
+        self._refused_steps = VirtualQueue()
+        self._largest_refused_token_count = 0
+        self._largest_refused_until = -math.inf
+
+    def set_share(self, bytes_per_second: float, now: float) -> None:
+        self._expire_buckets(now)
+        self._bytes_per_second = bytes_per_second
+
+    def get_window_bytes(self, now: float) -> int:
+        """Return the bytes recorded in the window that ends at `now`, to within one bucket."""
+        self._expire_buckets(now)
+        return self._window_bytes
+
+    def reserve(self, ticket: Hashable, token_count: int, now: float) -> None:
+        """Reserve bytes for all keyframes of a step, once per ticket, or raise `RefusalError`."""
+        if ticket in self._reservations:
+            return
+        if now > self._largest_refused_until:
+            self._largest_refused_token_count = 0
+        estimated_bytes = self._estimate_bytes(token_count)
+        # Small steps need the same free bytes as the largest refused step, so they cannot starve it.
+        required_bytes = max(estimated_bytes, self._estimate_bytes(self._largest_refused_token_count))
+        if not self._has_capacity(required_bytes, now):
+            raise self._create_refusal(token_count, now)
+        self._reservations[ticket] = _Reservation(token_count, estimated_bytes)
+        self._reserved_bytes += estimated_bytes
+
+    def record(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
+        """Count keyframe bytes that arrived or left. A ticket with no reservation is treated as None."""
+        covered_bytes = 0
+        if reservation := self._reservations.get(ticket):
+            covered_bytes = min(byte_count, reservation.remaining_bytes)
+            reservation.remaining_bytes -= covered_bytes
+            reservation.recorded_bytes += byte_count
+            self._last_reserved_record_at = now
+        self._reserved_bytes -= covered_bytes
+        self.unreserved_bytes += byte_count - covered_bytes
+        self._expire_buckets(now)
+        if not self._buckets or now >= self._buckets[-1].start + self._bucket_seconds:
+            self._buckets.append(_Bucket(now))
+        self._buckets[-1].byte_count += byte_count
+        self._window_bytes += byte_count
+
+    def release(self, ticket: Hashable, now: float, *, completed: bool) -> None:
+        """Return the unused part of a reservation, if the ticket has one."""
+        self._expire_buckets(now)
+        if reservation := self._reservations.pop(ticket, None):
+            self._reserved_bytes -= reservation.remaining_bytes
+            if completed and reservation.recorded_bytes and reservation.token_count:
+                size_class = self._size_classes[reservation.token_count.bit_length()]
+                size_class.sample_count += 1
+                bytes_per_token = reservation.recorded_bytes / reservation.token_count
+                size_class.max_bytes_per_token = max(size_class.max_bytes_per_token, bytes_per_token)
+
+    def _estimate_bytes(self, token_count: int) -> int:
+        size_class = self._size_classes[token_count.bit_length()]
+        bytes_per_token = self._initial_bytes_per_token
+        if size_class.sample_count >= _MIN_SAMPLE_COUNT:
+            bytes_per_token = min(bytes_per_token, _ESTIMATE_MARGIN * size_class.max_bytes_per_token)
+        return math.ceil(token_count * max(bytes_per_token, size_class.max_bytes_per_token))
+
+    def _has_capacity(self, required_bytes: int, now: float) -> bool:
+        limit_bytes = self._bytes_per_second * self._window_seconds
+        if required_bytes > limit_bytes:  # Such a step never fits, so it gets a window to itself.
+            return not self._reserved_bytes and now - self._last_reserved_record_at > self._window_seconds
+        return self.get_window_bytes(now) + self._reserved_bytes + required_bytes <= limit_bytes
+
+    def _expire_buckets(self, now: float) -> None:
+        while self._buckets and self._buckets[0].start + self._bucket_seconds < now - self._window_seconds:
+            self._window_bytes -= self._buckets.popleft().byte_count
+
+    def _create_refusal(self, token_count: int, now: float) -> RefusalError:
+        step_seconds = min(
+            self._estimate_bytes(token_count) / max(self._bytes_per_second, 1.0), self._window_seconds
+        )
+        amount = max(token_count, 1)
+        hint_seconds = self._refused_steps.schedule_retry(amount, amount / max(step_seconds, 1e-6), now)
+        if token_count >= self._largest_refused_token_count:
+            self._largest_refused_token_count = token_count
+            self._largest_refused_until = now + hint_seconds + self._window_seconds
+        detail = f"the shard's keyframe share of {self._bytes_per_second:.0f} bytes/s is in use"
+        return RefusalError(RefusalCode.KEYFRAME_BUDGET, detail, hint_seconds)
