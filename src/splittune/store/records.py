@@ -79,3 +79,130 @@ class ClusterView:
     """Shards with a current lease, the caller included."""
     revocation_count: int
     """Number of entries in the run's list of phones that were revoked or had their references deleted."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Revocation:
+    """An order to every shard to delete a phone's references."""
+
+    phone_id: bytes
+    is_revoked: bool
+    """False if the phone may continue to train."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class UpdateRecord:
+    """The row that an acknowledged update leaves in the ledger."""
+
+    phone_id: bytes
+    step_index: int
+    attempt_id: bytes
+    batch_id: bytes
+    epoch_index: int
+    sample_count: int
+    token_count: int
+    phone_version: int
+    shard_version: int
+    group_id: bytes
+    sketch: np.ndarray
+
+
+@dataclass(frozen=True, kw_only=True)
+class GroupRecord:
+    """The updates of one group commit, which no round has claimed yet."""
+
+    group_id: bytes
+    shard_id: str
+    update_count: int
+    sample_count: int
+    token_count: int
+    loss_sum: float
+    loss_token_count: int
+    """Tokens of the updates that measured their loss."""
+    version_sum: int
+    """Sum of the updates' shard versions."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class OptimizerState:
+    """Adam's state. The moments are float32 and have the shape of the weights."""
+
+    first_moment: np.ndarray
+    second_moment: np.ndarray
+    step_count: float
+    """Sum of the fullness of all rounds."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Checkpoint:
+    """Everything from which the next round is computed."""
+
+    version: AdapterVersion
+    optimizer: OptimizerState
+    total_token_count: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundProposal:
+    """A computed round. It commits only if its parent is the latest and its groups are unclaimed."""
+
+    parent_digest: bytes
+    checkpoint: Checkpoint
+    groups: tuple[GroupRecord, ...]
+    gradient_sum: np.ndarray
+    learning_rate: float
+    gradient_norm: float
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundRecord:
+    """The round that produced version `number`. Round 0 is the initial version and has no updates."""
+
+    number: int
+    digest: bytes
+    """`compute_version_digest` of the previous round's digest and this round's `content_digest`."""
+    content_digest: bytes
+    committed_at: float
+    """Unix time on the store's clock."""
+    update_count: int
+    sample_count: int
+    token_count: int
+    total_update_count: int
+    total_sample_count: int
+    total_token_count: int
+    loss: float | None
+    """Mean over the tokens whose loss was measured."""
+    learning_rate: float
+    gradient_norm: float
+    """Norm of the mean gradient before clipping."""
+    mean_staleness: float
+    """Mean number of rounds between an update's shard version and this round's parent."""
+    group_ids: tuple[bytes, ...]
+    sketch: np.ndarray
+    """Sketch of the gradient sum that the optimizer was given."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Backlog:
+    """An unconfirmed snapshot of the work that awaits a round."""
+
+    run_state: RunState
+    version_number: int
+    groups: tuple[GroupRecord, ...]
+    """Oldest first."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunStatus:
+    """Counts cover all acknowledged updates, claimed or not."""
+
+    state: RunState
+    halt_reason: str
+    version_number: int
+    phone_count: int
+    update_count: int
+    sample_count: int
+    token_count: int
+    unclaimed_token_count: int
+    recent_loss: float | None
+    shards: tuple[ShardLease, ...]

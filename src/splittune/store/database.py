@@ -1,0 +1,64 @@
+"""The transaction contract that SQLite and PostgreSQL both implement."""
+
+import abc
+import contextlib
+import enum
+from collections.abc import Iterator
+from typing import Any
+
+import sqlalchemy as sa
+
+from splittune.errors import LedgerRollbackError, StoreUnavailableError
+
+POOL_SIZE = 4
+
+
+class Access(enum.Enum):
+    """What a transaction does, and what its result may be used for."""
+
+    UNCONFIRMED_READ = enum.auto()
+    """One snapshot. It may contain rows that a failover will lose, so nothing in it may be published."""
+    READ = enum.auto()
+    """One snapshot. When the transaction returns, everything in it is durable."""
+    WRITE = enum.auto()
+    """Each statement sees the latest commits. On return, all that it read or wrote is durable."""
+
+
+class Database(abc.ABC):
+    engine: sa.Engine
+    current_time: sa.ColumnElement[float]
+    """Unix time on the store's clock."""
+
+    @contextlib.contextmanager
+    def open_transaction(self, access: Access) -> Iterator[sa.Connection]:
+        """Commit at the end of the block. Raises StoreUnavailableError if the outcome is unknown."""
+        try:
+            with self._open_transaction(access) as connection:
+                yield connection
+        except sa.exc.DBAPIError as error:
+            if self._is_missing_table(error.orig):
+                raise LedgerRollbackError(
+                    "the store holds no ledger: it is empty or its url is wrong"
+                ) from None
+            # SQLAlchemy's own message includes the statement, and a driver's later lines may quote values.
+            cause = str(error.orig).partition("\n")[0]
+            raise StoreUnavailableError(f"the store did not confirm a transaction: {cause}") from None
+        except sa.exc.TimeoutError:
+            raise StoreUnavailableError(f"all {POOL_SIZE} store connections are in use") from None
+
+    def close(self) -> None:
+        self.engine.dispose()
+
+    @abc.abstractmethod
+    def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
+        """Hold a named reader-writer lock until the end of a WRITE transaction."""
+
+    @abc.abstractmethod
+    def build_insert(self, table: sa.Table) -> Any:
+        """Return an INSERT that has `on_conflict_do_nothing` and `on_conflict_do_update`."""
+
+    @abc.abstractmethod
+    def _open_transaction(self, access: Access) -> contextlib.AbstractContextManager[sa.Connection]: ...
+
+    @abc.abstractmethod
+    def _is_missing_table(self, error: BaseException | None) -> bool: ...

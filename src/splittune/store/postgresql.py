@@ -1,0 +1,189 @@
+"""The replicated store: PostgreSQL with synchronous standbys."""
+
+import contextlib
+import hashlib
+import ipaddress
+import os
+import socket
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import psycopg
+import sqlalchemy as sa
+from sqlalchemy.dialects import postgresql
+
+from splittune.config.store import StoreSettings
+from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.store.database import POOL_SIZE, Access, Database
+
+CONNECT_TIMEOUT_SECONDS = 2
+"""Per host. libpq allows no less."""
+
+# A row is visible before it is replicated if its writer's replication wait was interrupted. This statement
+# writes a WAL record without locking any row, so COMMIT waits until the standbys hold all that was read.
+_CONFIRM_STATEMENT = (
+    "SELECT pg_logical_emit_message(true, 'splittune', ''), current_setting('synchronous_standby_names')"
+)
+
+
+class _BinaryCursor(psycopg.Cursor[Any]):
+    """Receives results in binary format, in which a vector has half the size of its text form."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.format = psycopg.pq.Format.BINARY
+
+
+class _SocketDeadline(contextlib.ExitStack):
+    """Shuts a connection's socket down after a timeout.
+
+    A paused server enforces none of its own timeouts, and its kernel still acknowledges TCP segments.
+    """
+
+    def __init__(self, timeout_seconds: float) -> None:
+        super().__init__()
+        self._timeout_seconds = timeout_seconds
+        self.has_expired = False
+
+    def watch_connection(self, connection: Any) -> None:
+        self.close()
+        duplicate = self.enter_context(socket.socket(fileno=os.dup(connection.fileno())))
+        timer = threading.Timer(self._timeout_seconds, self._shut_down_socket, [duplicate])
+        timer.daemon = True
+        timer.start()
+        self.callback(timer.join)
+        self.callback(timer.cancel)
+
+    def _shut_down_socket(self, duplicate: socket.socket) -> None:
+        self.has_expired = True
+        with contextlib.suppress(OSError):
+            duplicate.shutdown(socket.SHUT_RDWR)
+
+
+def is_single_local_server(parameters: dict[str, Any]) -> bool:
+    """Return whether libpq connection parameters name one server on this machine."""
+    candidates = [parameters.get("hostaddr"), os.environ.get("PGHOSTADDR"), parameters.get("host")]
+    host = next(filter(None, candidates), os.environ.get("PGHOST", ""))
+    if "," in host or "service" in parameters:
+        return False
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host in ("", "localhost") or host.startswith(("/", "@"))
+
+
+class PostgresqlDatabase(Database):
+    current_time = sa.literal_column("date_part('epoch', clock_timestamp())", sa.Double)
+
+    def __init__(self, settings: StoreSettings) -> None:
+        try:
+            url_parameters = psycopg.conninfo.conninfo_to_dict(settings.url)
+        except psycopg.ProgrammingError:
+            raise ConfigurationError("the store url is not a valid libpq connection URL") from None
+        self._timeout_seconds = settings.timeout_seconds
+        self._requires_standby = not (settings.declared_durable or is_single_local_server(url_parameters))
+        self._has_confirmed = False
+        self._thread_state = threading.local()
+        timeout_milliseconds = int(settings.timeout_seconds * 1000)
+        server_options = {
+            "synchronous_commit": "on",
+            "client_min_messages": "warning",
+            "default_transaction_isolation": r"read\ committed",
+            "statement_timeout": timeout_milliseconds,
+            # A paused client loses its locks before the transactions that wait for them time out.
+            "idle_in_transaction_session_timeout": timeout_milliseconds // 2,
+            "lock_timeout": timeout_milliseconds * 3 // 4,
+            "tcp_user_timeout": timeout_milliseconds,
+            "tcp_keepalives_idle": 30,
+        }
+        options = " ".join(f"-c {name}={value}" for name, value in server_options.items())
+        self._parameters: dict[str, Any] = {
+            "application_name": "splittune",
+            "connect_timeout": CONNECT_TIMEOUT_SECONDS,
+            "tcp_user_timeout": timeout_milliseconds,
+            "keepalives_idle": 2,
+            "keepalives_interval": 1,
+            **url_parameters,
+            "target_session_attrs": "read-write",
+            "options": f"{url_parameters.get('options', '')} {options}",
+        }
+        self.engine = sa.create_engine(
+            "postgresql+psycopg://",
+            creator=self._connect,
+            pool_size=POOL_SIZE,
+            max_overflow=0,
+            pool_timeout=settings.timeout_seconds,
+            pool_use_lifo=True,
+            hide_parameters=True,
+            use_native_hstore=False,
+        )
+
+    def _connect(self) -> psycopg.Connection[Any]:
+        # A generic plan that is prepared while a table is empty keeps scanning it sequentially as it grows.
+        connection = psycopg.connect(cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters)
+        if deadline := getattr(self._thread_state, "deadline", None):
+            # SQLAlchemy queries its first connection before it hands it out.
+            deadline.watch_connection(connection)
+        return connection
+
+    @contextlib.contextmanager
+    def _open_transaction(self, access: Access) -> Iterator[sa.Connection]:
+        deadline = self._thread_state.deadline = _SocketDeadline(self._timeout_seconds)
+        try:
+            with deadline, self.engine.connect() as connection:
+                try:
+                    deadline.watch_connection(connection.connection.driver_connection)
+                    with connection.begin():
+                        if access is not Access.WRITE:
+                            connection.exec_driver_sql("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+                        yield connection
+                        if access is not Access.UNCONFIRMED_READ:
+                            self._commit_replicated(connection)
+                finally:
+                    # Another thread may take the connection as soon as it is back in the pool.
+                    deadline.close()
+        except sa.exc.DBAPIError:
+            if not deadline.has_expired:
+                raise
+            raise StoreUnavailableError(
+                f"the store did not confirm a transaction within timeout_seconds={self._timeout_seconds:g}"
+            ) from None
+        finally:
+            self._thread_state.deadline = None
+
+    def _commit_replicated(self, connection: sa.Connection) -> None:
+        standby_names = connection.exec_driver_sql(_CONFIRM_STATEMENT).one()[1]
+        if self._requires_standby and not standby_names:
+            # Losing the standby during a run is an outage. Never having one is a misconfiguration.
+            raise (StoreUnavailableError if self._has_confirmed else ConfigurationError)(
+                "the store's synchronous_standby_names is empty, so a failover could lose acknowledged "
+                "updates; configure synchronous replication, or set declared_durable = true"
+            )
+        warnings: list[str] = []
+
+        def record_warning(notice: psycopg.errors.Diagnostic) -> None:
+            warnings.append(notice.message_primary or "")
+
+        driver_connection: Any = connection.connection.driver_connection
+        driver_connection.add_notice_handler(record_warning)
+        try:
+            connection.commit()
+        finally:
+            driver_connection.remove_notice_handler(record_warning)
+        if warnings:
+            # After a cancelled replication wait, COMMIT succeeds with only a warning.
+            raise StoreUnavailableError(f"the store did not confirm replication: {warnings[0]}")
+        self._has_confirmed = True
+
+    def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
+        # Unlike FOR SHARE on a row, an advisory lock writes nothing and does not starve an exclusive waiter.
+        key = int.from_bytes(hashlib.sha256(name).digest()[:8], signed=True)
+        function = sa.func.pg_advisory_xact_lock_shared if shared else sa.func.pg_advisory_xact_lock
+        connection.execute(sa.select(function(sa.cast(key, sa.BigInteger))))
+
+    def build_insert(self, table: sa.Table) -> Any:
+        return postgresql.insert(table)
+
+    def _is_missing_table(self, error: BaseException | None) -> bool:
+        return isinstance(error, psycopg.errors.UndefinedTable)

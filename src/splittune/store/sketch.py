@@ -1,0 +1,25 @@
+"""A seeded linear sketch. The sketch of a sum of gradients is the sum of their sketches."""
+
+import functools
+import hashlib
+
+import numpy as np
+
+SKETCH_SIZE = 16
+
+
+@functools.lru_cache(maxsize=4)
+def _derive_signs(seed: bytes, value_count: int) -> np.ndarray:
+    random_bytes = hashlib.shake_256(b"splittune sketch 1" + seed).digest((value_count + 7) // 8)
+    bits = np.unpackbits(np.frombuffer(random_bytes, np.uint8), count=value_count)
+    return 1 - 2 * bits.astype(np.float32)
+
+
+def compute_sketch(gradient: np.ndarray, seed: bytes) -> np.ndarray:
+    """Return float32 [SKETCH_SIZE]: sums of consecutive segments of `gradient` under pseudorandom signs.
+
+    The expected squared norm of the sketch equals the squared norm of `gradient`.
+    """
+    signed = np.zeros(gradient.size + -gradient.size % SKETCH_SIZE, np.float32)
+    np.multiply(gradient, _derive_signs(seed, gradient.size), out=signed[: gradient.size])
+    return signed.reshape(SKETCH_SIZE, -1).sum(axis=1)
