@@ -11,7 +11,7 @@ POSTGRESQL_PREFIXES = ("postgresql://", "postgres://")
 
 @dataclass(frozen=True, kw_only=True)
 class StoreSettings:
-    url: str = field(repr=False)
+    url: str = field(default="sqlite:///store.sqlite", repr=False)
     """`sqlite:///PATH`, or a libpq URL that lists every member: `postgresql://user@a:5432,b:5432/name`."""
     declared_durable: bool = False
     """Accept a remote PostgreSQL server without a synchronous standby, such as one on replicated storage."""

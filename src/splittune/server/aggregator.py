@@ -36,6 +36,7 @@ class Aggregator:
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
+        self.has_store_contact = False
         self._ledger = ledger
         self._settings = settings
         self._quantize = quantize
@@ -55,18 +56,17 @@ class Aggregator:
     def run(self, stop: threading.Event) -> None:
         """Commit rounds until the run is sealed or halted, or until `stop` is set."""
         last_progress_at = self._clock()
-        is_store_available = True
         while self._final_state is None and not stop.is_set():
             try:
                 has_progressed = self.poll_ledger()
             except StoreUnavailableError as error:
-                if is_store_available:
+                if self.has_store_contact or not self._metrics["store_errors"]:
                     logger.warning("retrying: %s", error)
-                is_store_available = False
+                self.has_store_contact = False
                 self._metrics["store_errors"] += 1
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
-            is_store_available = True
+            self.has_store_contact = True
             if has_progressed:
                 last_progress_at = self._clock()
             else:
