@@ -84,7 +84,8 @@ def _read_lines(path: Path) -> Iterator[str]:
             while line := file.readline(MAX_LINE_CHARACTERS + 1):
                 if len(line) > MAX_LINE_CHARACTERS:
                     raise _LineError(line_number, f"the line exceeds {MAX_LINE_CHARACTERS} characters")
-                yield line
+                # Concatenated files have a byte-order mark at the start of a later line.
+                yield line.removeprefix("\ufeff")
                 line_number += 1
         except UnicodeDecodeError as error:
             raise _LineError(
@@ -129,10 +130,11 @@ def _parse_json_lines(lines: Iterable[str], settings: DataFileSettings) -> Itera
     example = json.dumps({settings.user_column: "u1", settings.text_column: "hello"})
     expected = f"each line must be one JSON object such as {example}"
     for line_number, line in enumerate(lines, start=1):
-        # Concatenated files have a byte-order mark at the start of a later line.
-        content = line.lstrip("\ufeff").strip()
+        content = line.strip()
         if not content:
             continue
+        if content.startswith("["):
+            raise _LineError(line_number, f"found a JSON array, not JSON Lines; {expected}")
         try:
             record = _JSON_DECODER.decode(content)
         except json.JSONDecodeError as error:
