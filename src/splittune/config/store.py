@@ -6,7 +6,8 @@ from splittune.config.validation import require_range
 from splittune.errors import ConfigurationError
 
 SQLITE_PREFIX = "sqlite:///"
-POSTGRESQL_PREFIXES = ("postgresql://", "postgres://")
+SQLALCHEMY_POSTGRESQL_PREFIX = "postgresql+psycopg://"
+POSTGRESQL_PREFIXES = ("postgresql://", "postgres://", SQLALCHEMY_POSTGRESQL_PREFIX)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -13,7 +13,7 @@ import psycopg
 import sqlalchemy as sa
 from sqlalchemy.dialects import postgresql
 
-from splittune.config.store import StoreSettings
+from splittune.config.store import SQLALCHEMY_POSTGRESQL_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.store.database import POOL_SIZE, Access, Database
 
@@ -61,6 +61,18 @@ class _SocketDeadline(contextlib.ExitStack):
             duplicate.shutdown(socket.SHUT_RDWR)
 
 
+def parse_url(url: str) -> dict[str, Any]:
+    """Return the libpq connection parameters of a libpq or SQLAlchemy URL."""
+    try:
+        if url.startswith(SQLALCHEMY_POSTGRESQL_PREFIX):
+            parsed_url = sa.make_url(url)
+            return dict(parsed_url.get_dialect()().create_connect_args(parsed_url)[1])
+        return psycopg.conninfo.conninfo_to_dict(url)
+    except (psycopg.ProgrammingError, sa.exc.ArgumentError, ValueError):
+        # The parser's message may quote the password.
+        raise ConfigurationError("the store url is not a valid PostgreSQL connection URL") from None
+
+
 def is_single_local_server(parameters: dict[str, Any]) -> bool:
     """Return whether libpq connection parameters name one server on this machine."""
     candidates = [parameters.get("hostaddr"), os.environ.get("PGHOSTADDR"), parameters.get("host")]
@@ -77,10 +89,7 @@ class PostgresqlDatabase(Database):
     current_time = sa.literal_column("date_part('epoch', clock_timestamp())", sa.Double)
 
     def __init__(self, settings: StoreSettings) -> None:
-        try:
-            url_parameters = psycopg.conninfo.conninfo_to_dict(settings.url)
-        except psycopg.ProgrammingError:
-            raise ConfigurationError("the store url is not a valid libpq connection URL") from None
+        url_parameters = parse_url(settings.url)
         self._timeout_seconds = settings.timeout_seconds
         self._requires_standby = not (settings.declared_durable or is_single_local_server(url_parameters))
         self._has_confirmed = False
