@@ -10,7 +10,7 @@ from splittune.errors import ConfigurationError
 
 
 def replace_file(path: Path, content: bytes, *, is_durable: bool = True) -> None:
-    """Replace `path` atomically, readable by its owner only. Without `is_durable`, power loss may empty it."""
+    """Replace `path` atomically, readable by its owner only. Unless durable, power loss may empty it."""
     temporary_path = path.with_name(path.name + ".partial")
     with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(content)
@@ -40,3 +40,12 @@ def lock_directory(directory: Path) -> Iterator[None]:
         except BlockingIOError:
             raise ConfigurationError(f"another process uses {directory}; stop it first") from None
         yield
+
+
+def read_text_file(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigurationError(f"{path} is not UTF-8; save it as UTF-8") from None

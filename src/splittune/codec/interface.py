@@ -75,7 +75,7 @@ class StepCoder(Protocol):
         """
 
     def build_link(self) -> tuple[bytes, bytes] | None:
-        """Return this visit's link and the new `Reference.derived`, or None if the codec keeps no reference."""
+        """Return this visit's link and the new `Reference.derived`, or None if no reference is kept."""
 
 
 class AdapterCodec(Protocol):

@@ -25,8 +25,6 @@ class ShardSettings:
     """Share of the uplink that is spent on auditing the error bound."""
     turn_timeout_seconds: float = 30.0
     """Time that a phone has for each of its parts of a step, transfers excluded."""
-    max_unclaimed_rounds: int = 16
-    """Backlog of acknowledged, unaggregated tokens, in rounds, past which new steps are refused."""
 
     def __post_init__(self) -> None:
         require_range(
@@ -36,7 +34,6 @@ class ShardSettings:
             "max_in_flight_tokens_per_worker",
             "max_reference_age",
             "keyframe_bytes_per_second",
-            "max_unclaimed_rounds",
             minimum=1,
         )
         require_range(self, "graph_budget_bytes", "reference_budget_bytes", minimum=0)

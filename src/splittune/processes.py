@@ -1,0 +1,25 @@
+"""Facts about the current process, and its ties to its parent."""
+
+import ctypes
+import os
+import signal
+import sys
+
+_PR_SET_PDEATHSIG = 1
+_LIBC = ctypes.CDLL(None)
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
+def exit_with_parent() -> None:
+    """On Linux, have the kernel kill this process when its parent dies, so that no orphan keeps training."""
+    if sys.platform == "linux":
+        _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def release_free_memory() -> None:
+    """Return freed heap memory to the system. With glibc, an idle process otherwise keeps its peak."""
+    if hasattr(_LIBC, "malloc_trim"):
+        _LIBC.malloc_trim(0)
