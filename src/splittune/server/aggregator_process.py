@@ -1,0 +1,36 @@
+"""An aggregator process."""
+
+import signal
+import threading
+
+import numpy as np
+import torch
+
+from splittune.server.aggregator import Aggregator
+from splittune.server.monitoring import collect_process_metrics, serve_monitoring
+from splittune.server.run_directory import RunDirectory
+
+
+def run_aggregator(
+    run: RunDirectory, model_name: str | None = None, monitoring_address: tuple[str, int] | None = None
+) -> None:
+    """Commit rounds until the run is sealed or halted, or until SIGTERM or SIGINT."""
+    torch.set_num_threads(1)
+    spec = run.bundle.inspect_model(model_name)
+    adapter_codec = run.bundle.create_codec(spec).adapters
+
+    def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
+        return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
+
+    aggregator = Aggregator(run.open_ledger(), run.bundle.manifest.settings.training, quantize_phone_adapters)
+    stop = threading.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda number, frame: stop.set())
+
+    def collect_metrics() -> dict[str, float]:
+        return collect_process_metrics() | aggregator.collect_metrics()
+
+    with serve_monitoring(
+        monitoring_address, "aggregator", collect_metrics, lambda: aggregator.has_store_contact
+    ):
+        aggregator.run(stop)

@@ -1,0 +1,46 @@
+"""The choice of a shard for a phone."""
+
+import random
+from collections.abc import Sequence
+
+from splittune.protocol.messages import DiscoverRequest, ShardAddress
+from splittune.store.records import ShardLease
+
+FALLBACK_SHARD_COUNT = 4
+LOAD_PER_REFERRAL = 1.0
+REFERRAL_HALF_LIFE_SECONDS = 1.0
+
+
+class Router:
+    """Keeps a phone on the shard that holds its references, and sends other phones to lightly loaded shards.
+
+    Reported loads lag. So recent referrals count as load, and the choice is the better of two random shards,
+    which keeps a wave of phones from all going to the same one.
+    """
+
+    def __init__(self, random_source: random.Random) -> None:
+        self._random = random_source
+        self._referrals: dict[str, float] = {}
+        self._decay_time = 0.0
+
+    def choose_shards(
+        self, request: DiscoverRequest, leases: Sequence[ShardLease], now: float
+    ) -> list[ShardAddress]:
+        """Return the chosen shard, then fallbacks. Empty if no shard is usable."""
+        usable = [
+            lease for lease in leases if not lease.is_draining and lease.url not in request.unreachable_urls
+        ]
+        if not usable:
+            return []
+        self._random.shuffle(usable)
+        chosen = next((lease for lease in usable if lease.shard_id == request.preferred_shard_id), None)
+        if chosen is None:
+            decay = 0.5 ** (max(0.0, now - self._decay_time) / REFERRAL_HALF_LIFE_SECONDS)
+            self._referrals = {
+                lease.shard_id: self._referrals.get(lease.shard_id, 0.0) * decay for lease in leases
+            }
+            self._decay_time = now
+            chosen = min(usable[:2], key=lambda lease: lease.load + self._referrals[lease.shard_id])
+            self._referrals[chosen.shard_id] += LOAD_PER_REFERRAL
+        fallbacks = [lease for lease in usable if lease is not chosen][:FALLBACK_SHARD_COUNT]
+        return [ShardAddress(lease.shard_id, lease.url) for lease in (chosen, *fallbacks)]

@@ -1,0 +1,85 @@
+"""The directory that `splittune init` writes. Its three parts go to phones, servers and operators."""
+
+import dataclasses
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+
+from splittune.config.store import SQLITE_PREFIX, StoreSettings
+from splittune.errors import ConfigurationError
+from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
+from splittune.store.ledger import Ledger
+
+SERVER_CONFIGURATION_FORMAT_VERSION = 1
+
+
+class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = SERVER_CONFIGURATION_FORMAT_VERSION
+    signing_key: bytes
+    enrolment_secret_hash: str
+    admin_secret_hash: str
+    store: StoreSettings
+
+
+@dataclass(frozen=True)
+class RunDirectory:
+    path: Path
+
+    @property
+    def phone_path(self) -> Path:
+        return self.path / "phone"
+
+    @property
+    def server_configuration_path(self) -> Path:
+        return self.path / "server" / "server.json"
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.path / "server" / "certificate.pem"
+
+    @property
+    def certificate_key_path(self) -> Path:
+        return self.path / "server" / "key.pem"
+
+    @property
+    def admin_secret_path(self) -> Path:
+        return self.path / "admin" / "admin.secret"
+
+    @property
+    def authority_key_path(self) -> Path:
+        return self.path / "admin" / "authority_key.pem"
+
+    @property
+    def is_initialized(self) -> bool:
+        return (self.phone_path / "manifest.json").exists()
+
+    @cached_property
+    def bundle(self) -> PhoneBundle:
+        return read_phone_bundle(self.phone_path)
+
+    @cached_property
+    def server_configuration(self) -> ServerConfiguration:
+        path = self.server_configuration_path
+        try:
+            configuration = msgspec.json.decode(path.read_bytes(), type=ServerConfiguration)
+        except (OSError, msgspec.DecodeError) as error:
+            raise ConfigurationError(
+                f"{self.path} is not a run directory from `splittune init`: {error}"
+            ) from None
+        if configuration.format_version != SERVER_CONFIGURATION_FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format version {configuration.format_version}; upgrade splittune"
+            )
+        return configuration
+
+    def resolve_store(self, settings: StoreSettings) -> StoreSettings:
+        """A relative SQLite path starts at this directory, wherever the directory is moved."""
+        if not settings.url.startswith(SQLITE_PREFIX):
+            return settings
+        path = self.path.resolve() / settings.url.removeprefix(SQLITE_PREFIX)
+        return dataclasses.replace(settings, url=f"{SQLITE_PREFIX}{path}")
+
+    def open_ledger(self) -> Ledger:
+        return Ledger(self.resolve_store(self.server_configuration.store), self.bundle.run_id)

@@ -1,0 +1,275 @@
+"""A shard process: its parts put together, their limits, and its start and stop."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import random
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NoReturn
+
+import torch
+import uvloop
+from aiohttp import web
+
+from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.config.model import ComputeSettings
+from splittune.config.shard import ShardSettings
+from splittune.errors import ConfigurationError, SplittuneError
+from splittune.files import lock_directory
+from splittune.model.parts import ShardModel
+from splittune.processes import count_usable_cores
+from splittune.protocol.messages import StepStage
+from splittune.references.cache import ReferenceCache
+from splittune.server.admission import AdmissionController
+from splittune.server.attempts import AttemptTable
+from splittune.server.certificates import create_server_context
+from splittune.server.credentials import Signer
+from splittune.server.error_audit import ErrorAuditor
+from splittune.server.group_commit import GroupCommitter
+from splittune.server.http_api import HttpApi
+from splittune.server.initialization import parse_shard_url
+from splittune.server.keyframe_budget import KeyframeBudget
+from splittune.server.membership_service import MembershipService
+from splittune.server.monitoring import (
+    METRICS_FILE_NAME,
+    append_metrics,
+    collect_process_metrics,
+    serve_monitoring,
+)
+from splittune.server.routing import Router
+from splittune.server.run_directory import RunDirectory
+from splittune.server.run_tracker import RunTracker
+from splittune.server.step_computation import ComputeResources
+from splittune.server.step_service import StepService
+from splittune.server.store_client import StoreClient
+from splittune.server.update_clipping import UpdateClipper
+from splittune.server.worker_pool import WorkerPool
+from splittune.store.records import ShardLease
+
+MAX_ADMISSION_WAIT_SECONDS = 2.0
+QUEUED_STEPS_PER_WORKER = 3
+"""Steps that may be computed or queued per worker before the shard stops admitting."""
+ACTIVE_PHONE_HEADROOM = 2
+"""A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
+STOP_TIMEOUT_SECONDS = 5.0
+METRICS_INTERVAL_SECONDS = 1.0
+KEEP_ALIVE_SECONDS = 3600.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ShardOptions:
+    url: str
+    """Where phones reach this shard."""
+    directory: Path
+    shard_id: str | None = None
+    """Stays the same across restarts, so that phones return to their references. Default: from `url`."""
+    listen_host: str = "0.0.0.0"
+    listen_port: int | None = None
+    """Default: the port of `url`."""
+    monitoring_address: tuple[str, int] | None = None
+    model_name: str | None = None
+    settings: ShardSettings = field(default_factory=ShardSettings)
+    compute: ComputeSettings = field(default_factory=ComputeSettings)
+    observe_stage: Callable[[StepStage], None] = lambda stage: None
+
+
+def run_shard(run: RunDirectory, options: ShardOptions) -> None:
+    """Serve until SIGTERM or SIGINT, or until the shard is drained."""
+    # Only workers use more than one thread for a tensor operation.
+    torch.set_num_threads(1)
+
+    async def serve() -> None:
+        await Shard(run, options).serve()
+
+    with lock_directory(options.directory):
+        uvloop.run(serve())
+
+
+class Shard:
+    def __init__(self, run: RunDirectory, options: ShardOptions) -> None:
+        self._options, settings, bundle, server = (
+            options,
+            options.settings,
+            run.bundle,
+            run.server_configuration,
+        )
+        self._port = options.listen_port or parse_shard_url(options.url)[1]
+        self._shard_id = options.shard_id or hashlib.sha256(options.url.encode()).hexdigest()[:8]
+        self._ssl_context = create_server_context(run.certificate_path, run.certificate_key_path)
+        self._run_settings = bundle.manifest.settings
+        self._stop_deadline: float | None = None
+        self._metrics: dict[str, float] = {}
+        spec = bundle.inspect_model(options.model_name)
+        signer, store = Signer(server.signing_key, bundle.run_id), StoreClient(run.open_ledger())
+        references = ReferenceCache(options.directory / "references", settings.reference_budget_bytes)
+        tracker = RunTracker(store, self._build_lease, references.delete_phone)
+        worker_count = settings.worker_count or max(1, count_usable_cores() // settings.threads_per_worker)
+        admission = AdmissionController(
+            self._run_settings.training.active_phone_limit, MAX_ADMISSION_WAIT_SECONDS
+        )
+        keyframes = KeyframeBudget(initial_bytes_per_token=count_half_precision_bytes(2, spec.hidden_size))
+        self._steps = StepService(
+            bundle=bundle,
+            settings=settings,
+            hidden_size=spec.hidden_size,
+            signer=signer,
+            store=store,
+            tracker=tracker,
+            attempts=AttemptTable(admission, keyframes),
+            resources=ComputeResources(
+                model=ShardModel(spec, options.compute),
+                codec=bundle.create_codec(spec),
+                phone_value_count=spec.phone_layout.value_count,
+                free_graph_bytes=settings.graph_budget_bytes,
+            ),
+            workers=WorkerPool(worker_count, settings.threads_per_worker),
+            references=references,
+            committer=GroupCommitter(store.ledger, self._shard_id, lambda: tracker.shard_count),
+            auditor=ErrorAuditor(
+                self._run_settings.codec.error_bound, settings.audit_fraction, random.SystemRandom()
+            ),
+            clipper=UpdateClipper(self._run_settings.training.max_update_norm),
+            observe_stage=options.observe_stage,
+        )
+        membership = MembershipService(
+            manifest_digest=bundle.manifest_digest,
+            signer=signer,
+            store=store,
+            tracker=tracker,
+            router=Router(random.Random()),
+            admission=admission,
+            references=references,
+        )
+        self._api = HttpApi(
+            steps=self._steps,
+            membership=membership,
+            enrolment_secret_hash=server.enrolment_secret_hash,
+            admin_secret_hash=server.admin_secret_hash,
+        )
+
+    async def serve(self) -> None:
+        steps, options = self._steps, self._options
+        runner = web.AppRunner(
+            self._api.build_application(),
+            access_log=None,
+            auto_decompress=False,
+            keepalive_timeout=KEEP_ALIVE_SECONDS,
+            shutdown_timeout=1.0,
+        )
+        await runner.setup()
+        try:
+            await web.TCPSite(
+                runner, options.listen_host, self._port, ssl_context=self._ssl_context, backlog=4096
+            ).start()
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot listen on {options.listen_host}:{self._port}: {error.strerror}"
+            ) from None
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, self._request_stop)
+        logger.info(
+            "shard %s serves at %s with %d workers", self._shard_id, options.url, steps.workers.worker_count
+        )
+        coroutines = (
+            steps.tracker.follow_ledger(),
+            steps.committer.run(),
+            steps.attempts.enforce_deadlines(self._update_limits),
+            self._record_metrics(),
+            self._wait_until_stopped(),
+        )
+        with serve_monitoring(
+            options.monitoring_address, "shard", lambda: self._metrics, lambda: steps.tracker.is_current
+        ):
+            done, pending = await asyncio.wait(
+                map(asyncio.create_task, coroutines), return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in pending:
+                task.cancel()
+        append_metrics(options.directory / METRICS_FILE_NAME, self._collect_metrics())
+        await runner.cleanup()
+        with contextlib.suppress(SplittuneError):
+            await asyncio.to_thread(steps.tracker.release_lease, self._shard_id)
+        steps.references.close()
+        done.pop().result()
+        logger.info("shard %s stopped", self._shard_id)
+
+    def _request_stop(self) -> None:
+        self._steps.is_draining = True
+        self._stop_deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+
+    async def _wait_until_stopped(self) -> None:
+        """Return once the shard is draining and has no step left, or at the deadline of a stop request."""
+        while not (self._steps.is_draining and self._steps.attempts.admission.in_flight_token_count == 0):
+            if self._stop_deadline is not None and time.monotonic() > self._stop_deadline:
+                return
+            await asyncio.sleep(0.1)
+
+    def _build_lease(self) -> ShardLease:
+        steps = self._steps
+        load = steps.attempts.admission.active_phone_count / steps.workers.worker_count
+        return ShardLease(
+            shard_id=self._shard_id, url=self._options.url, load=load, is_draining=steps.is_draining
+        )
+
+    def _update_limits(self) -> None:
+        """Derive this shard's share of the fleet-wide limits, and admit less while the workers are behind."""
+        steps, training, settings = self._steps, self._run_settings.training, self._options.settings
+        if not steps.tracker.has_version:
+            return
+        admission, workers, shard_count = steps.attempts.admission, steps.workers, steps.tracker.shard_count
+        steps.is_draining |= any(
+            lease.is_draining for lease in steps.tracker.view.shards if lease.shard_id == self._shard_id
+        )
+        queue_token_count = (
+            QUEUED_STEPS_PER_WORKER * workers.worker_count * self._run_settings.samples.batch_token_count
+        )
+        capacity = min(
+            training.max_in_flight_token_count // shard_count,
+            settings.max_in_flight_tokens_per_worker * workers.worker_count,
+            admission.in_flight_token_count + queue_token_count - workers.pending_token_count,
+        )
+        admission.set_capacity(max(1, capacity))
+        admission.max_active_phones = min(
+            training.active_phone_limit,
+            -(-ACTIVE_PHONE_HEADROOM * training.active_phone_limit // shard_count),
+        )
+        steps.attempts.keyframes.set_share(settings.keyframe_bytes_per_second / shard_count, time.monotonic())
+
+    async def _record_metrics(self) -> NoReturn:
+        while True:
+            self._metrics = self._collect_metrics()
+            await asyncio.to_thread(
+                append_metrics, self._options.directory / METRICS_FILE_NAME, self._metrics
+            )
+            await asyncio.sleep(METRICS_INTERVAL_SECONDS)
+
+    def _collect_metrics(self) -> dict[str, float]:
+        steps, admission = self._steps, self._steps.attempts.admission
+        with steps.resources.lock:
+            compute_counters = dict(steps.resources.counters)
+        return {
+            **collect_process_metrics(),
+            **steps.references.collect_metrics(),
+            **steps.committer.collect_metrics(),
+            **compute_counters,
+            **steps.counters,
+            **self._api.counters,
+            "audits_total": steps.auditor.audit_count,
+            "audit_violations_total": steps.auditor.violation_count,
+            "audit_max_error": steps.auditor.max_error,
+            "clipped_updates_total": steps.clipper.clipped_count,
+            "expired_attempts_total": steps.attempts.expired_count,
+            "active_phones": admission.active_phone_count,
+            "in_flight_tokens": admission.in_flight_token_count,
+            "waiting_steps": admission.waiting_count,
+            "worker_pending_tokens": steps.workers.pending_token_count,
+            "version": steps.tracker.version.number if steps.tracker.has_version else 0,
+            "store_contact": float(steps.tracker.is_current),
+        }
