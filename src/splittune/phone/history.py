@@ -23,10 +23,15 @@ class Event(msgspec.Struct, tag_field="event", kw_only=True, omit_defaults=True)
     downlink_bytes: int = 0
 
 
+class StartEvent(Event, tag="start"):
+    """The phone's process started."""
+
+    format_version: int
+
+
 class JoinEvent(Event, tag="join"):
     """The server reported the phone's progress: all steps before `next_step_index` are acknowledged."""
 
-    format_version: int
     phone_id: str
     batch_count: int
     sample_count: int
@@ -100,7 +105,9 @@ class ExitEvent(Event, tag="exit"):
     is_finished: bool
 
 
-AnyEvent = JoinEvent | GrantEvent | CommitEvent | ReceiptEvent | RefusalEvent | FailureEvent | ExitEvent
+AnyEvent = (
+    StartEvent | JoinEvent | GrantEvent | CommitEvent | ReceiptEvent | RefusalEvent | FailureEvent | ExitEvent
+)
 
 
 class HistoryWriter:
@@ -113,6 +120,7 @@ class HistoryWriter:
         self._link = link
         self._recorded_bytes = (link.uplink_bytes, link.downlink_bytes)
         self._lock = threading.Lock()
+        self.record_event(StartEvent(format_version=HISTORY_FORMAT_VERSION))
 
     def record_event(self, event: Event) -> None:
         with self._lock:

@@ -1,0 +1,28 @@
+"""The model, codec and tokenizer of a run. Simulated phones share one copy."""
+
+from collections.abc import Sequence
+
+from splittune.config.model import ComputeSettings
+from splittune.model.parts import PhoneModel
+from splittune.model.spec import load_tokenizer
+from splittune.phone.dataset import group_samples, tokenize_messages
+from splittune.phone.storage import Batch
+from splittune.phone.transport import create_client_context
+from splittune.protocol.manifest import PhoneBundle
+
+
+class PhoneRuntime:
+    def __init__(
+        self, bundle: PhoneBundle, compute: ComputeSettings | None = None, model_name: str | None = None
+    ) -> None:
+        self.bundle = bundle
+        self.settings = bundle.manifest.settings
+        self.spec = bundle.inspect_model(model_name)
+        self.model = PhoneModel(self.spec, compute or ComputeSettings())
+        self.codec = bundle.create_codec(self.spec)
+        self.ssl_context = create_client_context(bundle.authority_pem)
+        self._tokenizer = load_tokenizer(self.spec)
+
+    def build_batches(self, messages: Sequence[str]) -> list[Batch]:
+        samples = tokenize_messages(messages, self._tokenizer, self.spec, self.settings.samples)
+        return group_samples(samples, self.settings.samples)

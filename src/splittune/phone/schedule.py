@@ -1,0 +1,31 @@
+"""The fixed sequence of a phone's steps."""
+
+import random
+from dataclasses import dataclass
+
+from splittune.phone.dataset import compute_batch_id
+from splittune.phone.storage import Batch, Snapshot
+
+
+@dataclass(frozen=True, kw_only=True)
+class Step:
+    index: int
+    epoch_index: int
+    batch_id: bytes
+    samples: Batch
+
+
+def plan_steps(snapshot: Snapshot, epoch_count: int, seed: int) -> list[Step]:
+    """Visit every batch once per epoch, in an order that depends on `seed` and the epoch."""
+    # The index in the key keeps two batches with equal tokens apart.
+    batches = [
+        (compute_batch_id(snapshot.derive_key(b"batch %d" % index), samples), samples)
+        for index, samples in enumerate(snapshot.batches)
+    ]
+    random_source = random.Random(seed * 2**32 + len(batches))
+    steps: list[Step] = []
+    for epoch_index in range(epoch_count):
+        # Sorting by random() gives the same order in every Python version, which shuffle() does not promise.
+        for batch_id, samples in sorted(batches, key=lambda _: random_source.random()):
+            steps.append(Step(index=len(steps), epoch_index=epoch_index, batch_id=batch_id, samples=samples))
+    return steps

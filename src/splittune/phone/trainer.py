@@ -1,0 +1,297 @@
+"""A phone's whole run: joining, pipelining its steps and recovering from failures."""
+
+import contextlib
+import math
+import random
+import time
+from collections import deque
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import torch
+
+from splittune.config.phone import PhoneSettings
+from splittune.errors import (
+    FrameError,
+    ReferenceMismatchError,
+    RefusalCode,
+    RefusalError,
+    ShardUnreachableError,
+)
+from splittune.files import lock_directory
+from splittune.phone.client import ShardClient
+from splittune.phone.history import (
+    HISTORY_FILE_NAME,
+    ExitEvent,
+    HistoryWriter,
+    JoinEvent,
+    ReceiptEvent,
+)
+from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.schedule import Step, plan_steps
+from splittune.phone.step import Attempt, PhoneHooks, StepRunner
+from splittune.phone.storage import open_snapshot, read_progress, write_progress
+from splittune.phone.transport import Connection, Link
+from splittune.protocol.messages import (
+    EnrolReply,
+    EnrolRequest,
+    JoinReply,
+    JoinRequest,
+    LeaveRequest,
+    Message,
+    Receipt,
+)
+from splittune.references.cache import ReferenceCache
+
+MAX_INVALID_ATTEMPTS = 4
+MAX_BACKOFF_SECONDS = 3.0
+FATAL_CODES = (RefusalCode.UNAUTHORIZED, RefusalCode.LEDGER_ROLLBACK, RefusalCode.TOO_LARGE)
+INVALID_ATTEMPT_CODES = (RefusalCode.MALFORMED, RefusalCode.AUDIT_FAILED, RefusalCode.REFERENCE_MISMATCH)
+REROUTE_CODES = (RefusalCode.STORE_UNAVAILABLE, RefusalCode.SHARD_DRAINING)
+
+
+@dataclass(frozen=True, kw_only=True)
+class PhoneResult:
+    acknowledged_step_count: int
+    planned_step_count: int
+    is_finished: bool
+    """True if nothing is left to do: every step is acknowledged, or the operator closed the run."""
+
+
+def train_phone(
+    runtime: PhoneRuntime,
+    messages: Sequence[str],
+    directory: Path,
+    settings: PhoneSettings | None = None,
+    *,
+    max_epochs: int | None = None,
+    link: Link | None = None,
+    hooks: PhoneHooks | None = None,
+) -> PhoneResult:
+    """Train on one user's `messages` until all epochs, or `max_epochs` more, are acknowledged.
+
+    The first call snapshots the messages into `directory`. Later calls resume from that snapshot.
+    """
+    settings, link, hooks = settings or PhoneSettings(), link or Link(), hooks or PhoneHooks()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
+        with hooks.enter_compute():
+            snapshot = open_snapshot(
+                directory, runtime.bundle.run_id, lambda: runtime.build_batches(messages)
+            )
+        progress = read_progress(directory)
+        history = stack.enter_context(contextlib.closing(HistoryWriter(directory / HISTORY_FILE_NAME, link)))
+        references = ReferenceCache(directory / "references", settings.reference_budget_bytes, time.time)
+        runner = StepRunner(
+            runtime=runtime,
+            snapshot=snapshot,
+            progress=progress,
+            client=stack.enter_context(
+                contextlib.closing(ShardClient(runtime, link, history, progress.shard))
+            ),
+            references=stack.enter_context(contextlib.closing(references)),
+            history=history,
+            hooks=hooks,
+        )
+        return _Trainer(runner, directory, settings).train(max_epochs)
+
+
+class _Trainer:
+    def __init__(self, runner: StepRunner, directory: Path, settings: PhoneSettings) -> None:
+        self._runner, self._client, self._progress = runner, runner.client, runner.progress
+        self._directory = directory
+        self._settings = settings
+        run_settings = runner.runtime.settings
+        self._steps = plan_steps(runner.snapshot, run_settings.training.epochs, run_settings.seed)
+        self._first_attempt_times: dict[int, float] = {}
+        self._needs_shard = self._needs_join = True
+        self._hint_end_time = math.inf
+        # Consecutive failures; an acknowledgement resets them.
+        self._unreachable_count = self._expired_count = self._invalid_count = 0
+
+    def train(self, max_epochs: int | None) -> PhoneResult:
+        end_index, is_closed = None, False
+        while self._steps and not is_closed:
+            try:
+                if self._needs_shard:
+                    self._client.find_shard()
+                    self._progress.shard, self._needs_shard = self._client.shard, False
+                if self._needs_join:
+                    self._join_run()
+                if end_index is None:
+                    batch_count = len(self._runner.snapshot.batches)
+                    epoch_index = self._progress.next_step_index // batch_count
+                    end_index = (
+                        len(self._steps) if max_epochs is None else (epoch_index + max_epochs) * batch_count
+                    )
+                self._run_pipeline(self._steps[self._progress.next_step_index : end_index])
+                break
+            except ShardUnreachableError as error:
+                self._recover_from_silence(error)
+            except RefusalError as refusal:
+                is_closed = refusal.code is RefusalCode.RUN_CLOSED
+                self._recover_from_refusal(refusal)
+            except (FrameError, ReferenceMismatchError) as error:
+                self._recover_from_invalid_attempt(error)
+        step_count = self._progress.next_step_index
+        is_finished = is_closed or step_count >= len(self._steps)
+        self._leave_run(is_finished)
+        return PhoneResult(
+            acknowledged_step_count=step_count, planned_step_count=len(self._steps), is_finished=is_finished
+        )
+
+    def _join_run(self) -> None:
+        """Learn from the server which step is next."""
+        bundle, snapshot, progress = self._runner.runtime.bundle, self._runner.snapshot, self._progress
+        with self._client.borrow_connection() as connection:
+            if progress.enrolment is None:
+                enrol_request = EnrolRequest(snapshot.derive_key(b"enrolment"))
+                progress.enrolment = self._client.send_request(
+                    connection, "enrol", enrol_request, EnrolReply, token=bundle.enrolment_secret
+                )
+            self._client.credential = progress.enrolment.credential
+            request = JoinRequest(bundle.manifest_digest, progress.last_receipt, progress.highest_version)
+            reply = self._client.send_request(connection, "join", request, JoinReply)
+        if reply.last_receipt is not None and reply.last_receipt.step_index in self._first_attempt_times:
+            self._accept_receipt(reply.last_receipt)
+        progress.last_receipt, progress.highest_version = reply.last_receipt, reply.highest_version
+        write_progress(self._directory, progress)
+        self._runner.history.record_event(
+            JoinEvent(
+                phone_id=progress.enrolment.phone_id.hex(),
+                batch_count=len(snapshot.batches),
+                sample_count=sum(map(len, snapshot.batches)),
+                next_step_index=progress.next_step_index,
+                last_attempt_id=reply.last_receipt.attempt_id.hex() if reply.last_receipt else None,
+                version_number=reply.highest_version.number,
+                version_digest=reply.highest_version.digest.hex(),
+            )
+        )
+        self._needs_join = False
+
+    def _run_pipeline(self, steps: Sequence[Step]) -> None:
+        """Admit steps while earlier ones run. They commit in order, so a failure fails all later ones."""
+        in_flight: deque[tuple[Step, Future[Receipt]]] = deque()
+        depth = self._settings.pipeline_depth
+        with ThreadPoolExecutor(
+            depth, initializer=torch.set_num_threads, initargs=(torch.get_num_threads(),)
+        ) as executor:
+            for step in steps:
+                while in_flight and (
+                    len(in_flight) >= depth
+                    or in_flight[0][1].done()
+                    or any(other.batch_id == step.batch_id for other, _ in in_flight)
+                ):
+                    in_flight.popleft()[1].result()
+                try:
+                    future = self._start_step(executor, step, in_flight[-1][1] if in_flight else None)
+                except RefusalError as refusal:
+                    if not in_flight:
+                        raise
+                    self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
+                    # The shard has no spare slot. Waiting for one while holding another could deadlock.
+                    while in_flight:
+                        in_flight.popleft()[1].result()
+                    future = self._start_step(executor, step, None)
+                in_flight.append((step, future))
+            for _, future in in_flight:
+                future.result()
+
+    def _start_step(
+        self, executor: ThreadPoolExecutor, step: Step, previous: Future[Receipt] | None
+    ) -> Future[Receipt]:
+        start_time = time.monotonic()
+        if previous is None:
+            self._first_attempt_times.setdefault(step.index, start_time)
+        with contextlib.ExitStack() as stack:
+            connection = stack.enter_context(self._client.borrow_connection())
+            attempt = self._runner.request_admission(
+                connection,
+                step,
+                is_returning=start_time >= self._hint_end_time,
+                may_wait=previous is None,
+                expired_attempt_count=self._expired_count,
+            )
+            self._hint_end_time = math.inf
+            self._first_attempt_times.setdefault(step.index, start_time)
+            return executor.submit(self._finish_step, stack.pop_all(), connection, attempt, previous)
+
+    def _finish_step(
+        self,
+        stack: contextlib.ExitStack,
+        connection: Connection,
+        attempt: Attempt,
+        previous: Future[Receipt] | None,
+    ) -> Receipt:
+        def wait_for_previous() -> Receipt | None:
+            receipt = self._progress.last_receipt if previous is None else previous.result()
+            # From here until the receipt, only the server knows whether the step is saved.
+            self._needs_join = True
+            return receipt
+
+        with stack:
+            try:
+                receipt = self._runner.run_attempt(connection, attempt, wait_for_previous)
+            except (RefusalError, FrameError, ReferenceMismatchError) as error:
+                if not isinstance(error, RefusalError) or error.code in INVALID_ATTEMPT_CODES:
+                    self._runner.references.discard(self._runner.phone_id, attempt.step.batch_id)
+                connection.close()
+                raise
+        self._accept_receipt(receipt)
+        self._needs_join = False
+        return receipt
+
+    def _accept_receipt(self, receipt: Receipt) -> None:
+        latency_seconds = time.monotonic() - self._first_attempt_times.pop(receipt.step_index)
+        self._runner.history.record_event(
+            ReceiptEvent(
+                step_index=receipt.step_index,
+                attempt_id=receipt.attempt_id.hex(),
+                latency_seconds=round(latency_seconds, 4),
+            )
+        )
+        self._progress.last_receipt = receipt
+        write_progress(self._directory, self._progress)
+        self._unreachable_count = self._expired_count = self._invalid_count = 0
+
+    def _recover_from_silence(self, error: ShardUnreachableError) -> None:
+        timeout_seconds = self._settings.offline_timeout_seconds
+        if time.monotonic() - self._client.last_reply_time > timeout_seconds:
+            raise ShardUnreachableError(
+                f"no shard has replied for offline_timeout_seconds={timeout_seconds:g}: {error}"
+            ) from error
+        self._needs_shard = True
+        time.sleep(random.random() * min(MAX_BACKOFF_SECONDS, 0.2 * 2.0 ** min(self._unreachable_count, 8)))
+        self._unreachable_count += 1
+
+    def _recover_from_refusal(self, refusal: RefusalError) -> None:
+        if refusal.code in FATAL_CODES:
+            raise refusal
+        if refusal.code in INVALID_ATTEMPT_CODES:
+            self._recover_from_invalid_attempt(refusal)
+        self._needs_shard |= refusal.code in REROUTE_CODES
+        self._expired_count += refusal.code is RefusalCode.ATTEMPT_EXPIRED
+        self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
+        time.sleep(refusal.retry_after_seconds)
+
+    def _recover_from_invalid_attempt(self, error: Exception) -> None:
+        self._invalid_count += 1
+        if self._invalid_count >= MAX_INVALID_ATTEMPTS:
+            raise error
+
+    def _leave_run(self, is_finished: bool) -> None:
+        if self._progress.enrolment is not None and not self._needs_shard:
+            # Without this request, the shard frees the phone's resources after a timeout.
+            with (
+                contextlib.suppress(RefusalError, ShardUnreachableError),
+                self._client.borrow_connection() as connection,
+            ):
+                self._client.send_request(
+                    connection, "leave", LeaveRequest(is_finished), Message, is_probe=True
+                )
+            if is_finished:
+                self._runner.references.delete_phone(self._runner.phone_id)
+        self._client.close()
+        self._runner.history.record_event(ExitEvent(is_finished=is_finished))
