@@ -1,0 +1,26 @@
+PYTHON ?= python3
+BIN := .venv/bin
+PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8
+
+.PHONY: install demo test test-replicated-store lint
+
+install: .venv/installed
+
+.venv/installed: pyproject.toml constraints.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev,replicated-store]'
+	touch $@
+
+demo: install
+	$(BIN)/splittune simulate
+
+test: install
+	$(PYTEST) -m 'not replicated_store'
+
+test-replicated-store: install
+	PATH="$(CURDIR)/$(BIN):$$PATH" $(PYTEST) --maxprocesses 3 -m replicated_store
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy

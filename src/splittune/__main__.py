@@ -1,0 +1,3 @@
+from splittune.cli.main import main
+
+main()

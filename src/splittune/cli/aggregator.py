@@ -1,0 +1,16 @@
+"""Turn acknowledged updates into adapter versions. Run two or more."""
+
+import argparse
+
+from splittune.cli import options
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_server_options(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    from splittune.server.aggregator_process import run_aggregator
+    from splittune.server.run_directory import RunDirectory
+
+    run_aggregator(RunDirectory(arguments.run_directory), arguments.model, arguments.metrics)

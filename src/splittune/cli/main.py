@@ -1,0 +1,42 @@
+"""Entry point. Commands import torch only when they run, so that `--help` answers at once."""
+
+import argparse
+import importlib
+import logging
+import signal
+import sys
+from collections.abc import Sequence
+from typing import NoReturn
+
+from splittune.errors import SplittuneError
+
+COMMAND_NAMES = ("simulate", "init", "shard", "aggregator", "phone", "fleet", "admin")
+"""Each has a module with a docstring, `add_arguments(parser)` and `run_command(arguments)`."""
+USAGE_ERROR_STATUS = 2
+INTERRUPTED_STATUS = 130
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="splittune", description="Split federated LoRA fine-tuning.")
+    subparsers = parser.add_subparsers(title="commands", required=True, metavar="COMMAND")
+    for name in COMMAND_NAMES:
+        module = importlib.import_module(f"splittune.cli.{name.replace('-', '_')}")
+        subparser = subparsers.add_parser(name, help=module.__doc__, description=module.__doc__)
+        module.add_arguments(subparser)
+        subparser.set_defaults(run_command=module.run_command)
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> NoReturn:
+    arguments = build_parser().parse_args(argv)
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
+    logging.getLogger("splittune").setLevel(logging.INFO)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        sys.exit(arguments.run_command(arguments))
+    except SplittuneError as error:
+        print(f"splittune: error: {error}", file=sys.stderr)
+        sys.exit(USAGE_ERROR_STATUS)
+    except KeyboardInterrupt:
+        print("splittune: stopped; the same command resumes", file=sys.stderr)
+        sys.exit(INTERRUPTED_STATUS)

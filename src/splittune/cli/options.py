@@ -1,0 +1,122 @@
+"""Options that several commands share."""
+
+import argparse
+import typing
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from splittune.config.codec import CODEC_NAMES
+from splittune.config.simulation import LinkName
+
+if TYPE_CHECKING:
+    from splittune.config.loading import Settings
+
+_SETTING_PREFIX = "setting:"
+_SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
+    "--model": ("model.name", {"help": "hub name or directory of the base model", "metavar": "NAME"}),
+    "--epochs": ("training.epochs", {"type": int, "help": "passes over each phone's samples"}),
+    "--codec": ("codec.name", {"choices": CODEC_NAMES, "help": "compression of the tensors"}),
+    "--error-bound": (
+        "codec.error_bound",
+        {"type": float, "help": "largest relative error of an activation"},
+    ),
+    "--pack": ("samples.pack", {"action": "store_true", "help": "join messages into full-length samples"}),
+    "--seed": ("seed", {"type": int, "help": "seed of the initial adapters and the batch order"}),
+    "--store": (
+        "store.url",
+        {"help": "URL of the store (default: SQLite in the run's directory)", "metavar": "URL"},
+    ),
+    "--phones": (
+        "fleet.phones",
+        {"type": int, "help": "phones to divide the data among (default: one per user)"},
+    ),
+    "--active-phones": ("fleet.active_phones", {"type": int, "help": "phones that run at once"}),
+    "--link": ("fleet.link", {"choices": typing.get_args(LinkName), "help": "link profile of the phones"}),
+    "--shards": ("cluster.shards", {"type": int, "help": "shard processes"}),
+    "--user-column": ("data.user_column", {"help": "column that names the author", "metavar": "NAME"}),
+    "--text-column": ("data.text_column", {"help": "column that holds the message", "metavar": "NAME"}),
+    "--device": ("compute.device", {"help": "cpu, cuda or cuda:INDEX", "metavar": "DEVICE"}),
+    "--workers": (
+        "shard.worker_count",
+        {"type": int, "help": "steps computed at once (default: one per core)"},
+    ),
+    "--planned-tokens": (
+        "training.planned_token_count",
+        {
+            "type": int,
+            "help": "expected tokens of all phones over all epochs; sets the learning-rate schedule",
+        },
+    ),
+    "--active-phone-limit": (
+        "training.active_phone_limit",
+        {"type": int, "help": "phones that may train at once"},
+    ),
+}
+RUN_OPTIONS = ("--model", "--epochs", "--codec", "--error-bound", "--pack", "--seed", "--store")
+FLEET_OPTIONS = ("--phones", "--active-phones", "--link")
+COLUMN_OPTIONS = ("--user-column", "--text-column")
+
+
+def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:
+    """Add `--config`, and the named options, each of which overrides one setting of that file."""
+    for flag in flags:
+        setting_name, keywords = _SETTING_OPTIONS[flag]
+        metavar: dict[str, Any] = {"metavar": "N"} if "type" in keywords else {}
+        parser.add_argument(
+            flag, dest=_SETTING_PREFIX + setting_name, default=argparse.SUPPRESS, **metavar, **keywords
+        )
+    parser.add_argument("--config", type=Path, metavar="FILE", help="TOML file with any other settings")
+
+
+def read_settings(arguments: argparse.Namespace) -> "Settings":
+    from splittune.config.loading import load_settings
+
+    overrides = {
+        name.removeprefix(_SETTING_PREFIX): value
+        for name, value in vars(arguments).items()
+        if name.startswith(_SETTING_PREFIX)
+    }
+    return load_settings(arguments.config, overrides)
+
+
+def add_run_directory_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("run_directory", type=Path, help="directory written by `init` or `simulate`")
+
+
+def add_local_model_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--model", metavar="NAME", help="where this machine has the run's base model")
+
+
+def add_initial_adapter_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--initial-adapter", type=Path, metavar="DIRECTORY", help="PEFT adapter to start from"
+    )
+
+
+def add_server_options(parser: argparse.ArgumentParser) -> None:
+    add_run_directory_argument(parser)
+    add_local_model_option(parser)
+    parser.add_argument(
+        "--metrics",
+        type=_parse_address,
+        metavar="HOST:PORT",
+        help="serve /metrics and /health over plain HTTP",
+    )
+
+
+def add_phone_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("bundle_directory", type=Path, help="the `phone` directory written by `init`")
+    parser.add_argument(
+        "--data", type=Path, required=True, metavar="FILE", help="JSON Lines or CSV of messages"
+    )
+    parser.add_argument(
+        "--state-dir", type=Path, required=True, metavar="DIRECTORY", help="state to resume from"
+    )
+    add_local_model_option(parser)
+
+
+def _parse_address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise argparse.ArgumentTypeError(f"{text!r} is not HOST:PORT")
+    return host, int(port)

@@ -1,0 +1,36 @@
+"""Serve phones: run the blocks after the cut and commit the updates."""
+
+import argparse
+from pathlib import Path
+
+from splittune.cli import options
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_server_options(parser)
+    parser.add_argument("--url", required=True, help="where phones reach this shard: https://HOST:PORT")
+    parser.add_argument("--state-dir", type=Path, required=True, metavar="DIRECTORY", help="for references")
+    parser.add_argument("--id", help="name of the shard (default: derived from the URL)")
+    parser.add_argument("--listen", default="0.0.0.0", metavar="HOST", help="default: %(default)s")
+    parser.add_argument("--listen-port", type=int, metavar="PORT", help="default: the port of the URL")
+    options.add_setting_options(parser, "--device", "--workers")
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    settings = options.read_settings(arguments)
+
+    from splittune.server.run_directory import RunDirectory
+    from splittune.server.shard import ShardOptions, run_shard
+
+    shard_options = ShardOptions(
+        url=arguments.url,
+        directory=arguments.state_dir,
+        shard_id=arguments.id,
+        listen_host=arguments.listen,
+        listen_port=arguments.listen_port,
+        monitoring_address=arguments.metrics,
+        model_name=arguments.model,
+        settings=settings.shard,
+        compute=settings.compute,
+    )
+    run_shard(RunDirectory(arguments.run_directory), shard_options)

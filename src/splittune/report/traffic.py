@@ -1,0 +1,98 @@
+"""Totals of the phones' histories: bytes, latency, errors and refusals."""
+
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from splittune.codec.interface import TensorKind
+from splittune.phone.history import (
+    CommitEvent,
+    GrantEvent,
+    JoinEvent,
+    ReceiptEvent,
+    RefusalEvent,
+    StartEvent,
+    read_history,
+)
+
+
+@dataclass(kw_only=True)
+class TrafficTotals:
+    """Socket bytes cover every attempt and request. Payload bytes cover the attempts that sent a commit."""
+
+    uplink_bytes: int = 0
+    downlink_bytes: int = 0
+    sample_count: int = 0
+    acknowledged_row_count: int = 0
+    max_activation_error: float = 0.0
+    compute_seconds: float = 0.0
+    codec_seconds: float = 0.0
+    phone_bytes: list[int] = field(default_factory=list)
+    latencies_seconds: "array[float]" = field(default_factory=lambda: array("f"))
+    payload_bytes: defaultdict[str, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
+    """By payload name, then epoch index."""
+    refusal_counts: Counter[str] = field(default_factory=Counter)
+    active_intervals: list[list[float]] = field(default_factory=list)
+    """First and last event time of each start of a phone."""
+
+    @property
+    def training_seconds(self) -> float:
+        """Time during which any phone ran, so the pause before a resumption is left out."""
+        total_seconds, covered_until = 0.0, 0.0
+        for start, end in sorted(self.active_intervals):
+            total_seconds += max(0.0, end - max(start, covered_until))
+            covered_until = max(covered_until, end)
+        return total_seconds
+
+    def add_history(self, path: Path) -> None:
+        sample_count = byte_count = sync_bytes = 0
+        row_counts: dict[int, int] = {}
+        acknowledged_step_count = 0
+        for event in read_history(path):
+            self.uplink_bytes += event.uplink_bytes
+            self.downlink_bytes += event.downlink_bytes
+            byte_count += event.uplink_bytes + event.downlink_bytes
+            match event:
+                case StartEvent():
+                    self.active_intervals.append([event.time, event.time])
+                case JoinEvent():
+                    sample_count, acknowledged_step_count = event.sample_count, event.next_step_index
+                case GrantEvent():
+                    sync_bytes += event.sync_bytes
+                case CommitEvent():
+                    self._add_commit(event, sync_bytes)
+                    row_counts[event.step_index], sync_bytes = event.row_count, 0
+                case ReceiptEvent():
+                    self.latencies_seconds.append(event.latency_seconds)
+                    acknowledged_step_count = event.step_index + 1
+                case RefusalEvent():
+                    self.refusal_counts[event.code] += 1
+            if self.active_intervals:
+                self.active_intervals[-1][1] = max(self.active_intervals[-1][1], event.time)
+        self.sample_count += sample_count
+        self.acknowledged_row_count += sum(
+            count for index, count in row_counts.items() if index < acknowledged_step_count
+        )
+        self.phone_bytes.append(byte_count)
+
+    def _add_commit(self, event: CommitEvent, sync_bytes: int) -> None:
+        sizes = {kind.name.lower(): event.frame_bytes[kind] for kind in TensorKind}
+        sizes |= {
+            "adapter_gradient": event.adapter_gradient_bytes,
+            "adapter_sync": sync_bytes,
+            "audit": event.audit_bytes,
+        }
+        for name, byte_count in sizes.items():
+            self.payload_bytes[name][event.epoch_index] += byte_count
+        self.max_activation_error = max(self.max_activation_error, event.activation_error)
+        self.compute_seconds += event.compute_seconds
+        self.codec_seconds += event.codec_seconds
+
+
+def sum_histories(paths: Iterable[Path]) -> TrafficTotals:
+    totals = TrafficTotals()
+    for path in paths:
+        totals.add_history(path)
+    return totals

@@ -1,0 +1,148 @@
+"""Many simulated phones, each a process forked from a parent that has loaded the model."""
+
+import enum
+import gc
+import logging
+import os
+import random
+import signal
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NoReturn
+
+import torch
+
+from splittune.config.phone import PhoneSettings
+from splittune.config.simulation import FleetSettings
+from splittune.errors import SplittuneError
+from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.step import PhoneHooks
+from splittune.phone.trainer import train_phone
+from splittune.processes import count_usable_cores, exit_with_parent, release_free_memory
+from splittune.protocol.messages import StepStage
+from splittune.simulation.compute_slots import ComputeSlots
+from splittune.simulation.link import create_link
+from splittune.simulation.population import Population
+
+MAX_CRASHES_PER_PHONE = 8
+MAX_DROPOUT_STAGE_COUNT = 12
+
+logger = logging.getLogger(__name__)
+
+
+class PhoneExit(enum.IntEnum):
+    FINISHED = 0
+    FAILED = 1
+    SUSPENDED = 10
+    ABANDONED = 11
+
+
+def get_phone_directory(fleet_directory: Path, phone_index: int) -> Path:
+    return fleet_directory / f"{phone_index:06d}"
+
+
+class Fleet:
+    """The process must have started no thread, and must use torch with one thread only."""
+
+    def __init__(
+        self,
+        runtime: PhoneRuntime,
+        population: Population,
+        directory: Path,
+        settings: FleetSettings,
+        phone_settings: PhoneSettings,
+    ) -> None:
+        self._runtime = runtime
+        self._population = population
+        self._directory = directory
+        self._settings = settings
+        self._phone_settings = phone_settings
+        self._slots = ComputeSlots(directory / "slots", settings.compute_slots or count_usable_cores())
+
+    def run_phones(self, phone_indexes: Sequence[int]) -> Counter[PhoneExit]:
+        """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
+        self._prepare_fork()
+        pending, running = deque(phone_indexes), dict[int, int]()
+        outcomes, crash_counts = Counter[PhoneExit](), Counter[int]()
+        try:
+            while pending or running:
+                while pending and len(running) < self._settings.active_phones:
+                    phone_index = pending.popleft()
+                    running[os.fork() or self._run_child(phone_index)] = phone_index
+                process_id, status = os.wait()
+                phone_index, exit_code = running.pop(process_id), os.waitstatus_to_exitcode(status)
+                crash_counts[phone_index] += exit_code < 0
+                if exit_code == PhoneExit.FAILED or crash_counts[phone_index] > MAX_CRASHES_PER_PHONE:
+                    raise SplittuneError(f"phone {phone_index} failed with exit status {exit_code}")
+                if exit_code < 0 or exit_code == PhoneExit.SUSPENDED:
+                    pending.append(phone_index)
+                else:
+                    outcomes[PhoneExit(exit_code)] += 1
+        finally:
+            for process_id in running:
+                os.kill(process_id, signal.SIGKILL)
+            for process_id in running:
+                os.waitpid(process_id, 0)
+        return outcomes
+
+    def _prepare_fork(self) -> None:
+        """Do once what every phone would otherwise do in private memory."""
+        # The first backward pass imports this module, and sympy with it.
+        import torch.fx.experimental.symbolic_shapes  # noqa: F401
+
+        gc.collect()
+        gc.freeze()
+        release_free_memory()
+
+    def _run_child(self, phone_index: int) -> NoReturn:
+        outcome = PhoneExit.FAILED
+        try:
+            exit_with_parent()
+            for signal_number in (signal.SIGINT, signal.SIGTERM):
+                signal.signal(signal_number, signal.SIG_DFL)
+            torch.set_num_threads(1)
+            outcome = self._run_phone(phone_index)
+        except SplittuneError as error:
+            logger.error("phone %d: %s", phone_index, error)
+        except BaseException:
+            logger.exception("phone %d failed", phone_index)
+        finally:
+            os._exit(outcome)
+
+    def _run_phone(self, phone_index: int) -> PhoneExit:
+        directory = get_phone_directory(self._directory, phone_index)
+        random_source = random.Random(f"{self._runtime.settings.seed} {phone_index}")
+        result = train_phone(
+            self._runtime,
+            self._population.get_messages(phone_index),
+            directory,
+            self._phone_settings,
+            max_epochs=self._settings.epochs_per_launch,
+            hooks=PhoneHooks(
+                enter_compute=self._slots.hold_slot,
+                observe_stage=self._plan_dropout(directory, random_source),
+            ),
+            link=create_link(self._settings.link, random_source),
+        )
+        return PhoneExit.FINISHED if result.is_finished else PhoneExit.SUSPENDED
+
+    def _plan_dropout(self, directory: Path, random_source: random.Random) -> Callable[[StepStage], None]:
+        """Return a stage observer that ends the process in the middle of a step, if this phone drops out."""
+        drops_out = random_source.random() < self._settings.dropout_fraction
+        abandons = random_source.random() < self._settings.abandon_fraction
+        remaining_stage_count = random_source.randrange(MAX_DROPOUT_STAGE_COUNT)
+        marker_path = directory / "dropped_out"
+        if marker_path.exists():
+            if abandons:
+                os._exit(PhoneExit.ABANDONED)
+            drops_out = False
+
+        def observe_stage(stage: StepStage) -> None:
+            nonlocal remaining_stage_count
+            remaining_stage_count -= 1
+            if drops_out and remaining_stage_count < 0:
+                marker_path.touch()
+                os._exit(PhoneExit.SUSPENDED)
+
+        return observe_stage

@@ -1,0 +1,86 @@
+"""The shard, aggregator and fleet processes of a run on one machine."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from splittune.errors import SplittuneError
+from splittune.processes import exit_with_parent
+
+LOOPBACK_HOST = "127.0.0.1"
+MAX_RESTARTS = 5
+STOP_TIMEOUT_SECONDS = 15.0
+
+
+def allocate_shard_urls(shard_count: int) -> list[str]:
+    """Return loopback URLs on ports that are free now."""
+    with contextlib.ExitStack() as stack:
+        listeners = [
+            stack.enter_context(socket.create_server((LOOPBACK_HOST, 0))) for _ in range(shard_count)
+        ]
+        return [f"https://{LOOPBACK_HOST}:{listener.getsockname()[1]}" for listener in listeners]
+
+
+class LocalCluster:
+    """Runs `splittune` commands as child processes, each with a log file, and stops them all on exit."""
+
+    def __init__(self, log_directory: Path) -> None:
+        log_directory.mkdir(parents=True, exist_ok=True)
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._log_directory = log_directory
+        self._arguments: dict[str, Sequence[object]] = {}
+        self._restart_counts = Counter[str]()
+
+    def __enter__(self) -> "LocalCluster":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for process in self.processes.values():
+            process.terminate()
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        try:
+            for process in self.processes.values():
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(max(0.0, deadline - time.monotonic()))
+        finally:
+            for process in self.processes.values():
+                process.kill()
+                process.wait()
+
+    def start_process(self, name: str, arguments: Sequence[object]) -> None:
+        self._arguments[name] = arguments
+        with self._get_log_path(name).open("ab") as log_file:
+            self.processes[name] = subprocess.Popen(
+                [sys.executable, "-m", "splittune", *map(str, arguments)],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=subprocess.STDOUT,
+                env=os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
+                # Ctrl-C then reaches only the parent, which stops its children.
+                start_new_session=True,
+                preexec_fn=exit_with_parent,
+            )
+
+    def supervise_processes(self) -> None:
+        """Restart processes that a signal killed. Raise if one reported an error."""
+        for name, process in self.processes.items():
+            exit_code = process.poll()
+            if exit_code is None or exit_code == 0:
+                continue
+            self._restart_counts[name] += 1
+            if exit_code > 0 or self._restart_counts[name] > MAX_RESTARTS:
+                log_path = self._get_log_path(name)
+                last_lines = "\n".join(log_path.read_text(errors="replace").splitlines()[-3:])
+                raise SplittuneError(
+                    f"{name} exited with status {exit_code}. The end of {log_path}:\n{last_lines}"
+                )
+            self.start_process(name, self._arguments[name])
+
+    def _get_log_path(self, name: str) -> Path:
+        return self._log_directory / f"{name}.log"

@@ -1,0 +1,98 @@
+"""What a simulation does before any process starts: check its inputs, and create or reopen the run."""
+
+import dataclasses
+import hashlib
+import json
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+from splittune.config.loading import Settings, build_settings, flatten_settings
+from splittune.errors import ConfigurationError, DataError
+from splittune.files import replace_file
+from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.phone.dataset import tokenize_messages
+from splittune.protocol.manifest import write_phone_bundle
+from splittune.server.initialization import initialize_run
+from splittune.server.run_directory import RunDirectory
+from splittune.simulation.population import Population
+
+SIMULATION_FORMAT_VERSION = 1
+MAX_COUNTED_LOAD_TEST_PHONES = 1000
+"""The tokens of a larger load-test fleet are extrapolated from this many phones."""
+
+
+def count_training_tokens(population: Population, spec: ModelSpec, settings: Settings) -> int:
+    """Return the tokens of one epoch of all phones."""
+    tokenizer, counted_phone_count = load_tokenizer(spec), population.phone_count
+    if settings.fleet.mean_messages_per_phone is not None:
+        counted_phone_count = min(counted_phone_count, MAX_COUNTED_LOAD_TEST_PHONES)
+    token_count = sum(
+        len(sample) - 1
+        for index in range(counted_phone_count)
+        for sample in tokenize_messages(population.get_messages(index), tokenizer, spec, settings.samples)
+    )
+    if token_count == 0:
+        raise DataError("the training data has no usable samples: no message has a token")
+    return token_count * population.phone_count // counted_phone_count
+
+
+def plan_training(settings: Settings, population: Population, spec: ModelSpec) -> Settings:
+    """Fill in the training settings that follow from the data and the fleet."""
+    return build_settings(
+        {
+            "training.planned_token_count": count_training_tokens(population, spec, settings)
+            * settings.training.epochs,
+            "training.active_phone_limit": min(settings.fleet.active_phones, population.phone_count),
+        },
+        settings,
+    )
+
+
+def open_run(
+    directory: Path,
+    settings: Settings,
+    messages: Mapping[str, list[str]],
+    *,
+    shard_urls: Sequence[str],
+    initial_adapter: Path | None,
+    on_progress: Callable[[str, float], None],
+) -> RunDirectory:
+    """Create the run, or reopen it if everything that determines its result is unchanged."""
+    run, identity_path = RunDirectory(directory), directory / "simulation.json"
+    identity = {
+        "format_version": SIMULATION_FORMAT_VERSION,
+        "the training data's digest": hashlib.sha256(
+            json.dumps(list(messages.values())).encode()
+        ).hexdigest(),
+        "fleet.phones": settings.fleet.phones or len(messages),
+        "fleet.mean_messages_per_phone": settings.fleet.mean_messages_per_phone,
+        "the initial adapter": initial_adapter and str(initial_adapter.resolve()),
+    }
+    if not run.is_initialized:
+        replace_file(identity_path, json.dumps(identity, indent=2).encode())
+        return initialize_run(
+            directory,
+            settings.get_run_settings(),
+            settings.store,
+            shard_urls=shard_urls,
+            initial_adapter=initial_adapter,
+            on_progress=on_progress,
+        )
+    if not identity_path.exists():
+        raise ConfigurationError(
+            f"{directory} holds a run from `splittune init`; choose another output directory"
+        )
+    stored = json.loads(identity_path.read_text()) | flatten_settings(run.bundle.manifest.settings)
+    for name, value in (identity | flatten_settings(settings.get_run_settings())).items():
+        if stored[name] != value:
+            raise ConfigurationError(
+                f"{name} is {value!r}, but the run in {directory} was created with {stored[name]!r}; "
+                "repeat the original command to resume it, or choose another output directory"
+            )
+    if settings.store.url != run.server_configuration.store.url:
+        raise ConfigurationError(
+            f"the run in {directory} was created with another store; repeat the original --store"
+        )
+    run.bundle.inspect_model()
+    write_phone_bundle(dataclasses.replace(run.bundle, shard_urls=tuple(shard_urls)), run.phone_path)
+    return RunDirectory(directory)

@@ -1,0 +1,117 @@
+"""The main job on one machine: start the cluster, train, export and evaluate."""
+
+import contextlib
+import json
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from splittune.config.loading import Settings, build_settings, format_settings
+from splittune.errors import LedgerRollbackError, StoreUnavailableError
+from splittune.files import lock_directory, replace_file
+from splittune.model.spec import inspect_model
+from splittune.phone.data_file import hold_out_users, read_messages
+from splittune.processes import count_usable_cores
+from splittune.report.results import build_evaluation_batches, write_results
+from splittune.report.summary import Summary
+from splittune.server.run_directory import RunDirectory
+from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, allocate_shard_urls
+from splittune.simulation.population import Population
+from splittune.simulation.preparation import open_run, plan_training
+from splittune.simulation.progress import ProgressObserver
+from splittune.store.ledger import Ledger
+from splittune.store.records import RunState
+
+POLL_SECONDS = 0.2
+HOLD_OUT_SEED = 0
+"""Fixed, so that runs with different seeds are evaluated on the same users."""
+
+
+def simulate(
+    data: Path,
+    output_directory: Path,
+    settings: Settings | None = None,
+    *,
+    evaluation_data: Path | None = None,
+    initial_adapter: Path | None = None,
+    observer: ProgressObserver | None = None,
+) -> Summary:
+    """Run a federated training on this machine, or resume the one in `output_directory`.
+
+    Without `evaluation_data`, a tenth of the users is held out of training.
+    """
+    settings, observer = settings or Settings(), observer or ProgressObserver()
+    messages = read_messages(data, settings.data)
+    if evaluation_data is None:
+        messages, held_out = hold_out_users(messages, HOLD_OUT_SEED)
+    else:
+        held_out = read_messages(evaluation_data, settings.data)
+    population = Population(messages, settings.fleet)
+    spec = inspect_model(settings.model)
+    settings = plan_training(settings, population, spec)
+    evaluation_batches = build_evaluation_batches(held_out, spec, settings.samples)
+
+    with lock_directory(output_directory):
+        shard_urls = allocate_shard_urls(settings.cluster.shards)
+        run = open_run(
+            output_directory,
+            settings,
+            messages,
+            shard_urls=shard_urls,
+            initial_adapter=initial_adapter,
+            on_progress=observer.report_task,
+        )
+        with contextlib.closing(run.open_ledger()) as ledger:
+            if ledger.read_status().state is not RunState.SEALED:
+                with LocalCluster(output_directory / "logs") as cluster:
+                    _start_processes(cluster, run, settings, messages, shard_urls)
+                    _supervise_training(cluster, run, ledger, population.phone_count, observer)
+        return write_results(run, evaluation_batches, observer.report_task)
+
+
+def _start_processes(
+    cluster: LocalCluster,
+    run: RunDirectory,
+    settings: Settings,
+    messages: Mapping[str, list[str]],
+    shard_urls: Sequence[str],
+) -> None:
+    thread_count = len(shard_urls) * settings.shard.threads_per_worker
+    worker_count = settings.shard.worker_count or max(1, count_usable_cores() // thread_count)
+    overrides = {"shard.worker_count": worker_count, "data.user_column": "user", "data.text_column": "text"}
+    settings_path, fleet_directory = run.path / "settings.toml", run.path / "phones"
+    replace_file(settings_path, format_settings(build_settings(overrides, settings)).encode())
+    fleet_directory.mkdir(exist_ok=True)
+    lines = (
+        json.dumps({"user": user, "text": text}) + "\n" for user, texts in messages.items() for text in texts
+    )
+    replace_file(fleet_directory / "messages.jsonl", "".join(lines).encode())
+
+    for index, url in enumerate(shard_urls):
+        name = f"shard-{index}"
+        options = ["--url", url, "--id", name, "--listen", LOOPBACK_HOST, "--config", settings_path]
+        cluster.start_process(name, ["shard", run.path, "--state-dir", run.path / "shards" / name, *options])
+    for index in range(settings.cluster.aggregators):
+        cluster.start_process(f"aggregator-{index}", ["aggregator", run.path])
+    options = ["--data", fleet_directory / "messages.jsonl", "--config", settings_path]
+    cluster.start_process("fleet", ["fleet", run.phone_path, "--state-dir", fleet_directory, *options])
+
+
+def _supervise_training(
+    cluster: LocalCluster, run: RunDirectory, ledger: Ledger, phone_count: int, observer: ProgressObserver
+) -> None:
+    """Return once the fleet has finished and the run is sealed."""
+    while True:
+        # A store that fails over is unavailable for a while; the other processes wait for it too.
+        with contextlib.suppress(StoreUnavailableError):
+            status = ledger.read_status()
+            observer.report_training(run, status, phone_count)
+            if status.state is RunState.HALTED:
+                raise LedgerRollbackError(f"ledger_rollback: {status.halt_reason}")
+            if cluster.processes["fleet"].poll() == 0:
+                if status.state is RunState.SEALED:
+                    return
+                if status.state is not RunState.DRAINING:
+                    ledger.set_run_state(RunState.DRAINING)
+        cluster.supervise_processes()
+        time.sleep(POLL_SECONDS)
