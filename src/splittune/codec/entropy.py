@@ -79,6 +79,11 @@ def _partition_symbols(
     return _Partition(np.argsort(keys, kind="stable"), runs, int(ranks[-1]) + 1)
 
 
+def _extend_checksum(checksum: int, values: np.ndarray) -> int:
+    """Add the CRC-32 of the int32 `values`."""
+    return (checksum + zlib.crc32(np.ascontiguousarray(values, "<i4").data)) % _CHECKSUM_RANGE
+
+
 def _compute_signs(dither: np.ndarray) -> np.ndarray:
     return (dither >> 7) | 1
 
@@ -118,7 +123,9 @@ class SymbolWriter:
     def write_uniform(self, values: np.ndarray | int, value_range: int) -> None:
         """Write integers from 0 to `value_range - 1`, which is below 2**24, as equally likely."""
         if value_range > 1:
-            self._operations.append((np.asarray(values, np.int32).ravel(), _Uniform(value_range)))
+            values = np.array(values, np.int32).ravel()
+            self._checksum = _extend_checksum(self._checksum, values)
+            self._operations.append((values, _Uniform(value_range)))
 
     def write(
         self, symbols: np.ndarray, contexts: np.ndarray | None = None, dither: np.ndarray | None = None
@@ -134,7 +141,7 @@ class SymbolWriter:
             raise FrameError(f"a symbol is not finite or its magnitude exceeds {MAX_MAGNITUDE}")
         partition = _partition_symbols(symbols.shape, contexts, dither)
         symbols = symbols.astype(np.int32, copy=False)
-        self._checksum = zlib.crc32(np.ascontiguousarray(symbols).data, self._checksum)
+        self._checksum = _extend_checksum(self._checksum, symbols)
         if dither is not None:
             symbols = symbols * _compute_signs(dither)
         tokens, low_bits, widths = _tokenize(symbols.ravel())
@@ -169,7 +176,7 @@ class SymbolWriter:
 
     def finish(self) -> bytes:
         coder = constriction.stream.stack.AnsCoder()
-        coder.encode_reverse(self._checksum % _CHECKSUM_RANGE, _Uniform(_CHECKSUM_RANGE))
+        coder.encode_reverse(self._checksum, _Uniform(_CHECKSUM_RANGE))
         for operation in reversed(self._operations):
             coder.encode_reverse(*operation)
         return coder.get_compressed().astype("<u4").tobytes().rstrip(b"\0")
@@ -196,7 +203,9 @@ class SymbolReader:
     def read_uniform(self, count: int, value_range: int) -> np.ndarray:
         if value_range == 1:
             return np.zeros(count, np.int32)
-        return self._coder.decode(_Uniform(value_range), count)
+        values = self._coder.decode(_Uniform(value_range), count)
+        self._checksum = _extend_checksum(self._checksum, values)
+        return values
 
     def read(
         self, shape: tuple[int, ...], contexts: np.ndarray | None = None, dither: np.ndarray | None = None
@@ -218,7 +227,7 @@ class SymbolReader:
         symbols = self._read_low_bits(tokens).reshape(shape)
         if dither is not None:
             symbols *= _compute_signs(dither)
-        self._checksum = zlib.crc32(symbols.data, self._checksum)
+        self._checksum = _extend_checksum(self._checksum, symbols)
         return symbols
 
     def read_matrix(self, shape: tuple[int, int], dither: np.ndarray | None = None) -> np.ndarray:
@@ -231,8 +240,8 @@ class SymbolReader:
         return self.read(shape, _combine_classes(*classes), dither)
 
     def finish(self) -> None:
-        checksum = self.read_uniform(1, _CHECKSUM_RANGE)[0]
-        if checksum != self._checksum % _CHECKSUM_RANGE or not self._coder.is_empty():
+        checksum = self._coder.decode(_Uniform(_CHECKSUM_RANGE))
+        if checksum != self._checksum or not self._coder.is_empty():
             raise FrameError("the decoded symbols do not match the stream's checksum or length")
 
     def _read_low_bits(self, tokens: np.ndarray) -> np.ndarray:

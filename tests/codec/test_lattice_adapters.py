@@ -1,0 +1,140 @@
+import contextlib
+import math
+
+import numpy as np
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.frames import AdapterKind, build_frame, open_frame
+from splittune.codec.lattice_adapters import LatticeAdapterCodec
+from splittune.codec.unbiased import read_unbiased, write_unbiased
+from splittune.errors import FrameError
+
+SHAPES = ((4, 48), (100, 4))
+VALUE_COUNT = 4 * 48 + 100 * 4
+SEEDED = settings(derandomize=True, deadline=None, database=None)
+
+
+def draw_vector(seed, length=VALUE_COUNT):
+    return torch.from_numpy(np.random.default_rng(seed).standard_normal(length, np.float32))
+
+
+def assert_unbiased(draws, expected):
+    """The mean's squared error is the noise divided by the draw count, and the gain along `expected` is 1."""
+    errors = torch.stack(draws).double() - expected
+    noise_energy = errors.square().sum(dim=1).mean()
+    assert errors.mean(dim=0).square().sum() < 1.4 * noise_energy / len(draws)
+    assert abs(errors.mean(dim=0) @ expected.double()) < 0.005 * expected.square().sum()
+
+
+@pytest.mark.parametrize("noise_ratio", [0.2, 4])
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_vector_is_unbiased_with_the_requested_noise(noise_ratio, is_sparse):
+    vector = draw_vector(0, 500) * (torch.arange(500) < 2 if is_sparse else 1)
+    random_generator = np.random.default_rng(1)
+    draws = []
+    for _ in range(1000):
+        writer, seed = SymbolWriter(), random_generator.bytes(8)
+        write_unbiased(writer, vector, noise_ratio, seed, random_generator)
+        draws.append(read_unbiased(SymbolReader(writer.finish()), 500, seed))
+    assert_unbiased(draws, vector)
+    noise_energy = (torch.stack(draws) - vector).square().sum(dim=1).mean()
+    assert noise_energy / vector.square().sum() == pytest.approx(noise_ratio, rel=0.1)
+
+
+def test_gradient_is_unbiased():
+    codec, random_generator = LatticeAdapterCodec(SHAPES, gradient_noise_ratio=1), np.random.default_rng(0)
+    gradient = draw_vector(0) + 2 * draw_vector(1, VALUE_COUNT // 4).repeat_interleave(4)
+    draws = [codec.decode_gradient(codec.encode_gradient(gradient, random_generator)) for _ in range(400)]
+    assert_unbiased(draws, gradient)
+
+
+def test_gradient_noise_follows_each_block_and_correlation_saves_bits():
+    codec, random_generator = LatticeAdapterCodec(((8, 64), (2048, 8)), 0.2), np.random.default_rng(0)
+    up_matrix = draw_vector(0, (2048, 2)) @ draw_vector(1, (2, 8)) + 0.1 * draw_vector(2, (2048, 8))
+    up_matrix[:1024] *= 1e-6
+    frame = codec.encode_gradient(torch.cat([torch.zeros(512), up_matrix.flatten()]), random_generator)
+    decoded = codec.decode_gradient(frame)
+    assert not decoded[:512].any()
+    assert (decoded[512:].view(2048, 8) - up_matrix)[:1024].norm() < 0.6 * up_matrix[:1024].norm()
+    assert 8 * len(frame) / up_matrix.numel() < 0.8
+
+
+@SEEDED
+@given(
+    rank=st.sampled_from([1, 2, 8]),
+    length=st.sampled_from([1, 5, 70]),
+    scale=st.sampled_from([0, 1e-30, 1, 1e30]),
+    density=st.sampled_from([0.02, 1]),
+)
+def test_gradient_of_any_shape_and_scale_keeps_its_direction(rank, length, scale, density):
+    codec, random_generator = (
+        LatticeAdapterCodec(((rank, length), (length, rank)), 0.1),
+        np.random.default_rng(0),
+    )
+    mask = torch.from_numpy(random_generator.random(2 * rank * length) < density)
+    gradient = draw_vector(0, 2 * rank * length) * scale * mask
+    decoded = codec.decode_gradient(codec.encode_gradient(gradient, random_generator))
+    assert (decoded - gradient).double().norm() <= gradient.double().norm()
+
+
+@SEEDED
+@given(st.lists(st.sampled_from([0, 1e-12, 1e-3, 0.7, 1, 1.1, 3, 1e9]), min_size=1, max_size=5))
+def test_sync_is_exact_from_every_older_version(scales):
+    codec, versions = LatticeAdapterCodec(SHAPES, weight_error=0.1), [None]
+    for index, scale in enumerate(scales):
+        weights = scale * (draw_vector(0) + 0.2 * draw_vector(index + 1))
+        canonical = codec.quantize(weights, versions[-1])
+        assert (codec.dequantize(canonical) - weights).norm() <= 0.2 * weights.norm()
+        versions.append(canonical)
+        for base in versions:
+            assert codec.decode_sync(codec.encode_sync(canonical, base), base) == canonical
+
+
+def test_changes_below_one_step_accumulate_and_sync_cheaply():
+    codec, weights = LatticeAdapterCodec(SHAPES, weight_error=0.1), draw_vector(0)
+    canonical = codec.quantize(weights, None)
+    for _ in range(100):
+        weights = weights + 0.005 * draw_vector(1)
+        previous, canonical = canonical, codec.quantize(weights, canonical)
+    assert (codec.dequantize(canonical) - weights).norm() < 0.17 * weights.norm()
+    assert len(codec.encode_sync(canonical, previous)) < len(codec.encode_sync(canonical, None)) / 5
+
+
+def test_sync_against_another_base_is_refused():
+    codec = LatticeAdapterCodec(SHAPES)
+    first, second, third = (codec.quantize(draw_vector(seed), None) for seed in range(3))
+    with pytest.raises(FrameError, match="another base"):
+        codec.decode_sync(codec.encode_sync(third, second), first)
+
+
+def test_non_finite_input_is_refused():
+    codec, vector = LatticeAdapterCodec(SHAPES), torch.full((VALUE_COUNT,), math.nan)
+    with pytest.raises(FrameError):
+        codec.encode_gradient(vector, np.random.default_rng(0))
+    with pytest.raises(FrameError):
+        codec.quantize(vector, None)
+
+
+def test_corrupted_payloads_give_a_finite_vector_or_a_frame_error():
+    codec = LatticeAdapterCodec(SHAPES)
+    gradient_frame = codec.encode_gradient(draw_vector(0), np.random.default_rng(0))
+    sync_frame = codec.encode_sync(codec.quantize(draw_vector(0), None), None)
+    for kind, frame, decode in [
+        (AdapterKind.ADAPTER_GRADIENT, gradient_frame, codec.decode_gradient),
+        (
+            AdapterKind.ADAPTER_SYNC,
+            sync_frame,
+            lambda frame: codec.dequantize(codec.decode_sync(frame, None)),
+        ),
+    ]:
+        payload = open_frame(frame, kind)[1]
+        for index in range(len(payload)):
+            with pytest.raises(FrameError):
+                decode(build_frame(kind, payload[:index]))
+            flipped = payload[:index] + bytes([payload[index] ^ 0x40]) + payload[index + 1 :]
+            with contextlib.suppress(FrameError):
+                assert decode(build_frame(kind, flipped)).isfinite().all()

@@ -1,0 +1,81 @@
+import math
+
+import numpy as np
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from splittune.codec.error_bound import compute_sample_errors
+from splittune.codec.frames import build_frame, get_max_frame_bytes
+from splittune.codec.half_precision import decode_half_precision, encode_half_precision
+from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.codec.uncompressed import HalfPrecisionAdapterCodec, UncompressedCodec
+from splittune.errors import FrameError
+from splittune.model.batch import BatchLayout
+
+LAYOUT = BatchLayout((1, 2))
+
+
+def open_step():
+    context = StepContext(
+        layout=LAYOUT, reference=Reference(), epoch_index=0, random_generator=np.random.default_rng(0)
+    )
+    return UncompressedCodec(hidden_size=8, adapter_value_count=4).open_step(context)
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=300)
+@given(arrays(np.float32, (3, 4), elements=st.floats(width=32, allow_nan=False, allow_infinity=False)))
+def test_every_finite_row_keeps_11_bits(values):
+    decoded = decode_half_precision(encode_half_precision(torch.from_numpy(values)), 3, 4).double().numpy()
+    row_norms = np.linalg.norm(values.astype(np.float64), axis=1)
+    assert (np.linalg.norm(decoded - values, axis=1) <= 2**-11 * row_norms).all()
+
+
+def test_step_reports_the_activation_error_and_keeps_no_reference():
+    tensor = torch.randn(4, 8, generator=torch.Generator().manual_seed(0))
+    encoder = open_step()
+    frame = encoder.encode(TensorKind.CUT_ACTIVATION, tensor)
+    errors = compute_sample_errors(open_step().decode(TensorKind.CUT_ACTIVATION, frame), tensor, LAYOUT)
+    assert 0 < errors.max() == encoder.max_activation_error
+    assert len(frame) == 5 + 4 + 2 * 4 * 8 <= get_max_frame_bytes(4, 8)
+    assert encoder.build_link() is None
+
+
+@pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
+def test_non_finite_values_are_refused_on_both_sides(value):
+    tensor = torch.ones(4, 8)
+    tensor[2, 3] = value
+    with pytest.raises(FrameError):
+        open_step().encode(TensorKind.CUT_GRADIENT, tensor)
+    frame = build_frame(TensorKind.CUT_GRADIENT, bytes(4) + tensor.half().numpy().tobytes())
+    with pytest.raises(FrameError):
+        open_step().decode(TensorKind.CUT_GRADIENT, frame)
+
+
+def test_payload_of_another_shape_is_refused():
+    frame = build_frame(TensorKind.CUT_GRADIENT, encode_half_precision(torch.ones(5, 8)))
+    with pytest.raises(FrameError, match=r"shape \[4, 8\]"):
+        open_step().decode(TensorKind.CUT_GRADIENT, frame)
+
+
+def test_sample_errors_exclude_bos_and_handle_zero_samples():
+    original = torch.tensor([[1000.0], [0.0], [3.0], [4.0]])
+    assert compute_sample_errors(torch.tensor([[0.0], [0.0], [3.0], [5.0]]), original, LAYOUT).tolist() == [
+        0,
+        0.2,
+    ]
+    decoded = torch.tensor([[0.0], [1e-30], [math.nan], [4.0]])
+    assert compute_sample_errors(decoded, original, LAYOUT).tolist() == [math.inf, math.inf]
+
+
+def test_adapter_sync_is_empty_only_for_an_unchanged_version():
+    codec = HalfPrecisionAdapterCodec(100)
+    old, new = codec.quantize(torch.ones(100), None), codec.quantize(torch.arange(100.0), None)
+    assert codec.dequantize(codec.decode_sync(codec.encode_sync(new, old), old)).tolist() == list(range(100))
+    empty_frame = codec.encode_sync(new, new)
+    assert len(empty_frame) == 5
+    assert codec.decode_sync(empty_frame, new) == new
+    with pytest.raises(FrameError):
+        codec.decode_sync(empty_frame, None)
