@@ -73,12 +73,13 @@ class MemberSettings:
     def __post_init__(self) -> None:
         if len(self.peers) != MEMBER_COUNT - 1 or len(set(self.members)) != MEMBER_COUNT:
             raise ConfigurationError(
-                f"peers is [{', '.join(map(str, self.peers))}]; it must name two members other than {self.address}"
+                f"peers is [{', '.join(map(str, self.peers))}]; "
+                f"it must name two members other than {self.address}"
             )
         if len(self.secret) < MIN_SECRET_LENGTH:
             raise ConfigurationError(
-                f"secret has {len(self.secret)} characters; it needs at least {MIN_SECRET_LENGTH} random ones, "
-                "for example from `openssl rand -hex 32`"
+                f"secret has {len(self.secret)} characters; it needs at least {MIN_SECRET_LENGTH} "
+                "random ones, for example from `openssl rand -hex 32`"
             )
 
     @property

@@ -30,6 +30,9 @@ from splittune.replication.processes import (
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_SECONDS = 20.0
+# Patroni's strict mode has gaps: 4.1 writes an invalid value when it creates a store, and none when it
+# promotes a member that had no standby. PostgreSQL then falls back to this value instead of asynchrony.
+_BASE_CONFIGURATION = b"synchronous_standby_names = 'ANY 1 (*)'\n"
 _RESOURCES = importlib.resources.files("splittune.replication")
 
 
@@ -121,6 +124,7 @@ class PatroniMember:
             data_dir=str(self._data_directory),
             bin_dir=str(self._program_directory),
             pgpass=str(self._data_directory.parent / "pgpass"),
+            custom_conf=str(write_service_file(settings.directory / "base.conf", _BASE_CONFIGURATION)),
             pre_promote=self._write_fence_script(),
             authentication={
                 kind: {"username": role, "password": derive_password(settings.secret, role), **TLS_OPTIONS}

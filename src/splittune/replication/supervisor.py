@@ -7,9 +7,9 @@ import threading
 import time
 
 from splittune.config.replicated_store import MemberSettings
-from splittune.files import lock_directory
+from splittune.files import lock_directory, replace_file
 from splittune.replication.api_client import ApiClient
-from splittune.replication.credentials import TlsFiles, write_tls_files
+from splittune.replication.credentials import TlsFiles, build_store_url, write_tls_files
 from splittune.replication.disk_state import is_peer_empty, serve_disk_state
 from splittune.replication.etcd_member import EtcdMember
 from splittune.replication.patroni_member import PatroniMember
@@ -24,12 +24,14 @@ _MAX_ETCD_FAILURE_COUNT = 3
 
 
 def run_member(settings: MemberSettings, stop: threading.Event) -> None:
-    """Run the member until `stop` is set."""
+    """Run the member until `stop` is set. The clients' URL is written to the file `url` in its directory."""
     with lock_directory(settings.directory):
         settings.directory.chmod(0o755)
         require_service_access(settings.directory)
         # A supervisor that was killed leaves its servers running.
         kill_member_processes(settings.directory)
+        url = build_store_url(settings.members, settings.secret)
+        replace_file(settings.directory / "url", f"{url}\n".encode())
         tls_files = write_tls_files(settings)
         supervisor = _Supervisor(settings, tls_files)
         with serve_disk_state(settings, tls_files, supervisor.is_empty):

@@ -35,7 +35,7 @@ class _Identity(msgspec.Struct):
 
 
 class ReplicatedStore:
-    """A context manager that starts the members and waits until they replicate. Members are indexed 0 to 2."""
+    """A context manager that starts members 0 to 2 and waits until they replicate."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()

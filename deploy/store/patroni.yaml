@@ -1,0 +1,1 @@
+../../src/splittune/replication/patroni.yaml
