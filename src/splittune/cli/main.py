@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from splittune.errors import SplittuneError
 
-COMMAND_NAMES = ("simulate", "init", "shard", "aggregator", "phone", "fleet", "admin")
+COMMAND_NAMES = ("simulate", "init", "store", "shard", "aggregator", "phone", "fleet", "admin")
 """Each has a module with a docstring, `add_arguments(parser)` and `run_command(arguments)`."""
 USAGE_ERROR_STATUS = 2
 INTERRUPTED_STATUS = 130

@@ -16,7 +16,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--host", metavar="HOST[:PORT]", help=f"this member (default port: {DEFAULT_PORT})")
     parser.add_argument("--peers", nargs=2, metavar="HOST[:PORT]", help="the other two members")
-    parser.add_argument("--secret-file", type=Path, metavar="FILE", help="random text, the same on all members")
+    parser.add_argument(
+        "--secret-file", type=Path, metavar="FILE", help="random text, the same on all members"
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
