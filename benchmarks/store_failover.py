@@ -42,8 +42,9 @@ def main() -> None:
                 store.restore_members()
                 rejoin_seconds = time.monotonic() - restore_time
                 print(
-                    f"{fault}: outage {load.get_longest_outage(fault_time):.1f} s, rejoin {rejoin_seconds:.1f} s, "
-                    f"{len(load.find_lost_commits())} of {len(load.confirmation_times)} confirmed commits lost",
+                    f"{fault}: outage {load.get_longest_outage(fault_time):.1f} s, "
+                    f"rejoin {rejoin_seconds:.1f} s, "
+                    f"{len(load.find_lost_commits())} of {len(load.confirmation_times)} commits lost",
                     flush=True,
                 )
 

@@ -9,6 +9,8 @@ import sqlalchemy
 import urllib3
 
 from splittune.replication import fence
+from splittune.replication.api_client import ApiClient
+from splittune.replication.credentials import TlsFiles
 from splittune.replication.patroni_member import build_superuser_options
 from splittune.replication.processes import find_member_processes, signal_processes
 from tests.commit_load import CommitLoad, wait_until
@@ -41,6 +43,21 @@ def run_query(store, index, query):
 
 def find_standbys(store):
     return sorted({0, 1, 2} - {store.find_primary()})
+
+
+def find_processes(store, index, title):
+    processes = find_member_processes(store.members[index].directory)
+    return [process for process in processes if title in " ".join(process.cmdline())]
+
+
+def get_leader_name(store, index):
+    """Return the holder of Patroni's leader key, as member `index` sees it."""
+    member = store.members[index]
+    client = ApiClient(
+        TlsFiles(*(member.directory / f"{name}.pem" for name in ("authority", "certificate", "key")))
+    )
+    entries = (client.request_json(f"{member.address.patroni_url}/cluster") or {}).get("members", [])
+    return next((entry["name"] for entry in entries if entry["role"] == "leader"), None)
 
 
 def test_replication_is_synchronous_even_where_patroni_sets_no_standbys(store):
@@ -114,6 +131,31 @@ def test_no_commit_is_confirmed_without_a_standby(store, load):
         assert len(load.confirmation_times) == confirmed_count
     finally:
         signal_processes(standby_processes, signal.SIGCONT)
+
+
+def test_commits_of_a_primary_that_resumes_after_the_election_survive(store, load):
+    primary, standbys = store.find_primary(), find_standbys(store)
+    store.pause_member(primary)
+    # The standbys time out and reconnect to the paused primary. Stopping their startup processes then
+    # prolongs the moment in which the election is over and the loser has not yet switched.
+    receivers = {index: find_processes(store, index, "walreceiver") for index in standbys}
+    wait_until(lambda: not any(process.is_running() for index in standbys for process in receivers[index]))
+    wait_until(lambda: all(find_processes(store, index, "walreceiver") for index in standbys))
+    startups = {f"member{index}": find_processes(store, index, "startup") for index in standbys}
+    for processes in startups.values():
+        signal_processes(processes, signal.SIGSTOP)
+    try:
+        wait_until(lambda: get_leader_name(store, standbys[0]) in startups)
+        winner = get_leader_name(store, standbys[0])
+        signal_processes(startups[winner], signal.SIGCONT)
+        time.sleep(2)
+        postgres_processes = find_member_processes(store.members[primary].directory)
+        signal_processes([p for p in postgres_processes if p.name() == "postgres"], signal.SIGCONT)
+        load.wait_for_commits()
+    finally:
+        for processes in startups.values():
+            signal_processes(processes, signal.SIGCONT)
+    store.resume_member(primary)
 
 
 def test_fence_holds_while_the_other_standby_follows_the_primary(store):
