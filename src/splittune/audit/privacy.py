@@ -1,0 +1,197 @@
+"""Offline measurement of the tokens that a shard's operator could recover from each uplink tensor.
+
+It runs first-epoch steps in one process, on text that the caller supplies. No server module imports it.
+"""
+
+import itertools
+import random
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from splittune.audit.privacy_probes import (
+    AdapterGradientProbe,
+    RowProbe,
+    compute_activation_prototypes,
+    load_head_prototypes,
+)
+from splittune.codec.interface import Codec, Reference, StepContext, TensorKind
+from splittune.config.data import SampleSettings
+from splittune.config.model import ComputeSettings
+from splittune.errors import DataError
+from splittune.model.adapters import initialize_adapters
+from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.phone.dataset import group_samples, tokenize_messages
+
+MAX_FIT_BATCH_COUNT = 12
+MAX_TEST_BATCH_COUNT = 4
+MIN_BATCH_COUNT = 4
+UP_MATRIX_DEVIATION = 0.005
+
+
+@dataclass(frozen=True, kw_only=True)
+class TokenRecovery:
+    """What a probe recovered from one tensor. A stronger probe may recover more."""
+
+    tensor: str
+    token_count: int
+    token_share: float
+    control_share: float
+    """The same probe's `token_share` when it is given the tensor of unrelated tokens."""
+    sample_share: float | None
+    """Samples whose rows were all correct. None if the probe does not recover the order of tokens."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Uplink:
+    """One step as the shard decodes it, without the BOS row, and the tokens behind it."""
+
+    batch: TokenBatch
+    cut_activation: torch.Tensor
+    label_rows: torch.Tensor
+    """`softmax(h W^T) W` minus the head gradient: the label's row of `W`, plus coding noise."""
+    adapter_gradient: torch.Tensor
+
+
+class StepObserver:
+    """Runs both sides of a step through a codec."""
+
+    def __init__(self, spec: ModelSpec, codec: Codec, compute: ComputeSettings, seed: int) -> None:
+        self.phone = PhoneModel(spec, compute)
+        self.shard = ShardModel(spec, compute, head=self.phone.head)
+        self._codec = codec
+        self._random_generator = np.random.default_rng(seed)
+        weights = initialize_adapters(spec, seed)
+        # While B is zero, which is only in the first round, the gradient of A is zero too.
+        for up_matrix in spec.full_layout.split_matrices(weights)[1::2]:
+            up_matrix.numpy()[:] = self._random_generator.normal(0, UP_MATRIX_DEVIATION, up_matrix.shape)
+        self.phone_adapters = weights[: spec.phone_layout.value_count]
+        self.shard_adapters = weights[spec.phone_layout.value_count :]
+
+    def observe_step(self, batch: TokenBatch) -> Uplink:
+        context = StepContext(
+            layout=batch.layout, reference=Reference(), epoch_index=0, random_generator=self._random_generator
+        )
+        phone_coder, shard_coder = self._codec.open_step(context), self._codec.open_step(context)
+        head, adapter_codec = self.phone.head, self._codec.adapters
+
+        phone_pass = self.phone.forward(batch, self.phone_adapters)
+        frame = phone_coder.encode(TensorKind.CUT_ACTIVATION, phone_pass.output)
+        cut_activation = shard_coder.decode(TensorKind.CUT_ACTIVATION, frame)
+        shard_pass = self.shard.forward(cut_activation, batch.layout, self.shard_adapters)
+        frame = shard_coder.encode(TensorKind.FINAL_HIDDEN, shard_pass.output)
+        sent_hidden = phone_coder.decode(TensorKind.FINAL_HIDDEN, frame)
+        frame = phone_coder.encode(
+            TensorKind.HEAD_GRADIENT, head.compute_loss_gradient(sent_hidden, batch)[1]
+        )
+        head_gradient = shard_coder.resolve_head_gradient(frame, shard_pass.output, head.expect_rows)
+        frame = shard_coder.encode(TensorKind.CUT_GRADIENT, shard_pass.backward(head_gradient)[0])
+        adapter_gradient = phone_pass.backward(phone_coder.decode(TensorKind.CUT_GRADIENT, frame))
+        frame = adapter_codec.encode_gradient(adapter_gradient, self._random_generator)
+        return Uplink(
+            batch=batch,
+            cut_activation=cut_activation[1:],
+            label_rows=(head.expect_rows(shard_pass.output) - head_gradient)[1:],
+            adapter_gradient=adapter_codec.decode_gradient(frame),
+        )
+
+
+def split_batches(
+    messages: Mapping[str, list[str]], spec: ModelSpec, settings: SampleSettings, seed: int
+) -> tuple[list[TokenBatch], list[TokenBatch]]:
+    """Return disjoint batches to fit the probes and to test them, from users in random order."""
+    tokenizer = load_tokenizer(spec)
+    texts = [messages[user] for user in random.Random(seed).sample(sorted(messages), len(messages))]
+    samples: list[list[int]] = []
+    for user_texts in texts:
+        samples += tokenize_messages(user_texts, tokenizer, spec, settings)
+        if sum(map(len, samples)) > 4 * MAX_FIT_BATCH_COUNT * settings.batch_token_count:
+            break
+    groups = group_samples(samples, settings)
+    if len(groups) < MIN_BATCH_COUNT:
+        raise DataError(
+            f"the data fills {len(groups)} batches of {settings.batch_token_count} tokens; "
+            f"the privacy probe needs at least {MIN_BATCH_COUNT}, so use more text"
+        )
+    test_count = min(MAX_TEST_BATCH_COUNT, len(groups) // 2)
+    fit_groups, test_groups = groups[:-test_count][:MAX_FIT_BATCH_COUNT], groups[-test_count:]
+    return list(map(build_token_batch, fit_groups)), list(map(build_token_batch, test_groups))
+
+
+def measure_row_recovery(
+    tensor: str,
+    prototypes: torch.Tensor,
+    fit_uplinks: Sequence[Uplink],
+    test_uplinks: Sequence[Uplink],
+    get_labelled_rows: Callable[[Uplink], tuple[torch.Tensor, torch.Tensor]],
+) -> TokenRecovery:
+    fit_rows, fit_token_ids = map(torch.cat, zip(*map(get_labelled_rows, fit_uplinks), strict=True))
+    rows, token_ids = map(torch.cat, zip(*map(get_labelled_rows, test_uplinks), strict=True))
+    predicted_ids = RowProbe(prototypes, fit_rows, fit_token_ids).predict_tokens(rows)
+    is_correct = predicted_ids == token_ids
+    row_counts = [count for uplink in test_uplinks for count in uplink.batch.layout.sample_row_counts]
+    return TokenRecovery(
+        tensor=tensor,
+        token_count=len(token_ids),
+        token_share=float(is_correct.float().mean()),
+        control_share=float((predicted_ids.roll(len(rows) // 2) == token_ids).float().mean()),
+        sample_share=sum(bool(sample.all()) for sample in is_correct.split(row_counts)) / len(row_counts),
+    )
+
+
+def measure_set_recovery(spec: ModelSpec, uplinks: Sequence[Uplink]) -> TokenRecovery:
+    """Count the distinct tokens of each batch that are among as many guesses."""
+    probe = AdapterGradientProbe(spec)
+    token_count = recovered_count = control_count = 0
+    for unrelated, uplink in itertools.pairwise([uplinks[-1], *uplinks]):
+        token_ids = uplink.batch.input_ids[1:].unique()
+        recovered_ids, control_ids = (
+            probe.predict_token_set(source.adapter_gradient, len(token_ids)) for source in (uplink, unrelated)
+        )
+        token_count += len(token_ids)
+        recovered_count += int(torch.isin(token_ids, recovered_ids).sum())
+        control_count += int(torch.isin(token_ids, control_ids).sum())
+    return TokenRecovery(
+        tensor="adapter gradient",
+        token_count=token_count,
+        token_share=recovered_count / token_count,
+        control_share=control_count / token_count,
+        sample_share=None,
+    )
+
+
+def measure_token_recovery(
+    observer: StepObserver,
+    fit_batches: Sequence[TokenBatch],
+    test_batches: Sequence[TokenBatch],
+    on_progress: Callable[[str, float], None] = lambda *_: None,
+) -> list[TokenRecovery]:
+    """Probe the cut activation, the head gradient and the adapter gradient, each by itself."""
+    batches = [*fit_batches, *test_batches]
+    uplinks = []
+    for index, batch in enumerate(batches):
+        on_progress("running steps", index / len(batches))
+        uplinks.append(observer.observe_step(batch))
+    fit_uplinks, test_uplinks = uplinks[: len(fit_batches)], uplinks[len(fit_batches) :]
+    on_progress("fitting probes", 0.0)
+    return [
+        measure_row_recovery(
+            "cut activation",
+            compute_activation_prototypes(observer.phone, observer.phone_adapters),
+            fit_uplinks,
+            test_uplinks,
+            lambda uplink: (uplink.cut_activation, uplink.batch.input_ids[1:]),
+        ),
+        measure_row_recovery(
+            "head gradient",
+            load_head_prototypes(observer.phone.spec),
+            fit_uplinks,
+            test_uplinks,
+            lambda uplink: (uplink.label_rows, uplink.batch.labels),
+        ),
+        measure_set_recovery(observer.phone.spec, test_uplinks),
+    ]
