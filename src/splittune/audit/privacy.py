@@ -132,13 +132,14 @@ def measure_row_recovery(
     fit_rows, fit_token_ids = map(torch.cat, zip(*map(get_labelled_rows, fit_uplinks), strict=True))
     rows, token_ids = map(torch.cat, zip(*map(get_labelled_rows, test_uplinks), strict=True))
     predicted_ids = RowProbe(prototypes, fit_rows, fit_token_ids).predict_tokens(rows)
+    shuffled_ids = predicted_ids[np.random.default_rng(0).permutation(len(rows))]
     is_correct = predicted_ids == token_ids
     row_counts = [count for uplink in test_uplinks for count in uplink.batch.layout.sample_row_counts]
     return TokenRecovery(
         tensor=tensor,
         token_count=len(token_ids),
         token_share=float(is_correct.float().mean()),
-        control_share=float((predicted_ids.roll(len(rows) // 2) == token_ids).float().mean()),
+        control_share=float((shuffled_ids == token_ids).float().mean()),
         sample_share=sum(bool(sample.all()) for sample in is_correct.split(row_counts)) / len(row_counts),
     )
 

@@ -10,7 +10,17 @@ from typing import NoReturn
 
 from splittune.errors import SplittuneError
 
-COMMAND_NAMES = ("simulate", "init", "store", "shard", "aggregator", "phone", "fleet", "admin")
+COMMAND_NAMES = (
+    "simulate",
+    "init",
+    "store",
+    "shard",
+    "aggregator",
+    "phone",
+    "fleet",
+    "admin",
+    "audit-privacy",
+)
 """Each has a module with a docstring, `add_arguments(parser)` and `run_command(arguments)`."""
 USAGE_ERROR_STATUS = 2
 INTERRUPTED_STATUS = 130
