@@ -19,6 +19,7 @@ COMMAND_NAMES = (
     "phone",
     "fleet",
     "admin",
+    "verify",
     "audit-privacy",
 )
 """Each has a module with a docstring, `add_arguments(parser)` and `run_command(arguments)`."""

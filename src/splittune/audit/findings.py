@@ -1,0 +1,70 @@
+"""The checks of `splittune verify`, and the violations that they found."""
+
+import enum
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+MAX_EXAMPLE_COUNT = 5
+
+
+class Check(enum.Enum):
+    """Each value states what holds if the check passes."""
+
+    HISTORIES_READABLE = "every history has a known format"
+    ACKNOWLEDGED_SAVED = "every acknowledged step is in the ledger, with the attempt that its receipt names"
+    RESUMED_FROM_LATEST = "every phone resumed after its last acknowledged step, and the run is not halted"
+    SAVED_WAS_SENT = "every update in the ledger is one that its phone sent"
+    ONCE_PER_EPOCH = "every batch and sample is saved once per epoch"
+    ONE_ROUND = "every update is in exactly one round, or awaits one"
+    SKETCHES_MATCH = "every round applied the sum of its updates, by their sketches"
+    VERSION_CHAIN = "the versions form one hash chain, and the retained weights match it"
+    VERSIONS_INCREASE = "the versions that a phone saw never decreased"
+    VERSIONS_MATCH = "every version that a phone saw is in the ledger, with the same digest"
+    SAME_REFERENCE = "phone and shard used the same reference, which an acknowledged step built"
+    ERROR_BOUND = "every activation and every audit is within the error bound"
+    RETRY_HINTS = "every refusal of an overloaded or unavailable shard has a retry hint"
+
+
+@dataclass(kw_only=True)
+class Findings:
+    """What was checked and what failed. Its size does not depend on the number of violations."""
+
+    phone_count: int = 0
+    """Phones with an update in the ledger or a history."""
+    covered_phone_count: int = 0
+    """Phones with a history."""
+    update_count: int = 0
+    covered_update_count: int = 0
+    round_count: int = 0
+    audited_shard_count: int = 0
+    """Shards whose metrics were found."""
+    audit_count: int = 0
+    hinted_refusal_count: int = 0
+    max_activation_error: float = 0.0
+    violation_counts: Counter[Check] = field(default_factory=Counter)
+    examples: defaultdict[Check, list[str]] = field(default_factory=lambda: defaultdict(list))
+
+    def add_violation(self, check: Check, description: str) -> None:
+        self.violation_counts[check] += 1
+        if self.violation_counts[check] <= MAX_EXAMPLE_COUNT:
+            self.examples[check].append(description)
+
+    def format_report(self) -> str:
+        lines = []
+        for check in Check:
+            violation_count = self.violation_counts[check]
+            lines.append(f"{'FAILED' if violation_count else 'ok':6}  {check.value}")
+            lines += [f"          {example}" for example in self.examples.get(check, ())]
+            if violation_count > MAX_EXAMPLE_COUNT:
+                lines.append(f"          and {violation_count - MAX_EXAMPLE_COUNT:,} more")
+        return "\n".join(
+            [
+                *lines,
+                f"Ledger: {self.update_count:,} updates in {self.round_count:,} rounds.",
+                f"Histories: {self.covered_phone_count:,} of {self.phone_count:,} phones, with "
+                f"{self.covered_update_count:,} updates and {self.hinted_refusal_count:,} hinted refusals. "
+                f"Largest activation error: {self.max_activation_error:.4g}.",
+                f"Shard metrics: {self.audited_shard_count:,} shards, with {self.audit_count:,} audits.",
+                f"Violations: {self.violation_counts.total():,}.",
+            ]
+        )

@@ -1,0 +1,153 @@
+"""Checks of the ledger's rounds: the hash chain, and that they applied each update exactly once.
+
+The run may still be training. Sums are checked for the rounds and groups that existed before the first
+update was read, because only their updates are certain to be seen.
+"""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+
+from splittune.audit.findings import Check, Findings
+from splittune.store.reader import LedgerReader
+from splittune.store.records import GroupRecord, RoundRecord, RunState, UpdateRecord
+from splittune.store.rounds import compute_content_digest, compute_version_digest
+from splittune.store.schema import GROUP_ID_BYTES
+from splittune.store.sketch import SKETCH_SIZE, compute_sketch
+
+SKETCH_TOLERANCE = 1e-5
+"""Rounding error of float32 sums, relative to the sum of the updates' sketch norms."""
+COUNT_NAMES = ("update_count", "sample_count", "token_count")
+_GROUP_ID_TYPE = f"S{GROUP_ID_BYTES}"
+
+
+def _get_counts(record: RoundRecord | GroupRecord) -> list[int]:
+    return [getattr(record, name) for name in COUNT_NAMES]
+
+
+class RoundChecker:
+    """Call `add_updates` with all updates, then `finish`. It keeps 24 bytes for each group."""
+
+    def __init__(self, ledger: LedgerReader, findings: Findings) -> None:
+        self._ledger = ledger
+        self._findings = findings
+        self._digests: dict[int, bytes | None] = {}
+        self._next_number = 0
+        # A target is a round, or a group that awaits one: a sum that its updates must add up to.
+        self._target_names: list[str] = []
+        self._expected_counts: list[list[int]] = []
+        self._expected_sketches: list[np.ndarray] = []
+        self._group_ids_by_target: list[bytes] = []
+        self._unknown_groups: dict[bytes, str] = {}
+        """Groups that no target held when the check began, each with the name of one of its updates."""
+
+        self._read_rounds()
+        self._read_unclaimed_groups()
+        self._index_groups()
+        self._counts = np.zeros((len(self._target_names), len(COUNT_NAMES)), np.int64)
+        self._sketch_sums = np.zeros((len(self._target_names), SKETCH_SIZE))
+        self._sketch_norm_sums = np.zeros(len(self._target_names))
+
+    def find_digest(self, version_number: int) -> bytes | None:
+        if version_number not in self._digests:
+            self._digests[version_number] = self._ledger.read_version_digest(version_number)
+        return self._digests[version_number]
+
+    def add_updates(self, updates: Sequence[UpdateRecord]) -> None:
+        group_ids = np.array([update.group_id for update in updates], _GROUP_ID_TYPE)
+        positions = np.searchsorted(self._group_ids, group_ids)
+        is_known = np.searchsorted(self._group_ids, group_ids, side="right") > positions
+        for update in itertools.compress(updates, ~is_known):
+            self._unknown_groups[update.group_id] = (
+                f"step {update.step_index} of phone {update.phone_id.hex()}"
+            )
+        if known := list(itertools.compress(updates, is_known)):
+            targets = self._group_targets[positions[is_known]]
+            sketches = np.array([update.sketch for update in known], np.float64)
+            np.add.at(self._counts, targets, [(1, item.sample_count, item.token_count) for item in known])
+            np.add.at(self._sketch_sums, targets, sketches)
+            np.add.at(self._sketch_norm_sums, targets, np.linalg.norm(sketches, axis=1))
+
+    def finish(self) -> None:
+        add_violation = self._findings.add_violation
+        for target, name in enumerate(self._target_names):
+            counts, expected_counts = self._counts[target].tolist(), self._expected_counts[target]
+            if counts != expected_counts:
+                add_violation(
+                    Check.ONE_ROUND,
+                    f"{name} has {expected_counts} updates, samples and tokens; its updates have {counts}",
+                )
+            distance = np.linalg.norm(self._sketch_sums[target] - self._expected_sketches[target])
+            tolerance = SKETCH_TOLERANCE * self._sketch_norm_sums[target]
+            if not distance <= tolerance:
+                add_violation(
+                    Check.SKETCHES_MATCH,
+                    f"the sketch of {name} is {distance:.3g} from its updates' sum; at most {tolerance:.3g}",
+                )
+        # In this order, a group that is claimed between the two reads is seen at least once.
+        for group in self._ledger.peek_backlog().groups:
+            self._unknown_groups.pop(group.group_id, None)
+        for record in self._ledger.iterate_rounds(self._next_number):
+            for group_id in record.group_ids:
+                self._unknown_groups.pop(group_id, None)
+        for update_name in self._unknown_groups.values():
+            add_violation(Check.ONE_ROUND, f"{update_name} is in no round, and does not await one")
+
+    def _add_target(self, name: str, counts: list[int], sketch: np.ndarray, ids: Sequence[bytes]) -> None:
+        self._target_names.append(name)
+        self._expected_counts.append(counts)
+        self._expected_sketches.append(sketch)
+        self._group_ids_by_target.append(b"".join(ids))
+
+    def _read_rounds(self) -> None:
+        add_violation = self._findings.add_violation
+        retained_numbers = set(self._ledger.list_retained_versions())
+        parent_digest, totals = self._ledger.run_id, np.zeros(len(COUNT_NAMES), np.int64)
+        for record in self._ledger.iterate_rounds():
+            name = f"round {record.number}"
+            if record.number != self._next_number:
+                add_violation(Check.VERSION_CHAIN, f"round {self._next_number} is missing")
+            if record.digest != compute_version_digest(parent_digest, record.content_digest):
+                add_violation(Check.VERSION_CHAIN, f"the digest of {name} does not extend its parent's")
+            if record.number in retained_numbers:
+                self._check_weights(record)
+            stored_totals = np.array([getattr(record, f"total_{count_name}") for count_name in COUNT_NAMES])
+            if (stored_totals - totals).tolist() != _get_counts(record):
+                add_violation(Check.ONE_ROUND, f"the totals of {name} are not its parent's plus its own")
+            self._add_target(name, _get_counts(record), record.sketch, record.group_ids)
+            self._digests[record.number] = parent_digest = record.digest
+            self._next_number, totals = record.number + 1, stored_totals
+        self._findings.round_count = max(self._next_number - 1, 0)
+        if self._ledger.find_version() is None:
+            add_violation(Check.VERSION_CHAIN, "the weights of the latest version are missing")
+
+    def _check_weights(self, record: RoundRecord) -> None:
+        version = self._ledger.find_version(record.number)
+        if version is None:
+            return
+        content_digest = compute_content_digest(version.weights, version.phone_canonical)
+        if (version.digest, content_digest) != (record.digest, record.content_digest):
+            description = f"the weights of version {record.number} do not match its digest"
+            self._findings.add_violation(Check.VERSION_CHAIN, description)
+
+    def _read_unclaimed_groups(self) -> None:
+        backlog = self._ledger.peek_backlog()
+        for group in backlog.groups:
+            name = f"unclaimed group {group.group_id.hex()}"
+            if backlog.run_state is RunState.SEALED:
+                self._findings.add_violation(Check.ONE_ROUND, f"the run is sealed, but has {name}")
+            for gradient_sum in self._ledger.peek_gradient_sums([group.group_id]).values():
+                sketch = compute_sketch(gradient_sum, self._ledger.run_id)
+                self._add_target(name, _get_counts(group), sketch, [group.group_id])
+
+    def _index_groups(self) -> None:
+        group_counts = [len(ids) // GROUP_ID_BYTES for ids in self._group_ids_by_target]
+        group_ids = np.frombuffer(b"".join(self._group_ids_by_target), _GROUP_ID_TYPE)
+        self._group_ids_by_target.clear()
+        order = np.argsort(group_ids, kind="stable")
+        self._group_ids = group_ids[order]
+        self._group_targets = np.repeat(np.arange(len(group_counts)), group_counts)[order]
+        for position in np.flatnonzero(self._group_ids[1:] == self._group_ids[:-1]):
+            first, second = (self._target_names[target] for target in self._group_targets[position:][:2])
+            self._findings.add_violation(Check.ONE_ROUND, f"{first} and {second} hold the same group")

@@ -1,0 +1,46 @@
+"""Check the ledger and the phones' histories against the promises. Exit status 1 on a violation."""
+
+import argparse
+from pathlib import Path
+
+from splittune.cli import options
+from splittune.errors import ConfigurationError, LedgerRollbackError
+
+VIOLATION_STATUS = 1
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_run_directory_argument(parser)
+    parser.add_argument(
+        "--histories",
+        nargs="+",
+        type=Path,
+        metavar="DIRECTORY",
+        help="state directories of any of the phones, fleets and shards (default: the run's directory)",
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    from splittune.audit.verification import verify_run
+    from splittune.server.run_directory import RunDirectory
+
+    run, directories = RunDirectory(arguments.run_directory), arguments.histories
+    try:
+        with run.open_ledger() as ledger:
+            findings = verify_run(
+                ledger,
+                run.bundle.manifest.settings,
+                directories or [run.path],
+                allows_subset=bool(directories),
+            )
+    except LedgerRollbackError as error:
+        print(f"FAILED  {error}")
+        return VIOLATION_STATUS
+    print(findings.format_report())
+    if findings.violation_counts:
+        return VIOLATION_STATUS
+    if directories and not (findings.covered_phone_count or findings.audited_shard_count):
+        raise ConfigurationError(
+            f"--histories {' '.join(map(str, directories))} holds no records of this run"
+        )
+    return 0
