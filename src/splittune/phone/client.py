@@ -36,9 +36,10 @@ class ShardClient:
     """Thread-safe, except that `find_shard` must not overlap with other calls."""
 
     def __init__(
-        self, runtime: PhoneRuntime, link: Link, history: HistoryWriter, shard: ShardAddress | None
+        self, runtime: PhoneRuntime, link: Link, history: HistoryWriter, shards: list[ShardAddress]
     ) -> None:
-        self.shard = shard
+        self.shards = shards
+        """The phone's shard, then others to ask if it fails."""
         self.credential = ""
         self.last_reply_time = time.monotonic()
         self._runtime = runtime
@@ -49,10 +50,13 @@ class ShardClient:
             get_max_frame_bytes(samples.batch_token_count + samples.max_sample_tokens, spec.hidden_size),
             get_max_frame_bytes(1, spec.phone_layout.value_count),
         )
-        self._fallback_urls: list[str] = []
         self._failed_probe_times: dict[str, float] = {}
         self._idle_connections: list[Connection] = []
         self._lock = threading.Lock()
+
+    @property
+    def shard(self) -> ShardAddress:
+        return self.shards[0]
 
     def _open_connection(self, url: str) -> Connection:
         return Connection(url, self._runtime.ssl_context, self._link, CONNECT_TIMEOUT_SECONDS)
@@ -60,7 +64,6 @@ class ShardClient:
     @contextlib.contextmanager
     def borrow_connection(self) -> Iterator[Connection]:
         """Yield a connection to the phone's shard."""
-        assert self.shard is not None
         with self._lock:
             connection = self._idle_connections.pop() if self._idle_connections else None
         connection = connection or self._open_connection(self.shard.url)
@@ -118,7 +121,6 @@ class ShardClient:
             raise
 
     def _probe_shard(self) -> bool:
-        assert self.shard is not None
         try:
             with self.borrow_connection() as connection:
                 self.send_request(connection, "ping", b"", Message, token="", is_probe=True)
@@ -136,11 +138,11 @@ class ShardClient:
         ]
         bundle = self._runtime.bundle
         seed_urls = random.sample(bundle.shard_urls, min(MAX_KNOWN_URLS, len(bundle.shard_urls)))
-        urls = dict.fromkeys([*([self.shard.url] if self.shard else []), *self._fallback_urls, *seed_urls])
+        urls = dict.fromkeys([*(shard.url for shard in self.shards), *seed_urls])
         error: Exception = ShardUnreachableError(f"no reply from {', '.join(urls)}")
         for url in [url for url in urls if url not in failed_urls]:
             connection = self._open_connection(url)
-            request = DiscoverRequest(self.shard.shard_id if self.shard else None, failed_urls)
+            request = DiscoverRequest(self.shard.shard_id if self.shards else None, failed_urls)
             try:
                 reply = self.send_request(
                     connection,
@@ -160,7 +162,7 @@ class ShardClient:
                     raise
                 error = refusal
                 continue
-            self.shard, self._fallback_urls = reply.shards[0], [shard.url for shard in reply.shards[1:]]
+            self.shards = reply.shards
             if self.shard.url == url:
                 self._idle_connections.append(connection)
             else:

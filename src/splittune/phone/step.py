@@ -104,7 +104,7 @@ class StepRunner:
     ) -> Attempt:
         """Obtain a slot, the agreed reference and the newest adapters. Calls must not overlap."""
         bundle, progress = self.runtime.bundle, self.progress
-        assert progress.highest_version is not None and self.client.shard is not None
+        assert progress.highest_version is not None
         profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
         empty = Reference(
             digest=compute_root_digest(bundle.run_id, profile_digest, self.phone_id, step.batch_id)

@@ -35,7 +35,8 @@ class Progress(msgspec.Struct, kw_only=True):
 
     format_version: int = PHONE_STATE_FORMAT_VERSION
     enrolment: EnrolReply | None = None
-    shard: ShardAddress | None = None
+    shards: list[ShardAddress] = msgspec.field(default_factory=list)
+    """The phone's shard, then others to ask if it fails."""
     last_receipt: Receipt | None = None
     highest_version: VersionStamp | None = None
     held_version_number: int | None = None

@@ -89,7 +89,7 @@ def train_phone(
             snapshot=snapshot,
             progress=progress,
             client=stack.enter_context(
-                contextlib.closing(ShardClient(runtime, link, history, progress.shard))
+                contextlib.closing(ShardClient(runtime, link, history, progress.shards))
             ),
             references=stack.enter_context(contextlib.closing(references)),
             history=history,
@@ -117,7 +117,7 @@ class _Trainer:
             try:
                 if self._needs_shard:
                     self._client.find_shard()
-                    self._progress.shard, self._needs_shard = self._client.shard, False
+                    self._progress.shards, self._needs_shard = self._client.shards, False
                 if self._needs_join:
                     self._join_run()
                 if end_index is None:

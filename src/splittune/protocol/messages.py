@@ -74,7 +74,7 @@ class DiscoverRequest(Message, frozen=True):
 
 
 class DiscoverReply(Message, frozen=True):
-    shards: list[ShardAddress]
+    shards: Annotated[list[ShardAddress], msgspec.Meta(min_length=1)]
     """The shard to use, then some others to ask if it fails."""
 
 
