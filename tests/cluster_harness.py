@@ -1,0 +1,134 @@
+"""A run on a tiny model with real shard and aggregator processes, and phones in the test's process."""
+
+import contextlib
+import json
+import random
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from splittune.config.loading import build_settings, format_settings
+from splittune.phone.history import HISTORY_FILE_NAME, read_history
+from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.trainer import train_phone
+from splittune.server.initialization import initialize_run
+from splittune.server.monitoring import METRICS_FILE_NAME
+from splittune.simulation.local_cluster import LocalCluster, allocate_shard_urls
+from splittune.store.records import RunState
+from tests.tiny_models import create_tiny_model
+
+WORDS = "see you soon ok thanks on my way home late dinner call me when free love it".split()  # noqa: SIM905
+SMALL_SETTINGS = {
+    "samples.batch_token_count": 256,
+    "training.round_token_count": 512,
+    "shard.worker_count": 2,
+}
+
+
+def create_messages(count, seed=0):
+    random_source = random.Random(seed)
+    return [" ".join(random_source.choices(WORDS, k=random_source.randint(1, 9))) for _ in range(count)]
+
+
+def write_data_file(path, message_counts, seed=0):
+    """Write one user for each entry of `message_counts`."""
+    with path.open("w") as file:
+        for user_index, count in enumerate(message_counts):
+            for text in create_messages(count, seed + user_index):
+                file.write(json.dumps({"user": f"user {user_index}", "text": text}) + "\n")
+    return path
+
+
+def write_config_file(path, values):
+    path.write_text(format_settings(build_settings(SMALL_SETTINGS | values)))
+    return path
+
+
+def build_command(*arguments):
+    return [sys.executable, "-m", "splittune", *map(str, arguments)]
+
+
+def run_command(*arguments):
+    return subprocess.run(build_command(*arguments), capture_output=True, text=True, check=False)
+
+
+def wait_until(condition, timeout_seconds=180):
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        assert time.monotonic() < deadline, "the condition did not become true"
+        time.sleep(0.05)
+
+
+def read_events(directory, event_type):
+    """Return the events of one type from all histories under `directory`."""
+    paths = sorted(directory.rglob(HISTORY_FILE_NAME))
+    return [event for path in paths for event in read_history(path) if isinstance(event, event_type)]
+
+
+class Harness:
+    def __init__(self, directory, cluster, values, shard_count):
+        self.directory, self.cluster = directory, cluster
+        model_directory = create_tiny_model("gpt_neox", directory / "model")
+        values = {"model.name": str(model_directory), "training.planned_token_count": 100_000} | values
+        self.settings = build_settings(SMALL_SETTINGS | values)
+        self.config_path = write_config_file(directory / "settings.toml", values)
+        self.shard_urls = allocate_shard_urls(shard_count)
+        self.run = initialize_run(
+            directory / "run",
+            self.settings.get_run_settings(),
+            self.settings.store,
+            shard_urls=self.shard_urls,
+        )
+        self.ledger = self.run.open_ledger()
+        self.runtime = PhoneRuntime(self.run.bundle)
+        self.phones_directory = directory / "run" / "phones"
+
+    def start_shard(self, index, url=None):
+        name = f"shard-{index}"
+        options = ["--url", url or self.shard_urls[index], "--id", name, "--listen", "127.0.0.1"]
+        options += ["--config", self.config_path, "--state-dir", self.get_shard_directory(index)]
+        self.cluster.start_process(name, ["shard", self.run.path, *options])
+
+    def stop_shard(self, index):
+        process = self.cluster.processes[f"shard-{index}"]
+        process.terminate()
+        assert process.wait() == 0
+
+    def wait_for_shards(self, count):
+        wait_until(lambda: len(self.ledger.read_status().shards) == count)
+
+    def get_shard_directory(self, index):
+        return self.run.path / "shards" / f"shard-{index}"
+
+    def read_metrics(self, index):
+        lines = (self.get_shard_directory(index) / METRICS_FILE_NAME).read_text().splitlines()
+        return [json.loads(line) for line in lines]
+
+    def train_phone(self, index, messages, **keywords):
+        directory = self.phones_directory / str(index)
+        return train_phone(self.runtime, messages, directory, self.settings.phone, **keywords)
+
+    def train_phones(self, message_lists, **keywords):
+        with ThreadPoolExecutor(len(message_lists)) as executor:
+            futures = [
+                executor.submit(self.train_phone, *item, **keywords) for item in enumerate(message_lists)
+            ]
+            return [future.result() for future in futures]
+
+    def seal_run(self):
+        self.ledger.set_run_state(RunState.DRAINING)
+        wait_until(lambda: self.ledger.read_status().state is RunState.SEALED)
+
+
+@contextlib.contextmanager
+def start_harness(directory, values=None, *, shard_count=1, has_aggregator=True):
+    with LocalCluster(directory / "logs") as cluster:
+        harness = Harness(directory, cluster, values or {}, shard_count)
+        with contextlib.closing(harness.ledger):
+            for index in range(shard_count):
+                harness.start_shard(index)
+            if has_aggregator:
+                cluster.start_process("aggregator", ["aggregator", harness.run.path])
+            harness.wait_for_shards(shard_count)
+            yield harness

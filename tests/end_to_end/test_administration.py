@@ -1,0 +1,76 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from splittune.errors import RefusalError
+from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
+from splittune.simulation.local_cluster import allocate_shard_urls
+from splittune.store.records import RunState
+from tests.cluster_harness import create_messages, read_events, run_command, start_harness, wait_until
+
+MESSAGES = create_messages(30)
+
+
+def run_admin(harness, *arguments):
+    result = run_command("admin", harness.run.path, *arguments)
+    assert result.returncode == 0, result.stderr
+
+
+def list_reference_files(harness, shard_index):
+    return [
+        path
+        for path in (harness.get_shard_directory(shard_index) / "references").glob("*/*")
+        if path.is_file()
+    ]
+
+
+def test_pause_resume_and_finish(tmp_path):
+    with start_harness(tmp_path) as harness, ThreadPoolExecutor(1) as executor:
+        run_admin(harness, "pause")
+        future = executor.submit(harness.train_phone, 0, MESSAGES, max_epochs=1)
+        wait_until(lambda: "run_paused" in {event.code for event in read_events(tmp_path, RefusalEvent)})
+        assert harness.ledger.read_status().update_count == 0
+
+        run_admin(harness, "resume")
+        step_count = future.result().acknowledged_step_count
+        run_admin(harness, "finish")
+        result = harness.train_phone(0, MESSAGES)
+
+        assert result.is_finished
+        assert result.acknowledged_step_count == step_count == result.planned_step_count // 3
+        wait_until(lambda: harness.ledger.read_status().state is RunState.SEALED)
+        assert "cannot be set to open" in run_command("admin", harness.run.path, "resume").stderr
+
+
+def test_a_new_shard_moves_nobody_and_draining_moves_phones_to_it(tmp_path):
+    with start_harness(tmp_path) as harness:
+        harness.train_phone(0, MESSAGES, max_epochs=1)
+        new_url = allocate_shard_urls(1)[0]
+        run_admin(harness, "renew-certificate", "127.0.0.1")
+        harness.start_shard(1, new_url)
+        harness.wait_for_shards(2)
+        harness.train_phone(0, MESSAGES, max_epochs=1)
+        assert {event.shard_id for event in read_events(tmp_path, GrantEvent)} == {"shard-0"}
+
+        run_admin(harness, "drain-shard", "shard-0")
+        assert harness.cluster.processes["shard-0"].wait() == 0
+        result = harness.train_phone(0, MESSAGES)
+
+        assert result.acknowledged_step_count == result.planned_step_count
+        assert read_events(tmp_path, GrantEvent)[-1].shard_id == "shard-1"
+
+
+def test_references_are_deleted_and_a_revoked_phone_is_refused(tmp_path):
+    with start_harness(tmp_path) as harness:
+        harness.train_phone(0, MESSAGES, max_epochs=1)
+        phone_id = read_events(tmp_path, JoinEvent)[0].phone_id
+        for action in ("delete-references", "revoke-phone"):
+            assert list_reference_files(harness, 0)
+            run_admin(harness, action, phone_id)
+            wait_until(lambda: not list_reference_files(harness, 0))
+            if action == "delete-references":
+                harness.train_phone(0, MESSAGES, max_epochs=1)
+
+        with pytest.raises(RefusalError, match="revoked"):
+            harness.train_phone(0, MESSAGES)
+        assert "no such phone" in run_command("admin", harness.run.path, "revoke-phone", "00" * 16).stderr

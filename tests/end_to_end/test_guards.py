@@ -1,0 +1,234 @@
+"""Requests that a faulty phone could send, against a running shard."""
+
+import secrets
+import time
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+from splittune.codec.frames import AdapterKind, build_frame
+from splittune.codec.half_precision import encode_half_precision
+from splittune.codec.interface import Reference, TensorKind
+from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
+from splittune.phone.transport import Connection, Link, create_client_context
+from splittune.protocol import messages
+from splittune.protocol.replies import decode_reply
+from splittune.server.certificates import create_authority
+from tests.cluster_harness import start_harness, wait_until
+
+ROW_COUNTS = [5, 3]
+SHAPE = (1 + sum(ROW_COUNTS), 32)
+TURN_TIMEOUT_SECONDS = 5
+
+
+@pytest.fixture(scope="module")
+def harness(tmp_path_factory):
+    values = {
+        "codec.name": "none",
+        "shard.audit_fraction": 100,
+        "shard.turn_timeout_seconds": TURN_TIMEOUT_SECONDS,
+    }
+    with start_harness(tmp_path_factory.mktemp("guards"), values, has_aggregator=False) as harness:
+        yield harness
+
+
+class ManualPhone:
+    def __init__(self, harness):
+        self.harness, bundle = harness, harness.run.bundle
+        self.connection = Connection(harness.shard_urls[0], harness.runtime.ssl_context, Link(), 30)
+        self.token = bundle.enrolment_secret
+        enrolment = self.send("enrol", messages.EnrolRequest(secrets.token_bytes(32)), messages.EnrolReply)
+        self.phone_id, self.token = enrolment.phone_id, enrolment.credential
+        request = messages.JoinRequest(bundle.manifest_digest, None, None)
+        self.version = self.send("join", request, messages.JoinReply).highest_version
+        self.activation = torch.randn(SHAPE, generator=torch.Generator().manual_seed(0))
+
+    def send(self, path, body, reply_type=messages.FrameReply):
+        status, reply = self.connection.post(
+            f"/v1/{path}",
+            body if isinstance(body, bytes) else messages.encode_message(body),
+            authorization=f"Bearer {self.token}",
+            timeout_seconds=60,
+            max_reply_bytes=10**6,
+        )
+        return decode_reply(status, reply, reply_type)
+
+    def admit(self, **changes):
+        self.attempt_id = secrets.token_bytes(8)
+        request = messages.AdmitRequest(
+            self.attempt_id,
+            0,
+            0,
+            bytes(16),
+            ROW_COUNTS,
+            0,
+            b"",
+            bytes(32),
+            self.version,
+            None,
+            False,
+            True,
+            0,
+        )
+        return self.send("admit", msgspec.structs.replace(request, **changes), messages.Grant)
+
+    def forward(self, frame=None):
+        frame = frame or build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(self.activation))
+        return self.send(f"forward/{self.attempt_id.hex()}", frame)
+
+    def build_commit(self, gradient_value=0.01, audit_scale=1.0, **changes):
+        """Run a step up to its commit request."""
+        self.admit(step_index=changes.get("step_index", 0))
+        sample_index = self.forward().audit_sample_index
+        start = 1 + sum(ROW_COUNTS[:sample_index])
+        audit_rows = encode_half_precision(
+            audit_scale * self.activation[start : start + ROW_COUNTS[sample_index]]
+        )
+        head_frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(self.activation / 10))
+        self.send(f"backward/{self.attempt_id.hex()}", head_frame)
+        gradient = torch.full((self.harness.runtime.spec.phone_layout.value_count,), gradient_value)
+        frame = self.harness.runtime.codec.adapters.encode_gradient(gradient, np.random.default_rng(0))
+        request = messages.CommitRequest(self.attempt_id, 0, None, frame, 1.0, audit_rows)
+        return msgspec.structs.replace(request, **changes)
+
+    def commit(self, request):
+        return self.send("commit", request, messages.Receipt)
+
+    def has_saved_step(self):
+        return self.harness.ledger.find_receipt(self.phone_id, 0) is not None
+
+
+@pytest.fixture
+def phone(harness):
+    phone = ManualPhone(harness)
+    yield phone
+    phone.connection.close()
+
+
+def assert_refused(code, function, *arguments, **keywords):
+    with pytest.raises(RefusalError) as caught:
+        function(*arguments, **keywords)
+    assert caught.value.code is code, caught.value
+
+
+def test_retried_and_competing_commits_get_the_original_receipt(phone):
+    request = phone.build_commit()
+    receipt = phone.commit(request)
+
+    assert receipt.attempt_id == request.attempt_id
+    assert phone.commit(request) == receipt
+    assert phone.commit(phone.build_commit()) == receipt
+    assert phone.commit(phone.build_commit(gradient_frame=b"broken")) == receipt
+
+
+def test_each_endpoint_needs_its_own_credential(phone, harness):
+    assert_refused(RefusalCode.UNAUTHORIZED, phone.send, "admin", messages.AdminRequest("pause", ""))
+    assert_refused(RefusalCode.UNAUTHORIZED, phone.send, "enrol", messages.EnrolRequest(bytes(32)))
+    for token in ("", harness.run.bundle.enrolment_secret, "00" * 16 + phone.token[32:]):
+        phone.token = token
+        assert_refused(RefusalCode.UNAUTHORIZED, phone.admit)
+
+
+def test_phone_cannot_use_the_attempt_or_receipt_of_another(phone, harness):
+    other = ManualPhone(harness)
+    receipt = other.commit(other.build_commit())
+    other.admit(step_index=1)
+    phone.attempt_id = other.attempt_id
+
+    assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.forward)
+    assert_refused(
+        RefusalCode.UNAUTHORIZED, phone.commit, phone.build_commit(step_index=1, previous_receipt=receipt)
+    )
+    other.connection.close()
+
+
+def test_unsigned_claims_cannot_halt_the_run(phone):
+    assert_refused(
+        RefusalCode.UNAUTHORIZED, phone.admit, highest_version=messages.VersionStamp(99, b"x", bytes(16))
+    )
+    assert_refused(RefusalCode.MALFORMED, phone.commit, phone.build_commit(step_index=5))
+    assert phone.commit(phone.build_commit()).step_index == 0
+
+
+def test_phone_does_not_trust_another_authority(harness):
+    connection = Connection(harness.shard_urls[0], create_client_context(create_authority()[0]), Link(), 30)
+    with pytest.raises(ShardUnreachableError, match="CERTIFICATE_VERIFY_FAILED"):
+        connection.post("/v1/ping", b"", authorization="", timeout_seconds=30, max_reply_bytes=100)
+
+
+@pytest.mark.parametrize(
+    ("changes", "code"),
+    [
+        ({"sample_row_counts": []}, RefusalCode.MALFORMED),
+        ({"sample_row_counts": [0]}, RefusalCode.MALFORMED),
+        ({"sample_row_counts": [2**30]}, RefusalCode.TOO_LARGE),
+        ({"sample_row_counts": [100] * 50}, RefusalCode.TOO_LARGE),
+        ({"sample_row_counts": [1] * 20_000}, RefusalCode.TOO_LARGE),
+        ({"epoch_index": 3}, RefusalCode.MALFORMED),
+        ({"batch_id": b"../x"}, RefusalCode.MALFORMED),
+    ],
+)
+def test_invalid_admission_is_refused(phone, changes, code):
+    assert_refused(code, phone.admit, **changes)
+
+
+@pytest.mark.parametrize(
+    ("frame", "code"),
+    [
+        (b"x", RefusalCode.MALFORMED),
+        (bytes(20_000), RefusalCode.TOO_LARGE),
+        (build_frame(TensorKind.CUT_ACTIVATION, b"short"), RefusalCode.MALFORMED),
+        (build_frame(TensorKind.CUT_ACTIVATION, b"\x7e" * (SHAPE[0] * 65)), RefusalCode.MALFORMED),
+        (
+            build_frame(TensorKind.CUT_ACTIVATION, b"", Reference((b"",), bytes(16))),
+            RefusalCode.REFERENCE_MISMATCH,
+        ),
+    ],
+    ids=["truncated", "oversized", "wrong shape", "not finite", "unknown reference"],
+)
+def test_invalid_frame_ends_the_attempt(phone, frame, code):
+    phone.admit()
+    assert_refused(code, phone.forward, frame)
+    assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.forward)
+
+
+def test_unknown_reference_is_answered_with_a_request_for_keyframes(phone):
+    assert phone.admit(reference_version=2, reference_digest=bytes(16)).reference_version == 0
+
+
+def test_invalid_update_is_refused_before_it_is_saved(phone, harness):
+    not_finite = b"\x7e" * (1 + 2 * harness.runtime.spec.phone_layout.value_count)
+    for changes in (
+        {"gradient_frame": build_frame(AdapterKind.ADAPTER_GRADIENT, not_finite)},
+        {"loss_sum": float("nan")},
+        {"audit_rows": None},
+    ):
+        assert_refused(RefusalCode.MALFORMED, phone.commit, phone.build_commit(**changes))
+    assert not phone.has_saved_step()
+
+
+def test_activation_outside_the_error_bound_fails_the_audit(phone, harness):
+    assert_refused(RefusalCode.AUDIT_FAILED, phone.commit, phone.build_commit(audit_scale=1.3))
+    assert not phone.has_saved_step()
+    wait_until(lambda: harness.read_metrics(0)[-1]["audit_violations_total"] == 1)
+    assert phone.commit(phone.build_commit(audit_scale=1.2)).step_index == 0
+
+
+def test_oversized_update_is_clipped(phone, harness):
+    phone.commit(phone.build_commit(gradient_value=1e30))
+
+    group_ids = [group.group_id for group in harness.ledger.peek_backlog().groups]
+    max_norm = max(map(np.linalg.norm, harness.ledger.peek_gradient_sums(group_ids).values()))
+    token_count = sum(ROW_COUNTS) + len(ROW_COUNTS)
+    assert max_norm <= 1.001 * harness.settings.training.max_update_norm * token_count
+
+
+def test_late_commit_is_refused(phone):
+    request = phone.build_commit()
+    time.sleep(TURN_TIMEOUT_SECONDS + 0.5)
+
+    assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.commit, request)
+    assert not phone.has_saved_step()
+    assert phone.admit(expired_attempt_count=2).turn_timeout_milliseconds == 4000 * TURN_TIMEOUT_SECONDS

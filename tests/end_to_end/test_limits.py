@@ -1,0 +1,134 @@
+"""Overload, the reference budget, the keyframe budget and long reference chains."""
+
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from splittune.phone.history import CommitEvent, GrantEvent, RefusalEvent
+from splittune.simulation.link import create_link
+from tests.cluster_harness import create_messages, read_events, start_harness, wait_until
+
+
+def assert_all_finished(results):
+    assert all(result.acknowledged_step_count == result.planned_step_count > 0 for result in results)
+
+
+def test_overload_is_refused_before_the_upload_and_every_phone_finishes(tmp_path):
+    values = {"training.epochs": 2, "training.in_flight_token_count": 600, "training.active_phone_limit": 12}
+    with start_harness(tmp_path, values) as harness, ThreadPoolExecutor(24) as executor:
+        links = [create_link("wifi" if index else "3g", random.Random(index)) for index in range(24)]
+        futures = [
+            executor.submit(harness.train_phone, index, create_messages(20, index), link=link)
+            for index, link in enumerate(links)
+        ]
+        assert_all_finished([future.result() for future in futures])
+
+    refusals = [event for event in read_events(tmp_path, RefusalEvent) if event.code != "store_unavailable"]
+    assert {event.code for event in refusals} >= {"overloaded", "too_many_phones"}
+    assert all(event.request == "admit" and event.retry_after_seconds > 0 for event in refusals)
+    metrics = harness.read_metrics(0)
+    assert 0 < max(sample["in_flight_tokens"] for sample in metrics) <= 600
+    assert 0 < max(sample["active_phones"] for sample in metrics) <= 12
+
+
+def test_steps_are_refused_while_no_aggregator_runs(tmp_path):
+    values = {"training.in_flight_token_count": 600}
+    with start_harness(tmp_path, values, has_aggregator=False) as harness, ThreadPoolExecutor(1) as executor:
+        future = executor.submit(harness.train_phone, 0, create_messages(200))
+        wait_until(
+            lambda: "aggregation_backlog" in {event.code for event in read_events(tmp_path, RefusalEvent)}
+        )
+        assert not future.done()
+
+        harness.cluster.start_process("aggregator", ["aggregator", harness.run.path])
+        assert_all_finished([future.result()])
+
+
+def test_recomputed_passes_and_a_zero_reference_budget_still_train(tmp_path):
+    with start_harness(
+        tmp_path, {"shard.graph_budget_bytes": 0, "shard.reference_budget_bytes": 0}
+    ) as harness:
+        results = harness.train_phones([create_messages(30)])
+
+    assert_all_finished(results)
+    assert harness.read_metrics(0)[-1]["recomputed_passes_total"] == results[0].planned_step_count
+    assert {event.shard_reference_version for event in read_events(tmp_path, GrantEvent)} == {0}
+
+
+def measure_disk_bytes(directory):
+    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
+
+
+def test_a_budget_of_40_percent_serves_30_percent_of_later_steps(tmp_path):
+    message_lists = [create_messages(80, seed) for seed in range(12)]
+
+    def run_epochs(harness):
+        """Return the most disk space that references took after an epoch."""
+        sizes = []
+        for _ in range(3):
+            harness.train_phones(message_lists, max_epochs=1)
+            sizes.append(measure_disk_bytes(harness.get_shard_directory(0) / "references"))
+        return max(sizes)
+
+    with start_harness(tmp_path / "unlimited", {"training.epochs": 4}) as harness:
+        budget_bytes = int(0.4 * run_epochs(harness))
+    values = {"training.epochs": 4, "shard.reference_budget_bytes": budget_bytes}
+    with start_harness(tmp_path / "limited", values) as harness:
+        assert run_epochs(harness) <= budget_bytes
+
+    later_steps = [event for event in read_events(tmp_path / "limited", CommitEvent) if event.epoch_index > 0]
+    assert 0.3 <= np.mean([event.reference_version > 0 for event in later_steps]) < 0.6
+
+
+def test_error_does_not_grow_over_20_epochs_and_refreshes_are_spread(tmp_path):
+    with start_harness(tmp_path, {"training.epochs": 20, "shard.max_reference_age": 16}) as harness:
+        assert_all_finished(harness.train_phones([create_messages(60, seed) for seed in range(3)]))
+
+    commits = read_events(tmp_path, CommitEvent)
+    assert max(event.activation_error for event in commits) <= harness.settings.codec.error_bound
+    assert max(event.reference_version for event in commits) >= 12
+    early, late = (
+        max(event.activation_error for event in commits if event.epoch_index in epochs)
+        for epochs in (range(5), range(15, 20))
+    )
+    assert late <= 1.1 * early
+    refresh_epochs = {
+        event.epoch_index for event in commits if event.epoch_index and not event.reference_version
+    }
+    assert len(refresh_epochs) >= 4
+    metrics = harness.read_metrics(0)[-1]
+    assert metrics["audit_violations_total"] == 0
+
+
+def test_keyframes_stay_within_the_budget_after_a_shard_is_lost(tmp_path):
+    bytes_per_second = 40_000
+    values = {"codec.name": "svd", "training.epochs": 2, "shard.keyframe_bytes_per_second": bytes_per_second}
+    message_lists = [create_messages(30, seed) for seed in range(6)]
+    with start_harness(tmp_path, values, shard_count=2) as harness:
+        harness.train_phones(message_lists, max_epochs=1)
+        harness.cluster.processes["shard-0"].kill()
+        assert_all_finished(harness.train_phones(message_lists))
+
+    # Cumulative counters, sampled each second: an interval between two samples is a true window.
+    increments = [
+        (
+            earlier["time"],
+            later["time"],
+            later.get("keyframe_bytes_total", 0) - earlier.get("keyframe_bytes_total", 0),
+        )
+        for metrics in map(harness.read_metrics, range(2))
+        for earlier, later in itertools.pairwise(metrics)
+    ]
+    window_bytes = [
+        sum(
+            byte_count
+            for start, end, byte_count in increments
+            if window_start <= start and end <= window_start + 10
+        )
+        for window_start, _, _ in increments
+    ]
+    assert 0 < max(window_bytes) <= 10 * bytes_per_second
+    assert "keyframe_budget" in {event.code for event in read_events(tmp_path, RefusalEvent)}
+    assert any(event.keyframe_bytes for event in read_events(tmp_path, CommitEvent) if event.epoch_index == 1)

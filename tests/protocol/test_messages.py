@@ -1,0 +1,36 @@
+import contextlib
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splittune.errors import FrameError, RefusalCode, RefusalError, ShardUnreachableError
+from splittune.protocol.messages import CommitRequest, Receipt, Refusal, decode_message, encode_message
+from splittune.protocol.replies import decode_reply
+
+REQUEST = CommitRequest(b"attempt1", 3, Receipt(2, b"attempt0", bytes(16)), b"frame", 1.5, None)
+ENCODED = encode_message(REQUEST)
+
+
+def test_message_round_trip():
+    assert decode_message(ENCODED, CommitRequest) == REQUEST
+
+
+@settings(derandomize=True, max_examples=500)
+@given(st.integers(0, len(ENCODED)), st.integers(0, 8), st.binary(max_size=8))
+def test_damaged_message_is_valid_or_raises_frame_error(start, length, replacement):
+    with contextlib.suppress(FrameError):
+        message = decode_message(ENCODED[:start] + replacement + ENCODED[start + length :], CommitRequest)
+        assert len(message.attempt_id) == 8
+        assert message.step_index >= 0
+
+
+def test_refusal_carries_its_hint():
+    with pytest.raises(RefusalError) as caught:
+        decode_reply(429, encode_message(Refusal(RefusalCode.OVERLOADED, 1500, "")), Receipt)
+    assert (caught.value.code, caught.value.retry_after_seconds) == (RefusalCode.OVERLOADED, 1.5)
+
+
+def test_reply_from_a_proxy_has_an_unknown_outcome():
+    with pytest.raises(ShardUnreachableError, match="502"):
+        decode_reply(502, b"<html>Bad Gateway</html>", Receipt)
