@@ -1,0 +1,1 @@
+"""Published compression schemes on the `Codec` interface, for comparison in `benchmarks.traffic`."""

@@ -1,0 +1,74 @@
+"""A `Codec` made of one scheme for each tensor.
+
+Rivals get splittune's framing, shared BOS row and compressed adapters, so that only the schemes differ.
+"""
+
+import io
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import torch
+
+from benchmarks.rivals.schemes import Scheme
+from splittune.codec.frames import pack_link, split_frame, unpack_link
+from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.lattice_adapters import LatticeAdapterCodec
+from splittune.codec.step_coder import FourTensorCoder
+from splittune.model.spec import ModelSpec
+
+
+@dataclass(frozen=True)
+class Rival:
+    family: str
+    schemes: tuple[Scheme, Scheme, Scheme, Scheme]
+    """In `TensorKind` order."""
+    adapter_arguments: Mapping[str, float] = field(default_factory=dict)
+    """For `LatticeAdapterCodec`."""
+
+
+class RivalStepCoder(FourTensorCoder):
+    def __init__(self, context: StepContext, hidden_size: int, rival: Rival) -> None:
+        super().__init__(context, hidden_size)
+        self._schemes = rival.schemes
+
+    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+        base = self._replay_reference(kind)
+        payload = self._schemes[kind].encode(tensor, base, self.context)
+        return payload, self._apply_payload(kind, payload, base), base is None
+
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+        return self._apply_payload(kind, payload, None if is_keyframe else self._replay_reference(kind))
+
+    def build_link(self) -> tuple[bytes, bytes] | None:
+        frames = [self.frames[kind] if self._schemes[kind].uses_reference else b"" for kind in TensorKind]
+        return (pack_link(frames), b"") if any(frames) else None
+
+    def _apply_payload(self, kind: TensorKind, payload: bytes, base: torch.Tensor | None) -> torch.Tensor:
+        return self._schemes[kind].decode(io.BytesIO(payload), self.shape, base, self.context)
+
+    def _replay_reference(self, kind: TensorKind) -> torch.Tensor | None:
+        base = None
+        if self._schemes[kind].uses_reference:
+            for link in self.context.reference.links:
+                base = self._apply_payload(kind, split_frame(unpack_link(link)[kind], kind)[1], base)
+        return base
+
+
+@dataclass(frozen=True)
+class RivalCodec:
+    rival: Rival
+    hidden_size: int
+    adapters: LatticeAdapterCodec
+
+    @property
+    def keeps_references(self) -> bool:
+        return any(scheme.uses_reference for scheme in self.rival.schemes)
+
+    def open_step(self, context: StepContext) -> RivalStepCoder:
+        return RivalStepCoder(context, self.hidden_size, self.rival)
+
+
+def create_rival_codec(rival: Rival, settings: object, spec: ModelSpec, *unused: object) -> RivalCodec:
+    """After `rival`, the arguments are those of `factory.create_codec`."""
+    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, **rival.adapter_arguments)
+    return RivalCodec(rival, spec.hidden_size, adapters)

@@ -1,0 +1,11 @@
+"""With this directory on PYTHONPATH, every process of a run uses the codec that BENCHMARK_RIVAL names."""
+
+import functools
+import os
+
+from benchmarks.rivals.codec import create_rival_codec
+from benchmarks.rivals.configurations import ADAPTER_ABLATIONS, RIVALS
+from splittune.codec import factory
+
+rival = (RIVALS | ADAPTER_ABLATIONS)[os.environ["BENCHMARK_RIVAL"]]
+factory.create_codec = functools.partial(create_rival_codec, rival)

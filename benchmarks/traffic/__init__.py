@@ -1,0 +1,1 @@
+"""Whole-run traffic and accuracy of every codec, from real `splittune simulate` runs."""

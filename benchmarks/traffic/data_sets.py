@@ -1,0 +1,40 @@
+"""Training and held-out users of the benchmark."""
+
+import json
+from pathlib import Path
+
+from splittune.config.data import DataFileSettings
+from splittune.phone.data_file import read_messages
+
+FIRST_TEST_USER_INDEX = 700
+"""Codecs are tuned on the users before this one, in sorted order."""
+TRAINING_MESSAGE_COUNT = 12_000
+HELD_OUT_USER_COUNT = 70
+HELD_OUT_MESSAGES_PER_USER = 50
+UNSEEN_TEXT_PATH = Path(__file__).with_name("unseen_text.jsonl")
+"""Model-written text messages with abbreviations and emoji, in ten languages."""
+UNSEEN_HELD_OUT_STRIDE = 5
+
+Messages = dict[str, list[str]]
+
+
+def split_users(corpus_path: Path, data_set: str) -> tuple[Messages, Messages]:
+    """Return the training and the held-out messages. Training users keep all their messages."""
+    if data_set == "unseen":
+        messages = read_messages(UNSEEN_TEXT_PATH, DataFileSettings())
+        held_out = {user: messages.pop(user) for user in sorted(messages)[::UNSEEN_HELD_OUT_STRIDE]}
+        return messages, held_out
+    messages = read_messages(corpus_path, DataFileSettings())
+    users = sorted(messages)
+    users = users[FIRST_TEST_USER_INDEX:] if data_set == "test" else users[:FIRST_TEST_USER_INDEX]
+    held_out = {user: messages[user][:HELD_OUT_MESSAGES_PER_USER] for user in users[-HELD_OUT_USER_COUNT:]}
+    training: Messages = {}
+    for user in users[:-HELD_OUT_USER_COUNT]:
+        if sum(map(len, training.values())) < TRAINING_MESSAGE_COUNT:
+            training[user] = messages[user]
+    return training, held_out
+
+
+def write_messages(messages: Messages, path: Path) -> None:
+    lines = (json.dumps({"user": user, "text": text}) + "\n" for user in messages for text in messages[user])
+    path.write_text("".join(lines))

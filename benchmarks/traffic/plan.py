@@ -1,0 +1,82 @@
+"""The runs of the benchmark."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from benchmarks.rivals.configurations import ADAPTER_ABLATIONS, RIVALS
+
+MODELS = {"distilgpt2": "distilbert/distilgpt2", "smollm2": "HuggingFaceTB/SmolLM2-135M"}
+SAMPLE_FORMS = ("packed", "single")
+SEEDS = (0, 1, 2)
+EPOCH_COUNT = 5
+SVD_ABLATIONS = {
+    f"svd-{activation}-{hidden}-{gradient}": {
+        "codec.name": "svd",
+        "codec.svd.activation_error_bound": activation,
+        "codec.svd.hidden_error_bound": hidden,
+        "codec.svd.gradient_error_bound": gradient,
+    }
+    for activation, hidden, gradient in [
+        (0.05, 0.004, 0.1),
+        (0.1, 0.004, 0.1),
+        (0.05, 0.01, 0.1),
+        (0.05, 0.004, 0.2),
+    ]
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Run:
+    scenario: str
+    """Runs of one scenario, model, sample form and seed differ only in their codec."""
+    model: str
+    samples: str
+    codec: str
+    seed: int
+    data_set: str = "test"
+    overrides: Mapping[str, object] = field(default_factory=dict)
+
+    @property
+    def name(self) -> str:
+        return f"{self.scenario}/{self.model}/{self.samples}/{self.codec}/{self.seed}"
+
+    @property
+    def is_rival(self) -> bool:
+        return self.codec in RIVALS | ADAPTER_ABLATIONS
+
+    @property
+    def settings(self) -> dict[str, object]:
+        # A rival has no error bound, so the shard's audit must not refuse it.
+        rival_settings = {"codec.name": "none", "codec.error_bound": 1, "shard.audit_fraction": 0}
+        return {
+            "model.name": MODELS[self.model],
+            "samples.pack": self.samples == "packed",
+            "seed": self.seed,
+            "training.epochs": EPOCH_COUNT,
+            **(
+                rival_settings if self.is_rival else SVD_ABLATIONS.get(self.codec, {"codec.name": self.codec})
+            ),
+            **self.overrides,
+        }
+
+
+def list_runs() -> Iterator[Run]:
+    for seed in SEEDS:
+        for samples in SAMPLE_FORMS:
+            for model in MODELS:
+                for codec in ("none", "calibrated", "svd"):
+                    yield Run(scenario="main", model=model, samples=samples, codec=codec, seed=seed)
+            distilgpt2 = {"model": "distilgpt2", "samples": samples, "seed": seed}
+            for codec in RIVALS:
+                yield Run(scenario="main", codec=codec, **distilgpt2)
+            for codec in ("none", "calibrated"):
+                yield Run(scenario="unseen-text", codec=codec, data_set="unseen", **distilgpt2)
+                far_apart = {"fleet.epochs_per_launch": 1, "fleet.active_phones": 16}
+                yield Run(scenario="far-apart", codec=codec, overrides=far_apart, **distilgpt2)
+                for epoch_count in (1, 3, 10):
+                    overrides = {"training.epochs": epoch_count}
+                    yield Run(
+                        scenario=f"epochs-{epoch_count}", codec=codec, overrides=overrides, **distilgpt2
+                    )
+            for codec in ("none", *ADAPTER_ABLATIONS, *SVD_ABLATIONS):
+                yield Run(scenario="tuning", codec=codec, data_set="tuning", **distilgpt2)

@@ -1,0 +1,65 @@
+import numpy as np
+import pytest
+import torch
+
+from benchmarks.rivals.codec import RivalStepCoder
+from benchmarks.rivals.configurations import RIVALS
+from benchmarks.traffic.comparison import pair_records
+from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.model.batch import BatchLayout
+
+LAYOUT = BatchLayout((1, 40, 3))
+HIDDEN_SIZE = 64
+
+
+def send_visits(name, tensors):
+    """Return the last visit's cut activation frame, and the tensor that it decodes to."""
+    reference = Reference()
+    for tensor in tensors:
+        context = StepContext(
+            layout=LAYOUT, reference=reference, epoch_index=0, random_generator=np.random.default_rng(0)
+        )
+        encoder, decoder = (RivalStepCoder(context, HIDDEN_SIZE, RIVALS[name]) for _ in range(2))
+        frames = [encoder.encode(kind, tensor) for kind in TensorKind]
+        decoded = [decoder.decode(kind, frame) for kind, frame in zip(TensorKind, frames, strict=True)]
+        if link := decoder.build_link():
+            reference = Reference((*reference.links, link[0]), bytes(32))
+    return frames[0], decoded[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "max_bits", "max_error"),
+    [
+        ("int8", 9.1, 0.007),
+        ("int4", 5.1, 0.11),
+        ("aq-4-4-8-8", 5.1, 0.006),
+        ("rank-16-16-32-32", 4.2, 0.006),
+        ("skip-0.2", 0.5, 0.06),
+    ],
+)
+def test_rival_codes_a_small_low_rank_change_at_its_nominal_rate(name, max_bits, max_error):
+    generator = torch.Generator().manual_seed(0)
+    first = torch.randn(LAYOUT.row_count, HIDDEN_SIZE, generator=generator)
+    second = first + 0.04 * torch.outer(first[:, 0], first[0])
+    frame, decoded = send_visits(name, [first, second])
+    assert 8 * len(frame) / second.numel() < max_bits
+    assert (decoded - second).norm() < max_error * second.norm()
+
+
+@pytest.mark.parametrize(("perplexity", "has_equal_accuracy"), [(20.05, True), (20.15, False)])
+def test_accuracy_is_judged_on_paired_seeds_and_on_the_loss_reduction(perplexity, has_equal_accuracy):
+    def build_record(byte_count, value):
+        return {
+            "uplink_bytes": byte_count,
+            "downlink_bytes": byte_count,
+            "base_perplexity": 25,
+            "perplexity": value,
+        }
+
+    records = {
+        "main/model/packed/none/0": build_record(100, 20),
+        "main/model/packed/none/1": build_record(500, 10),
+        "main/model/packed/svd/0": build_record(10, perplexity),
+    }
+    comparison = pair_records(records)[-1]
+    assert (comparison.traffic_ratio, comparison.has_equal_accuracy) == (10, has_equal_accuracy)
