@@ -59,7 +59,7 @@ def create_client_context(ca_pem: str) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # The run's authority may be an intermediate one.
     try:
-        context.load_verify_locations(cadata=ca_pem)
+        context.load_verify_locations(cadata=ca_pem.removeprefix("\ufeff"))
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise ConfigurationError(f"the CA certificate is not a PEM certificate: {error}") from error
     return context

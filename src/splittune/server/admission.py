@@ -14,15 +14,12 @@ MAX_WAITING_COUNT = 256
 # is reserved for phones that waited out a hint, so that new requests cannot starve them.
 _NEW_WAIT_FRACTION = 0.25
 _RETURNING_WAIT_FRACTION = 0.75
-# Refused steps return at this fraction of the completion rate. Phones that continue with their next step
-# use the remainder, and a returning phone rarely finds the queue full.
-_RETURN_RATE_FRACTION = 0.8
 _INITIAL_STEP_SECONDS = 1.0
 _AVERAGED_STEP_COUNT = 64
-# Steps that span an outage count as at most this multiple of the mean duration.
-_MAX_DURATION_RATIO = 8.0
+# A gap between completions of this many mean step durations is an outage, and is excluded from the mean.
+_OUTAGE_DURATION_RATIO = 4.0
 # Phones over the cap return at this multiple of `max_active_phones` per mean age of the active phones.
-_PHONE_RETURN_FACTOR = 4.0
+_PHONE_RETURN_FACTOR = 8.0
 _SWEEP_INTERVAL_SECONDS = 1.0
 
 
@@ -63,6 +60,7 @@ class AdmissionController:
         self._refused_phones = VirtualQueue()
         self._mean_step_seconds = _INITIAL_STEP_SECONDS
         self._completed_step_count = 0
+        self._last_completion_at = 0.0
         self._mean_phone_age_seconds = 0.0
         self._swept_at = -math.inf
 
@@ -110,12 +108,13 @@ class AdmissionController:
         """End an admitted step or cancel a waiting one, if known. Return the tickets that this admits."""
         if ticket in self._waiting:
             self._dequeue_step(ticket)
-        elif step := self._in_flight.pop(ticket, None):
+        elif step := self._in_flight.get(ticket):
+            if completed:
+                self._record_completion(step, now)
+            del self._in_flight[ticket]
             self.in_flight_token_count -= step.token_count
             if phone := self._phones.get(step.phone_id):
                 phone.expected_at = max(phone.expected_at, now)
-            if completed:
-                self._record_duration(now - step.since)
         return self._admit_waiting_steps(now)
 
     def poll(self, now: float) -> tuple[list[Hashable], list[tuple[Hashable, RefusalError]]]:
@@ -192,12 +191,17 @@ class AdmissionController:
             admitted.append(ticket)
         return admitted
 
-    def _record_duration(self, step_seconds: float) -> None:
-        if self._completed_step_count >= _AVERAGED_STEP_COUNT:
-            step_seconds = min(step_seconds, _MAX_DURATION_RATIO * self._mean_step_seconds)
+    def _record_completion(self, step: _Step, now: float) -> None:
+        is_outage = now - self._last_completion_at > _OUTAGE_DURATION_RATIO * self._mean_step_seconds
+        if is_outage and self._completed_step_count >= _AVERAGED_STEP_COUNT:
+            # Above the mean, so that a lasting slowdown is still learned.
+            earliest_start = now - 2 * self._mean_step_seconds
+            for delayed_step in self._in_flight.values():
+                delayed_step.since = max(delayed_step.since, earliest_start)
+        self._last_completion_at = now
         self._completed_step_count += 1
         weight = 1 / min(self._completed_step_count, _AVERAGED_STEP_COUNT)
-        self._mean_step_seconds += weight * (max(step_seconds, 0.001) - self._mean_step_seconds)
+        self._mean_step_seconds += weight * (max(now - step.since, 0.001) - self._mean_step_seconds)
 
     def _estimate_tokens_per_second(self) -> float:
         """Little's law. Unlike a count of recent completions, it does not fall to zero in an outage."""
@@ -208,7 +212,7 @@ class AdmissionController:
         if phone and phone.expected_at > now:
             hint_seconds = phone.expected_at - now  # An early retry keeps its one entry in the virtual queue.
         else:
-            tokens_per_second = _RETURN_RATE_FRACTION * self._estimate_tokens_per_second()
+            tokens_per_second = self._estimate_tokens_per_second()
             hint_seconds = self._refused_steps.schedule_retry(step.token_count, tokens_per_second, now)
             if phone:
                 phone.expected_at = now + hint_seconds

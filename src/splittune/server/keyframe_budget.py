@@ -9,8 +9,9 @@ from splittune.errors import RefusalCode, RefusalError
 from splittune.server.virtual_queue import VirtualQueue
 
 _BUCKETS_PER_WINDOW = 100
-_MIN_SAMPLE_COUNT = 8
-_ESTIMATE_MARGIN = 1.15
+_MIN_SAMPLE_COUNT = 3
+# An estimate is the largest observed cost times this margin, plus a term that shrinks with the sample count.
+_ESTIMATE_MARGIN = 1.1
 
 
 @dataclasses.dataclass(slots=True)
@@ -74,8 +75,11 @@ class KeyframeBudget:
         if now > self._largest_refused_until:
             self._largest_refused_token_count = 0
         estimated_bytes = self._estimate_bytes(token_count)
-        # Small steps need the same free bytes as the largest refused step, so they cannot starve it.
+        # The largest refused step must not starve. Similar steps need as many free bytes as it does, and
+        # much smaller steps leave its bytes free.
         required_bytes = max(estimated_bytes, self._estimate_bytes(self._largest_refused_token_count))
+        if 2 * token_count <= self._largest_refused_token_count:
+            required_bytes += estimated_bytes
         if not self._has_capacity(required_bytes, now):
             raise self._create_refusal(token_count, now)
         self._reservations[ticket] = _Reservation(token_count, estimated_bytes)
@@ -109,11 +113,20 @@ class KeyframeBudget:
                 size_class.max_bytes_per_token = max(size_class.max_bytes_per_token, bytes_per_token)
 
     def _estimate_bytes(self, token_count: int) -> int:
-        size_class = self._size_classes[token_count.bit_length()]
-        bytes_per_token = self._initial_bytes_per_token
-        if size_class.sample_count >= _MIN_SAMPLE_COUNT:
-            bytes_per_token = min(bytes_per_token, _ESTIMATE_MARGIN * size_class.max_bytes_per_token)
-        return math.ceil(token_count * max(bytes_per_token, size_class.max_bytes_per_token))
+        bit_length = token_count.bit_length()
+        own_class = self._size_classes[bit_length]
+        is_measured = own_class.sample_count >= _MIN_SAMPLE_COUNT
+        # Any measured class gives a bound: a larger step costs no more per token, and a smaller step costs
+        # no more in total than the smallest step of that class.
+        bounds = [
+            (_ESTIMATE_MARGIN + 1 / size_class.sample_count)
+            * size_class.max_bytes_per_token
+            * max(token_count, 2 ** (length - 1))
+            for length, size_class in ({bit_length: own_class} if is_measured else self._size_classes).items()
+            if size_class.sample_count >= _MIN_SAMPLE_COUNT
+        ]
+        estimated_bytes = min([token_count * self._initial_bytes_per_token, *bounds])
+        return math.ceil(max(estimated_bytes, token_count * own_class.max_bytes_per_token))
 
     def _has_capacity(self, required_bytes: int, now: float) -> bool:
         limit_bytes = self._bytes_per_second * self._window_seconds

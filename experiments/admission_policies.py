@@ -1,0 +1,147 @@
+"""Compares admission and keyframe policies in simulated time (journal/admission.md).
+
+Run from the repository root: python -m experiments.admission_policies
+"""
+
+import contextlib
+import dataclasses
+import statistics
+from random import Random
+from unittest import mock
+
+from splittune.errors import RefusalCode, RefusalError
+from splittune.server import admission, keyframe_budget
+from splittune.server.admission import AdmissionController
+from splittune.server.keyframe_budget import KeyframeBudget
+from splittune.server.virtual_queue import VirtualQueue
+from tests.server.load_simulation import AdmissionSimulation, KeyframeSimulation, UnboundedQueue, Workload
+
+SEEDS = range(3)
+WORKLOADS = {
+    "10x mixed": Workload(),
+    "10x 3g": Workload(slow_fraction=1),
+    "10x compute-bound": Workload(shard_seconds=0.25),
+    "10x 4 slots": Workload(capacity_step_count=4),
+    "1.5x mixed": Workload(load_factor=1.5, steps_per_phone=100),
+    "10x, 30 s outage": Workload(outage=(100, 130)),
+    "10x, 120 s outage": Workload(outage=(100, 220)),
+}
+
+
+def replace_hints(create_hint):
+    random = Random(0)
+    return mock.patch.object(VirtualQueue, "schedule_retry", lambda *_: create_hint(random))
+
+
+def scale_return_rate(factor):
+    schedule_retry = VirtualQueue.schedule_retry
+    return mock.patch.object(
+        VirtualQueue,
+        "schedule_retry",
+        lambda queue, amount, rate, now: schedule_retry(queue, amount, factor * rate, now),
+    )
+
+
+POLICIES = {
+    "chosen": contextlib.nullcontext,
+    "random hint of 0.5 to 1.5 s": lambda: replace_hints(lambda random: random.uniform(0.5, 1.5)),
+    "random hint of 0 to 60 s": lambda: replace_hints(lambda random: random.uniform(0, 60)),
+    "return rate 0.6": lambda: scale_return_rate(0.6),
+    "return rate 0.8": lambda: scale_return_rate(0.8),
+    "return rate 1.2": lambda: scale_return_rate(1.2),
+    "no waiting queue": lambda: mock.patch.object(admission, "MAX_WAITING_COUNT", 0),
+    "outages in the mean": lambda: mock.patch.object(admission, "_OUTAGE_DURATION_RATIO", 1e9),
+}
+
+
+class TokenBucket:
+    """The usual rate limiter. It charges a step when it is admitted, whenever its bytes arrive."""
+
+    def __init__(self, burst_seconds):
+        self._burst_seconds = burst_seconds
+        self._level = self._updated_at = 0.0
+        self._queue = VirtualQueue()
+
+    def set_share(self, bytes_per_second, now):
+        self._rate = bytes_per_second
+        self._level = bytes_per_second * self._burst_seconds
+
+    def reserve(self, ticket, token_count, now):
+        refill = (now - self._updated_at) * self._rate
+        self._level, self._updated_at = min(self._level + refill, self._rate * self._burst_seconds), now
+        cost = 425 * (token_count + 4)  # The true mean.
+        if self._level < cost:
+            raise RefusalError(
+                RefusalCode.KEYFRAME_BUDGET, "", self._queue.schedule_retry(cost, self._rate, now)
+            )
+        self._level -= cost
+
+    def record(self, ticket, byte_count, now):
+        pass
+
+    def release(self, ticket, now, *, completed):
+        pass
+
+
+def print_admission_row(name, workload):
+    rows = []
+    for seed in SEEDS:
+        seeded = dataclasses.replace(workload, seed=seed)
+        peak = AdmissionSimulation(UnboundedQueue(), seeded)
+        run = AdmissionSimulation(AdmissionController(10_000, 2.0), seeded)
+        rows.append(
+            (
+                run.compute_goodput(0.9) / peak.compute_goodput(0.9),
+                run.compute_goodput() / peak.compute_goodput(),
+                len(run.refusals) / len(run.completions),
+                statistics.quantiles(run.latencies, n=100)[-1],
+                statistics.quantiles(peak.latencies, n=100)[-1],
+            )
+        )
+    early, whole, refusals, latency, peak_latency = zip(*rows, strict=True)
+    print(
+        f"| {name} | {min(early):.2f} | {min(whole):.2f} | {max(refusals):.2f} "
+        f"| {max(latency):.0f} ({max(peak_latency):.0f}) |"
+    )
+
+
+def print_phone_cap_row(factor):
+    with mock.patch.object(admission, "_PHONE_RETURN_FACTOR", factor):
+        runs = [AdmissionSimulation(AdmissionController(32, 2.0), Workload(seed=seed)) for seed in SEEDS]
+    print(
+        f"| {factor} | {min(statistics.mean(run.active_counts) for run in runs) / 32:.2f} "
+        f"| {max(len(run.refusals) / run.phone_count for run in runs):.1f} |"
+    )
+
+
+def print_keyframe_row(name, create_budget, share, **options):
+    runs = [KeyframeSimulation(create_budget(), share, seed=seed, **options) for seed in SEEDS]
+    print(
+        f"| {name} | {max(run.compute_max_window_bytes() for run in runs) / share / 10:.2f} "
+        f"| {min(run.compute_bytes_per_second() for run in runs) / share:.2f} "
+        f"| {max(run.refusal_count / run.step_count for run in runs):.2f} |"
+    )
+
+
+def main():
+    print("Worst seed: goodput to 90% of steps, whole-run goodput, refusals per step, p99 seconds (peak's)")
+    for workload_name, workload in WORKLOADS.items():
+        for policy_name, create_patch in POLICIES.items():
+            with create_patch():
+                print_admission_row(f"{workload_name} | {policy_name}", workload)
+    print("Cap of 32 phones, worst seed: return factor, occupancy of the cap, refusals per phone")
+    for factor in (1, 2, 4, 8, 16):
+        print_phone_cap_row(factor)
+    print("Worst seed: largest window over the limit, utilization, refusals per step")
+    for share, slow_fraction in ((4e6, 0.2), (4e6, 1.0), (4e5, 0.2)):
+        name, options = f"{share:.0f} B/s, {slow_fraction:.0%} slow", {"slow_fraction": slow_fraction}
+        print_keyframe_row(f"{name} | chosen", lambda: KeyframeBudget(6144), share, **options)
+        print_keyframe_row(f"{name} | initial estimate 700", lambda: KeyframeBudget(700), share, **options)
+        with mock.patch.object(keyframe_budget, "_MIN_SAMPLE_COUNT", 10**9):
+            print_keyframe_row(f"{name} | no learning", lambda: KeyframeBudget(6144), share, **options)
+        print_keyframe_row(f"{name} | token bucket, 10 s", lambda: TokenBucket(10), share, **options)
+        print_keyframe_row(f"{name} | token bucket, 2 s", lambda: TokenBucket(2), share, **options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,254 @@
+import contextlib
+import http.server
+import socket
+import ssl
+import threading
+from random import Random
+
+import pytest
+
+from splittune.errors import ConfigurationError, ShardUnreachableError
+from splittune.phone import transport
+from splittune.phone.transport import Connection, Link, create_client_context
+from splittune.server.certificates import create_authority, create_server_context, issue_server_certificate
+
+AUTHORITY = create_authority()
+RAW_REPLIES = {
+    "/drop": b"",
+    "/garbage": b"not HTTP\r\n\r\n",
+    "/truncated": b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n12345",
+    "/huge": b"HTTP/1.1 200 OK\r\nContent-Length: 99999999999999\r\n\r\n",
+    "/chunked": b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n12345\r\n0\r\n\r\n",
+    "/truncated-chunked": b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n12345\r\n",
+    "/close": b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 5\r\n\r\n12345",
+    "/silent-close": b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n12345",
+}
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.requests.append((self.path, self.client_address, dict(self.headers)))
+        if self.path in RAW_REPLIES:
+            self.wfile.write(RAW_REPLIES[self.path])
+            self.close_connection = True
+            return
+        if self.path == "/blocked":
+            self.server.unblocked.wait()
+        self.send_response_only(429 if self.path == "/refuse" else 200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class Server(http.server.ThreadingHTTPServer):
+    def __init__(self, context):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.context = context
+        self.requests = []
+        self.unblocked = threading.Event()
+        self.connection_closed = threading.Event()
+
+    def close_request(self, request):
+        super().close_request(request)
+        self.connection_closed.set()
+
+    def handle_error(self, request, client_address):
+        """Clients disconnect in the middle of a request in several tests."""
+
+
+class RecordingLink(Link):
+    def __init__(self):
+        super().__init__()
+        self.uploads, self.downloads, self.round_trip_count = [], [], 0
+
+    def wait_for_upload(self, byte_count):
+        self.uploads.append(byte_count)
+
+    def wait_for_download(self, byte_count):
+        self.downloads.append(byte_count)
+
+    def wait_for_round_trip(self):
+        self.round_trip_count += 1
+
+
+@pytest.fixture
+def server(tmp_path):
+    paths = (tmp_path / "certificate.pem", tmp_path / "key.pem")
+    for path, pem in zip(paths, issue_server_certificate(*AUTHORITY, ["127.0.0.1"]), strict=True):
+        path.write_text(pem)
+    with Server(create_server_context(*paths)) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.unblocked.set()
+        server.shutdown()
+
+
+@pytest.fixture
+def connection(server):
+    with create_connection(server.server_port) as connection:
+        yield connection
+
+
+def create_connection(port, link=None, ca_pem=AUTHORITY[0], connect_timeout_seconds=30):
+    context = create_client_context(ca_pem)
+    url = f"https://127.0.0.1:{port}"
+    return contextlib.closing(Connection(url, context, link or Link(), connect_timeout_seconds))
+
+
+def post_request(connection, path="/echo", body=b"body", **options):
+    defaults = {"authorization": "Bearer secret", "timeout_seconds": 60, "max_reply_bytes": 10**6}
+    return connection.post(path, body, **defaults | options)
+
+
+def test_bodies_of_any_size_share_one_connection(server, connection):
+    for size in (0, 1, 16_200, 16_384, 16_385, 10**6):
+        body = Random(size).randbytes(size)
+        assert post_request(connection, body=body) == (200, body)
+    assert post_request(connection, "/refuse") == (429, b"body")
+    assert len({address for _, address, _ in server.requests}) == 1
+    host = f"127.0.0.1:{server.server_port}"
+    assert server.requests[0][2] == {"Host": host, "Content-Length": "0", "Authorization": "Bearer secret"}
+
+
+def test_counters_equal_the_bytes_that_a_relay_forwards(server):
+    forwarded = {"uplink": 0, "downlink": 0}
+
+    def forward_bytes(source, destination, direction):
+        while data := source.recv(65536):
+            forwarded[direction] += len(data)
+            destination.sendall(data)
+
+    def run_relay():
+        with listener.accept()[0] as phone, socket.create_connection(server.server_address) as shard:
+            threading.Thread(target=forward_bytes, args=(shard, phone, "downlink"), daemon=True).start()
+            forward_bytes(phone, shard, "uplink")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=run_relay, daemon=True).start()
+        with create_connection(listener.getsockname()[1]) as connection:
+            post_request(connection, body=bytes(100_000))
+            assert forwarded == {"uplink": connection.uplink_bytes, "downlink": connection.downlink_bytes}
+    assert min(forwarded.values()) > 100_500
+
+
+def test_link_sees_every_byte_and_round_trip_of_its_connections(server):
+    link = RecordingLink()
+    with create_connection(server.server_port, link) as first:
+        assert link.uplink_bytes == 0
+        post_request(first)
+        assert link.round_trip_count == 3  # TCP, TLS and the request.
+        post_request(first, body=bytes(200_000))
+        assert link.round_trip_count == 4
+    with create_connection(server.server_port, link) as second:
+        post_request(second)
+    assert sum(link.uploads) == link.uplink_bytes == first.uplink_bytes + second.uplink_bytes
+    assert sum(link.downloads) == link.downlink_bytes == first.downlink_bytes + second.downlink_bytes
+    assert max(link.uploads) < 17_000
+
+
+@pytest.mark.parametrize("path", ["/close", "/silent-close", "/chunked"])
+def test_connection_closed_by_the_peer_is_replaced_before_reuse(server, connection, path):
+    assert post_request(connection, path, max_reply_bytes=5) == (200, b"12345")
+    server.connection_closed.wait()
+    assert post_request(connection) == (200, b"body")
+
+
+@pytest.mark.parametrize("path", ["/drop", "/garbage", "/truncated", "/truncated-chunked"])
+def test_incomplete_reply_raises_and_the_request_is_not_resent(server, connection, path):
+    post_request(connection)
+    with pytest.raises(ShardUnreachableError) as error:
+        post_request(connection, path)
+    assert "secret" not in str(error.value)
+    assert post_request(connection) == (200, b"body")
+    assert [request[0] for request in server.requests] == ["/echo", path, "/echo"]
+
+
+@pytest.mark.parametrize("path", ["/echo", "/huge", "/chunked"])
+def test_oversized_reply_is_refused(connection, path):
+    with pytest.raises(ShardUnreachableError, match="max_reply_bytes=3"):
+        post_request(connection, path, max_reply_bytes=3)
+    assert post_request(connection, body=b"next") == (200, b"next")
+
+
+def test_late_reply_is_never_returned_for_the_next_request(server, connection):
+    post_request(connection)
+    with pytest.raises(ShardUnreachableError, match="timed out"):
+        post_request(connection, "/blocked", b"late", timeout_seconds=0.2)
+    server.unblocked.set()
+    assert post_request(connection, body=b"next") == (200, b"next")
+
+
+def test_liveness_check_decides_whether_to_keep_waiting(server, connection, monkeypatch):
+    monkeypatch.setattr(transport, "LIVENESS_INTERVAL_SECONDS", 0.02)
+    results = [False, True, True]
+    with pytest.raises(ShardUnreachableError, match="liveness"):
+        post_request(connection, "/blocked", is_alive=results.pop)
+    assert results == []
+
+    def unblock_server():
+        server.unblocked.set()
+        return True
+
+    assert post_request(connection, "/blocked", is_alive=unblock_server) == (200, b"body")
+
+
+def test_interrupt_closes_the_connection(server, connection, monkeypatch):
+    def raise_interrupt():
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(transport, "LIVENESS_INTERVAL_SECONDS", 0.02)
+    with pytest.raises(KeyboardInterrupt):
+        post_request(connection, "/blocked", b"late", is_alive=raise_interrupt)
+    server.unblocked.set()
+    assert post_request(connection, body=b"next") == (200, b"next")
+
+
+@pytest.mark.parametrize(("is_listening", "message"), [(False, "refused"), (True, "timed out")])
+def test_refused_or_unanswered_connection_raises(is_listening, message):
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        if is_listening:
+            listener.listen()
+        with (
+            create_connection(listener.getsockname()[1], connect_timeout_seconds=0.5) as connection,
+            pytest.raises(ShardUnreachableError, match=message),
+        ):
+            post_request(connection, timeout_seconds=3600)
+
+
+def test_certificate_of_another_authority_is_refused_before_the_request(server):
+    with (
+        create_connection(server.server_port, ca_pem=create_authority()[0]) as connection,
+        pytest.raises(ShardUnreachableError, match="CERTIFICATE_VERIFY_FAILED"),
+    ):
+        post_request(connection)
+    assert server.requests == []
+
+
+def test_tls_1_2_is_refused(server, connection):
+    server.context.minimum_version = server.context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises(ShardUnreachableError):
+        post_request(connection)
+
+
+def test_context_trusts_only_the_given_authority():
+    assert len(create_client_context("\ufeff" + AUTHORITY[0].replace("\n", "\r\n")).get_ca_certs()) == 1
+    for text in ("", "not PEM", AUTHORITY[1]):
+        with pytest.raises(ConfigurationError, match="not a PEM certificate"):
+            create_client_context(text)
+
+
+@pytest.mark.parametrize("url", ["http://127.0.0.1:1", "127.0.0.1:1", "https://", "https://127.0.0.1:port"])
+def test_invalid_url_is_refused(url):
+    with pytest.raises(ConfigurationError, match="https://HOST:PORT"):
+        Connection(url, create_client_context(AUTHORITY[0]), Link(), 1)
+
+
+def test_line_break_in_a_credential_is_refused(server, connection):
+    with pytest.raises(ConfigurationError, match="printable ASCII"):
+        post_request(connection, authorization="Bearer secret\r\nOther: header")
+    assert server.requests == []

@@ -1,0 +1,183 @@
+import itertools
+import statistics
+import tracemalloc
+
+import pytest
+
+from splittune.errors import RefusalCode, RefusalError
+from splittune.server.admission import MAX_WAITING_COUNT, AdmissionController
+from splittune.server.virtual_queue import MAX_HINT_SECONDS
+from tests.server.load_simulation import AdmissionSimulation, UnboundedQueue, Workload
+
+
+def create_controller(capacity=2000, max_active_phones=100_000, max_wait_seconds=4.0):
+    controller = AdmissionController(max_active_phones, max_wait_seconds)
+    controller.set_capacity(capacity)
+    return controller
+
+
+def request_step(controller, phone_id, token_count=1000, now=0.0, is_returning=False, may_wait=True):
+    """The ticket is the phone's identifier."""
+    return controller.request(
+        phone_id, phone_id, token_count, is_returning=is_returning, may_wait=may_wait, now=now
+    )
+
+
+def get_refusal(controller, phone_id, **options):
+    with pytest.raises(RefusalError) as error:
+        request_step(controller, phone_id, **options)
+    return error.value
+
+
+def test_waiting_steps_are_admitted_in_order_and_never_overtaken():
+    controller = create_controller()
+    assert request_step(controller, "a", 1500)
+    assert not request_step(controller, "large", 1000)
+    assert get_refusal(controller, "piggybacked", token_count=10, may_wait=False).code == "overloaded"
+    assert not request_step(controller, "small", 10)
+    assert controller.release("a", 1.0, completed=True) == ["large", "small"]
+    assert (controller.in_flight_token_count, controller.waiting_count) == (1010, 0)
+
+
+def test_step_larger_than_capacity_runs_alone():
+    controller = create_controller(capacity=100)
+    assert request_step(controller, "a", 5000)
+    assert not request_step(controller, "b", 5000)
+    assert controller.release("a", 1.0, completed=False) == ["b"]
+
+
+def test_cancelling_the_first_waiting_step_admits_the_next_and_release_is_idempotent():
+    controller = create_controller()
+    for phone_id, token_count in (("a", 1500), ("large", 1000), ("small", 10)):
+        request_step(controller, phone_id, token_count)
+    assert controller.release("large", 0.1, completed=False) == ["small"]
+    assert controller.release("large", 0.1, completed=False) == []
+    assert controller.in_flight_token_count == 1510
+
+
+def test_capacity_changes_at_run_time():
+    controller = create_controller()
+    assert [request_step(controller, phone_id) for phone_id in "abcd"] == [True, True, False, False]
+    controller.set_capacity(3000)
+    assert controller.poll(0.1) == (["c"], [])
+    controller.set_capacity(2000)
+    assert controller.release("a", 0.2, completed=True) == []
+    assert controller.release("b", 0.2, completed=True) == ["d"]
+
+
+def test_step_that_waits_too_long_is_refused_with_a_hint():
+    controller = create_controller()
+    for phone_id, token_count, now in (("a", 1500, 0.0), ("large", 1000, 0.0), ("small", 10, 3.0)):
+        request_step(controller, phone_id, token_count, now)
+    assert controller.poll(3.9) == ([], [])
+    admitted, [(ticket, refusal)] = controller.poll(4.0)
+    assert (admitted, ticket, refusal.code) == (["small"], "large", RefusalCode.OVERLOADED)
+    assert refusal.retry_after_seconds > 0
+
+
+def test_returning_phone_is_queued_when_a_new_request_is_refused():
+    controller = create_controller()
+    for phone_id in "abcd":
+        request_step(controller, phone_id)
+    get_refusal(controller, "new")
+    assert request_step(controller, "returning", is_returning=True) is False
+
+
+def test_hints_are_spaced_at_the_measured_completion_rate():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "measured")
+    controller.release("measured", 3.0, completed=True)
+    request_step(controller, "in flight", now=3.0)
+    hints = [
+        get_refusal(controller, index, now=3.0, may_wait=False).retry_after_seconds for index in range(5)
+    ]
+    assert hints == pytest.approx([3, 6, 9, 12, 15])
+
+
+def test_early_retries_do_not_lengthen_the_hints_of_other_phones():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "in flight")
+    hints = {get_refusal(controller, "early", may_wait=False).retry_after_seconds for _ in range(50)}
+    assert hints == {1.0}
+    assert get_refusal(controller, "other", may_wait=False).retry_after_seconds == pytest.approx(2.0)
+
+
+def test_hints_at_the_maximum_stay_spread():
+    controller = create_controller(capacity=1000, max_active_phones=1)
+    request_step(controller, "active")
+    hints = [get_refusal(controller, index).retry_after_seconds for index in range(6000)]
+    assert min(hints) > 0 and max(hints) <= MAX_HINT_SECONDS
+    assert max(len(list(group)) for _, group in itertools.groupby(sorted(map(int, hints)))) < 50
+
+
+def test_phone_stops_being_active_when_removed_or_idle_but_not_while_busy_or_deferred():
+    controller = create_controller(capacity=1000, max_active_phones=4)
+    for phone_id in ("removed", "idle"):
+        request_step(controller, phone_id)
+        controller.release(phone_id, 0.0, completed=False)
+    request_step(controller, "busy")
+    assert get_refusal(controller, "deferred", token_count=50_000, may_wait=False).retry_after_seconds > 40
+    assert get_refusal(controller, "fifth").code == RefusalCode.TOO_MANY_PHONES
+    controller.remove_phone("removed")
+    counts = []
+    for now in (29.0, 40.0, 100.0):
+        controller.poll(now)
+        counts.append(controller.active_phone_count)
+    assert counts == [3, 2, 1]
+
+
+def test_memory_does_not_grow_with_refused_phones():
+    controller = create_controller(capacity=10**6, max_active_phones=2000, max_wait_seconds=1000)
+
+    def request_steps(phone_ids):
+        for phone_id in phone_ids:
+            try:
+                request_step(controller, phone_id, is_returning=True)
+            except RefusalError as refusal:
+                assert refusal.retry_after_seconds > 0
+
+    request_steps(range(3000))
+    tracemalloc.start()
+    request_steps(range(3000, 23_000))
+    allocated_bytes, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert allocated_bytes < 10_000
+    assert controller.waiting_count == MAX_WAITING_COUNT
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"slow_fraction": 1.0}, {"shard_seconds": 0.25}, {"capacity_step_count": 4}, {"load_factor": 1.5}],
+    ids=["mixed", "3g", "compute_bound", "small_shard", "slight_overload"],
+)
+def test_overload_keeps_goodput_and_every_phone_finishes(options, seed):
+    workload = Workload(seed=seed, **options)
+    peak = AdmissionSimulation(UnboundedQueue(), workload)
+    run = AdmissionSimulation(AdmissionController(10_000, max_wait_seconds=2.0), workload)
+    assert len(run.completions) == run.phone_count * workload.steps_per_phone
+    assert run.compute_goodput() > 0.9 * peak.compute_goodput()
+    assert 0 < len(run.refusals) < 1.5 * len(run.completions)
+    assert max(run.refusals_by_step.values()) <= 8
+    assert all(refusal.retry_after_seconds > 0 for refusal in run.refusals)
+    assert run.max_in_flight_token_count <= workload.capacity_step_count * 1024
+    assert run.max_waiting_count <= MAX_WAITING_COUNT
+    assert run.controller.in_flight_token_count == run.controller.active_phone_count == 0
+
+
+@pytest.mark.parametrize("outage_seconds", [30, 120])
+def test_goodput_recovers_after_an_outage(outage_seconds):
+    workload = Workload(outage=(100, 100 + outage_seconds))
+    peak = AdmissionSimulation(UnboundedQueue(), workload)
+    run = AdmissionSimulation(AdmissionController(10_000, max_wait_seconds=2.0), workload)
+    assert run.count_tokens(110, 130) == 0
+    assert run.compute_goodput() > 0.9 * peak.compute_goodput()
+    assert len(run.refusals) < 1.5 * len(run.completions)
+
+
+def test_cap_on_active_phones_holds_and_stays_in_use():
+    run = AdmissionSimulation(AdmissionController(32, max_wait_seconds=2.0), Workload())
+    assert run.finished_count == 320
+    assert max(run.active_counts) == 32
+    assert statistics.mean(run.active_counts) > 0.9 * 32
+    assert len(run.refusals) < len(run.completions)

@@ -1,0 +1,158 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splittune.errors import RefusalCode, RefusalError
+from splittune.server.keyframe_budget import KeyframeBudget
+from tests.server.load_simulation import KeyframeSimulation
+
+
+def create_budget(bytes_per_token=100, bytes_per_second=10_000):
+    budget = KeyframeBudget(bytes_per_token)
+    budget.set_share(bytes_per_second, 0.0)
+    return budget
+
+
+def try_reserve(budget, ticket, token_count, now):
+    try:
+        budget.reserve(ticket, token_count, now)
+    except RefusalError:
+        return False
+    return True
+
+
+def complete_step(budget, token_count, byte_count, now, completed=True):
+    budget.reserve("step", token_count, now)
+    budget.record("step", byte_count, now)
+    budget.release("step", now, completed=completed)
+
+
+def count_reservations(budget, token_count, now):
+    return sum(try_reserve(budget, index, token_count, now) for index in range(1000))
+
+
+def test_refusals_have_hints_spaced_at_the_share():
+    budget = create_budget()
+    budget.reserve("all", 1000, 0.0)
+    hints = []
+    for ticket in range(3):
+        with pytest.raises(RefusalError) as error:
+            budget.reserve(ticket, 200, 0.0)
+        assert error.value.code == RefusalCode.KEYFRAME_BUDGET
+        hints.append(error.value.retry_after_seconds)
+    assert hints == pytest.approx([2, 4, 6])
+
+
+def test_reservation_lasts_until_its_bytes_leave_the_window():
+    budget = create_budget()
+    budget.reserve("slow", 1000, 0.0)
+    assert not try_reserve(budget, "other", 1000, 30.0)
+    budget.record("slow", 100_000, 30.0)
+    budget.release("slow", 30.0, completed=True)
+    assert not try_reserve(budget, "other", 1000, 40.0)
+    assert try_reserve(budget, "other", 1000, 40.2)
+
+
+def test_release_returns_unused_bytes_and_reserve_is_idempotent():
+    budget = create_budget()
+    budget.reserve("failed", 1000, 0.0)
+    budget.reserve("failed", 1000, 0.0)
+    budget.record("failed", 30_000, 0.0)
+    budget.release("failed", 0.0, completed=False)
+    assert count_reservations(budget, 100, 0.0) == 7
+
+
+def test_bytes_without_a_reservation_are_counted_and_delay_steps():
+    budget = create_budget()
+    budget.record(None, 50_000, 0.0)
+    complete_step(budget, 1, 30_100, 0.0, completed=False)
+    assert (budget.unreserved_bytes, budget.get_window_bytes(0.0)) == (80_000, 80_100)
+    assert count_reservations(budget, 100, 0.0) == 1
+
+
+@pytest.mark.parametrize(("completed", "expected_count"), [(True, 86), (False, 10)])
+def test_estimate_is_learned_from_completed_steps_only(completed, expected_count):
+    budget = create_budget()
+    for _ in range(20):
+        complete_step(budget, 100, 1000, 0.0, completed)
+    assert count_reservations(budget, 100, 20.0) == expected_count
+
+
+def test_estimate_rises_above_a_low_initial_value_and_cheap_steps_do_not_lower_it():
+    budget = create_budget(bytes_per_token=1)
+    complete_step(budget, 100, 20_000, 0.0)
+    for _ in range(500):
+        complete_step(budget, 100, 10, 0.0)
+    assert count_reservations(budget, 100, 20.0) == 5
+
+
+def test_overhead_of_small_steps_does_not_raise_the_estimate_of_large_steps():
+    budget = create_budget()
+    for _ in range(20):
+        complete_step(budget, 100, 1000, 0.0)
+        complete_step(budget, 2, 180, 0.0)
+    assert count_reservations(budget, 100, 20.0) == 86
+
+
+def test_step_larger_than_the_limit_gets_a_window_to_itself():
+    budget = create_budget()
+    complete_step(budget, 10, 1000, 0.0)
+    assert not try_reserve(budget, "large", 5000, 10.0)
+    assert try_reserve(budget, "large", 5000, 10.2)
+    assert not try_reserve(budget, "small", 10, 100.0)
+
+
+def test_small_steps_do_not_starve_a_large_step():
+    budget = create_budget()
+    large_retry_at, refusal_count = 5.0, 0
+    for index in range(3000):
+        now = index / 10
+        if now >= large_retry_at:
+            try:
+                budget.reserve("large", 900, now)
+                break
+            except RefusalError as refusal:
+                large_retry_at = now + refusal.retry_after_seconds
+                refusal_count += 1
+        if try_reserve(budget, index, 10, now):
+            budget.record(index, 1000, now)
+            budget.release(index, now, completed=True)
+    assert 1 <= refusal_count <= 2
+
+
+def test_lower_share_applies_to_new_reservations():
+    budget = create_budget()
+    budget.set_share(3000, 1.0)
+    assert count_reservations(budget, 100, 1.0) == 3
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=200)
+@given(
+    st.lists(st.tuples(st.integers(0, 5), st.integers(1, 1500), st.floats(0, 6)), min_size=20, max_size=80)
+)
+def test_window_limit_holds_for_any_order_of_events(events):
+    budget = create_budget()
+    now, reserved, records = 0.0, {}, []
+    for ticket, token_count, delay_seconds in events:
+        now += delay_seconds
+        if ticket in reserved:
+            records.append((now, 100 * reserved.pop(ticket)))
+            budget.record(ticket, records[-1][1], now)
+            budget.release(ticket, now, completed=True)
+        elif try_reserve(budget, ticket, token_count, now):
+            reserved[ticket] = token_count
+    for start, _ in records:
+        window = [byte_count for time, byte_count in records if start <= time <= start + 10]
+        assert sum(window) <= 100_000 or len(window) == 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("share", "slow_fraction", "min_utilization"), [(4e6, 0.2, 0.75), (4e6, 1.0, 0.55), (4e5, 0.2, 0.6)]
+)
+def test_simultaneous_start_stays_within_the_limit_and_uses_it(share, slow_fraction, min_utilization, seed):
+    run = KeyframeSimulation(KeyframeBudget(6144), share, slow_fraction=slow_fraction, seed=seed)
+    assert run.step_count == 2000
+    assert run.compute_max_window_bytes() <= 10 * share
+    assert run.compute_bytes_per_second() > min_utilization * share
+    assert run.refusal_count < 2 * run.step_count
