@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from splittune.codec.interface import Codec
+from splittune.codec.lattice_adapters import LatticeAdapterCodec
 from splittune.codec.svd import SvdCodec
 from splittune.codec.uncompressed import UncompressedCodec
 from splittune.config.codec import CodecSettings
@@ -14,13 +15,25 @@ def build_profile(
     settings: CodecSettings, spec: ModelSpec, on_progress: Callable[[str, float], None]
 ) -> bytes:
     """Return the codec profile, which ships with the base weights. It is empty if the codec needs none."""
-    return b""
+    if settings.name != "calibrated":
+        return b""
+    # Imported here because a phone never calibrates.
+    from splittune.codec.calibrated.calibration import load_or_build_profile
+
+    return load_or_build_profile(settings.calibrated, spec, on_progress)
 
 
 def create_codec(
     settings: CodecSettings, spec: ModelSpec, profile: bytes, training: TrainingSettings
 ) -> Codec:
     adapter_value_count = spec.phone_layout.value_count
+    if settings.name == "calibrated":
+        # Imported here because numba takes time and memory that the other codecs do not need.
+        from splittune.codec.calibrated.codec import CalibratedCodec
+
+        return CalibratedCodec(
+            settings, spec.hidden_size, profile, LatticeAdapterCodec(spec.phone_layout.shapes)
+        )
     if settings.name == "svd":
         return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)
     return UncompressedCodec(spec.hidden_size, adapter_value_count)

@@ -2,10 +2,11 @@
 
 from dataclasses import dataclass, field
 
+from splittune.config.calibrated import CalibratedSettings
 from splittune.config.validation import require_range
 from splittune.errors import ConfigurationError
 
-CODEC_NAMES = ("none", "svd")
+CODEC_NAMES = ("none", "svd", "calibrated")
 MIN_ERROR_BOUND = 0.001
 """Twice the rounding error of a 16-bit tensor, which is every codec's last resort."""
 
@@ -36,6 +37,8 @@ class CodecSettings:
     """Largest relative error, in the Frobenius norm, of any sample's decoded cut activation."""
     svd: SvdSettings = field(default_factory=SvdSettings)
     """Used when `name` is "svd"."""
+    calibrated: CalibratedSettings = field(default_factory=CalibratedSettings)
+    """Used when `name` is "calibrated"."""
 
     def __post_init__(self) -> None:
         if self.name not in CODEC_NAMES:

@@ -1,0 +1,130 @@
+"""Adds layers to the cut activation until it meets the noise target and every sample meets the error bound."""
+
+import numpy as np
+import torch
+
+from splittune.codec.calibrated.matrix_code import encode_matrix
+from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, Payload, add_layer
+from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_row_energies
+from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
+
+BOUND_MARGIN = 0.995
+"""Leaves room for a decoder whose processor rounds differently."""
+_MIN_RELATIVE_ERROR = 1e-5
+"""An allowed error below this fraction of the largest row is within the rounding error of float32."""
+_FIRST_LAYER_BOUND_FRACTION = 0.8
+"""Share of a sample's allowed squared error at which the first layer aims, so that few samples need more."""
+_CORRECTION_FRACTION = 0.88
+_MAX_RANK = 48
+_MIN_COMPONENT_ENERGY_RATIO = 1.6
+"""A component is kept if its energy is this many times the largest that white noise would have."""
+_SCALAR_STEP_VARIANCE = 12
+_MIN_DENSE_NOISE_RATIO = 1.1
+"""A dense layer that would remove less noise than this ratio is not worth its side information."""
+_MAX_RESIDUAL_ENERGY_RATIO = 0.7
+
+
+class ActivationEncoder:
+    """Encodes one visit. `coefficients` is always what the decoder will hold."""
+
+    def __init__(
+        self,
+        coder: TensorCoder,
+        tensor: np.ndarray,
+        error_bound: float,
+        random_generator: np.random.Generator,
+    ) -> None:
+        self._coder = coder
+        self._tensor = tensor
+        self._random_generator = random_generator
+        self._target = coder.basis.analyze(tensor)
+        self._coefficients = np.zeros_like(self._target)
+        self._layers: list[Layer] = []
+        self._value_counts = coder.segment_row_counts * coder.shape[1]
+
+        row_energies = compute_row_energies(tensor)
+        self._allowed_errors = (error_bound * BOUND_MARGIN) ** 2 * self._sum_segments(row_energies)
+        self._allowed_errors[0] = np.inf
+        largest_energy = max(row_energies[1:].max(), compute_row_energies(coder.basis.means)[1])
+        min_errors = _MIN_RELATIVE_ERROR**2 * largest_energy * coder.segment_row_counts
+        self._is_coded = self._allowed_errors > min_errors
+
+    def encode_keyframe(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
+        """Return the payload and the tensor that it decodes to."""
+        self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
+        return self._enforce_bound()
+
+    def accept_reference(self, coefficients: np.ndarray) -> bool:
+        """Continue from a reference's `coefficients`, unless a keyframe would be cheaper."""
+        residual_energy = compute_row_energies(self._target - coefficients).sum()
+        if not residual_energy < _MAX_RESIDUAL_ENERGY_RATIO * compute_row_energies(self._target).sum():
+            return False
+        self._coefficients = coefficients
+        return True
+
+    def encode_residual(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
+        """Like `encode_keyframe`, after `accept_reference`. A close reference needs no layer."""
+        noise_variances = self._limit_noise(noise_variance)
+        if self._measure_noise_ratio(noise_variances) > 1:
+            self._add_low_rank_layer(noise_variances)
+            if self._measure_noise_ratio(noise_variances) > _MIN_DENSE_NOISE_RATIO:
+                self._add_dense_layer(noise_variances, self._is_coded)
+        return self._enforce_bound()
+
+    def _sum_segments(self, row_values: np.ndarray) -> np.ndarray:
+        row_counts = self._coder.segment_row_counts
+        return np.add.reduceat(row_values, np.cumsum(row_counts) - row_counts)
+
+    def _limit_noise(self, noise_variance: float) -> np.ndarray:
+        """Return each segment's target: `noise_variance`, or less if white noise would break the bound."""
+        row_error_per_variance = self._coder.basis.axis_energy
+        allowed = self._allowed_errors / (self._coder.segment_row_counts * row_error_per_variance)
+        return np.minimum(noise_variance, _FIRST_LAYER_BOUND_FRACTION * allowed)
+
+    def _measure_noise_variances(self) -> np.ndarray:
+        return (
+            self._sum_segments(compute_row_energies(self._target - self._coefficients)) / self._value_counts
+        )
+
+    def _measure_noise_ratio(self, noise_variances: np.ndarray) -> float:
+        ratios = self._measure_noise_variances()[self._is_coded] / noise_variances[self._is_coded]
+        return float(np.average(ratios, weights=self._value_counts[self._is_coded]))
+
+    def _append_layer(self, layer: Layer) -> None:
+        self._layers.append(layer)
+        add_layer(self._coefficients, layer, self._coder.segment_row_counts)
+
+    def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray) -> None:
+        levels, matrix = self._coder.scale_rows(
+            self._target - self._coefficients, noise_variances, is_covered
+        )
+        code = encode_matrix(matrix, self._random_generator, is_unbiased=False, rotates_rows=True)
+        self._append_layer(Layer(is_covered, levels, code))
+
+    def _add_low_rank_layer(self, noise_variances: np.ndarray) -> None:
+        """Add the truncated SVD of the stacked residual, with the components that stand out of its noise."""
+        levels, matrix = self._coder.scale_rows(
+            self._target - self._coefficients, _SCALAR_STEP_VARIANCE * noise_variances, self._is_coded
+        )
+        residual = torch.from_numpy(matrix)
+        svd = compute_truncated_svd(residual, min(_MAX_RANK, min(matrix.shape) // 8 + 1))
+        energies = svd.singular_values.double().square()
+        bulk_variance = (compute_row_energies(matrix).sum() - float(energies.sum())) / matrix.size
+        noise_edge = max(bulk_variance, 1 / _SCALAR_STEP_VARIANCE) * np.sqrt(matrix.shape).sum() ** 2
+        rank = int((energies > _MIN_COMPONENT_ENERGY_RATIO * noise_edge).sum())
+        if rank:
+            self._append_layer(Layer(self._is_coded, levels, quantize_factors(residual, svd, rank)))
+
+    def _enforce_bound(self) -> tuple[Payload, torch.Tensor]:
+        fraction = 1.0
+        while True:
+            decoded = self._coder.basis.synthesize(self._coefficients)
+            errors = self._sum_segments(compute_row_energies(decoded - self._tensor))
+            is_violated = self._is_coded & ~(errors <= self._allowed_errors)
+            if not is_violated.any() or len(self._layers) == MAX_LAYER_COUNT:
+                payload = self._coder.build_payload(self._layers, self._tensor, is_violated | ~self._is_coded)
+                return payload, self._coder.apply_verbatim_rows(decoded, payload)
+            # Each further layer aims lower, so that the loop ends before the layers run out.
+            fraction *= _CORRECTION_FRACTION
+            reductions = fraction * self._allowed_errors / errors
+            self._add_dense_layer(self._measure_noise_variances() * reductions, is_violated)

@@ -1,0 +1,30 @@
+"""The fewest bits with which Gaussian blocks of known variance meet a mean noise target."""
+
+import numpy as np
+
+QUANTIZER_EFFICIENCY = 0.9
+"""The block quantizer needs `1 / QUANTIZER_EFFICIENCY` times the bits of the rate-distortion function."""
+_BISECTION_COUNT = 24
+_LOG_WATER_LEVEL_RANGE = (-1.0, 24.0)
+
+
+def compute_ideal_rates(variances: np.ndarray, noise_variance: float, is_unbiased: bool) -> np.ndarray:
+    """Return the bits a value of an ideal quantizer, for equally large blocks.
+
+    Noise `d` on variance `v` costs `log2(v / d) / 2`, or `log2(1 + v / d) / 2` if it must have mean zero
+    for every input. Minimizing the total gives `d = min(v, w)` (reverse water-filling) in the first case and
+    `d * (d + v) = w * v` in the second, for one water level `w`.
+    """
+    ratios = np.maximum(variances / noise_variance, 1e-30)
+    if not is_unbiased and ratios.mean() <= 1:
+        return np.zeros(len(ratios))
+    low, high = _LOG_WATER_LEVEL_RANGE
+    for _ in range(_BISECTION_COUNT):
+        middle = (low + high) / 2
+        water_level = 2.0**middle
+        if is_unbiased:
+            noise = 2 * water_level / (1 + np.sqrt(1 + 4 * water_level / ratios))
+        else:
+            noise = np.minimum(ratios, water_level)
+        low, high = (low, middle) if noise.mean() > 1 else (middle, high)
+    return np.log2(ratios / noise + is_unbiased) / 2

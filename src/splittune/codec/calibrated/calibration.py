@@ -1,0 +1,104 @@
+"""Builds a model's codec profile, and caches it on disk."""
+
+import contextlib
+import hashlib
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import torch
+
+from splittune.codec.calibrated.basis_fit import FittedBasis, fit_basis
+from splittune.codec.calibrated.calibration_text import (
+    build_calibration_batches,
+    generate_messages,
+    read_public_messages,
+)
+from splittune.codec.calibrated.head_check import check_head_prediction
+from splittune.codec.calibrated.profile import PROFILE_FORMAT_VERSION, serialize_profile, validate_profile
+from splittune.codec.calibrated.statistics import TensorStatistics, measure_statistics
+from splittune.codec.interface import TensorKind
+from splittune.config.calibrated import CalibratedSettings
+from splittune.config.model import ComputeSettings
+from splittune.errors import DataError, FrameError
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.spec import ModelSpec
+
+ProgressCallback = Callable[[str, float], None]
+
+MAX_PROFILE_WEIGHT_FRACTION = 0.02
+_CALIBRATION_VERSION = 1
+"""Part of the cache key. It changes whenever the same inputs would give another profile."""
+_TOKENS_PER_DIMENSION = 32
+_TOKEN_COUNT_RANGE = (3072, 40960)
+_MIN_TOKENS_PER_DIMENSION = 4
+_RELATIVE_STEPS = (0.1, 0.14, 0.2, 0.28)
+"""Precisions of the stored axes, from 5.4 to 3.9 bits an entry. The first that fits the size limit is used."""
+
+
+def load_or_build_profile(
+    settings: CalibratedSettings, spec: ModelSpec, on_progress: ProgressCallback
+) -> bytes:
+    """Return the cached profile if it is intact. A cache that cannot be written only costs time."""
+    messages = None if settings.calibration_file is None else read_public_messages(settings.calibration_file)
+    path = _get_cache_path(spec, messages)
+    with contextlib.suppress(OSError, FrameError):
+        profile = path.read_bytes()
+        validate_profile(profile, spec.hidden_size)
+        return profile
+    statistics, predicts_head_gradient = measure_model(spec, messages, on_progress)
+    profile = fit_profile(spec, statistics, predicts_head_gradient, on_progress)
+    with contextlib.suppress(OSError):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+            file.write(profile)
+        Path(file.name).replace(path)
+    return profile
+
+
+def measure_model(
+    spec: ModelSpec, messages: list[str] | None, on_progress: ProgressCallback
+) -> tuple[dict[TensorKind, TensorStatistics], bool]:
+    """Return the statistics on `messages`, or on generated text, and the result of the head's self-test."""
+    min_token_count, max_token_count = _TOKEN_COUNT_RANGE
+    token_count = min(max(_TOKENS_PER_DIMENSION * spec.hidden_size, min_token_count), max_token_count)
+    if messages is None:
+        messages = generate_messages(spec, token_count, lambda done: on_progress("Sampling text", done))
+    batches = build_calibration_batches(spec, messages, token_count)
+    if sum(batch.layout.token_count for batch in batches) < _MIN_TOKENS_PER_DIMENSION * spec.hidden_size:
+        raise DataError(f"the calibration text is too short; calibration_file needs {token_count} tokens")
+    phone = PhoneModel(spec, ComputeSettings())
+    shard = ShardModel(spec, ComputeSettings(), head=phone.head)
+    statistics = measure_statistics(phone, shard, batches, lambda done: on_progress("Calibrating", done))
+    activation = phone.compute_output(batches[0], torch.zeros(spec.phone_layout.value_count))
+    hidden = shard.compute_output(activation, batches[0].layout, torch.zeros(spec.shard_layout.value_count))
+    return statistics, check_head_prediction(phone.head, hidden, batches[0])
+
+
+def fit_profile(
+    spec: ModelSpec,
+    statistics: dict[TensorKind, TensorStatistics],
+    predicts_head_gradient: bool,
+    on_progress: ProgressCallback,
+) -> bytes:
+    """Return the serialized profile. That of a toy model may exceed `MAX_PROFILE_WEIGHT_FRACTION`."""
+    bases: dict[TensorKind, FittedBasis] = {}
+    for kind in TensorKind:
+        bases[kind] = fit_basis(kind, statistics[kind])
+        on_progress("Fitting bases", len(bases) / len(TensorKind))
+    for step in _RELATIVE_STEPS:
+        profile = serialize_profile(
+            {kind: bases[kind].quantize(step) for kind in bases}, predicts_head_gradient
+        )
+        if len(profile) <= MAX_PROFILE_WEIGHT_FRACTION * spec.phone_weight_bytes:
+            break
+    return profile
+
+
+def _get_cache_path(spec: ModelSpec, messages: list[str] | None) -> Path:
+    model = spec.settings
+    versions = (PROFILE_FORMAT_VERSION, _CALIBRATION_VERSION)
+    key = repr((versions, spec.digest, model.cut_block, model.lora_rank, model.lora_alpha, messages))
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    return cache_directory / "splittune" / "profiles" / hashlib.sha256(key.encode()).hexdigest()

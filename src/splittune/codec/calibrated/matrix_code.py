@@ -1,0 +1,138 @@
+"""Codes a matrix with a mean noise variance of 1. The caller scales the rows to set the precision.
+
+After the row rotations, an entry's variance is about the product of a row factor and a column factor. Sorting
+the entries by that product gives blocks of nearly equal variance. Each block's bits follow from its measured
+variance, so the rate adapts to the data and takes nothing from the calibration.
+"""
+
+from dataclasses import dataclass
+
+import numba
+import numpy as np
+
+from splittune.codec.calibrated.allocation import QUANTIZER_EFFICIENCY, compute_ideal_rates
+from splittune.codec.calibrated.block_quantizer import (
+    MIN_BLOCK_BITS,
+    QuantizedBlocks,
+    dequantize_blocks,
+    quantize_blocks,
+    read_blocks,
+    write_blocks,
+)
+from splittune.codec.calibrated.row_rotations import (
+    read_rotations,
+    rotate_rows,
+    select_rotations,
+    write_rotations,
+)
+from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.errors import FrameError
+
+MAX_MAGNITUDE = 2.0**24
+"""Larger entries exceed the precision of float32 at a noise variance of 1."""
+_CLASSES_PER_OCTAVE = 2
+_MAX_CLASS = 40
+_BLOCK_SIZES = (4096, 1024, 256)
+_MIN_BLOCK_COUNT = 24
+
+
+@dataclass(frozen=True)
+class MatrixCode:
+    rotations: np.ndarray
+    row_classes: np.ndarray
+    """int32 [row_count]: twice the base-2 logarithm of the row's variance over the median."""
+    column_classes: np.ndarray
+    """int32 [column_count], likewise."""
+    blocks: QuantizedBlocks
+
+
+def encode_matrix(
+    matrix: np.ndarray, random_generator: np.random.Generator, *, is_unbiased: bool, rotates_rows: bool
+) -> MatrixCode:
+    """Encode a float32 matrix whose entries are below `MAX_MAGNITUDE`. `matrix` is overwritten."""
+    rotations = select_rotations(matrix, 1.0) if rotates_rows else np.zeros((0, 3), np.int32)
+    rotate_rows(matrix, rotations, False)
+    row_classes, column_classes = _classify_variances(matrix)
+    block_count, block_size = _select_block_shape(matrix.size)
+    blocks = np.zeros((block_count, block_size), np.float32)
+    matrix.take(_sort_entries(row_classes, column_classes), out=blocks.ravel()[: matrix.size], mode="wrap")
+    variances = np.einsum("ij,ij->i", blocks, blocks).astype(np.float64) / block_size
+    rates = compute_ideal_rates(variances, matrix.size / blocks.size, is_unbiased)
+    bit_counts = rates * block_size / QUANTIZER_EFFICIENCY
+    if is_unbiased:
+        bit_counts = np.where(variances > 0, np.maximum(bit_counts, MIN_BLOCK_BITS), 0)
+    quantized = quantize_blocks(blocks, bit_counts, is_unbiased, random_generator)
+    return MatrixCode(rotations, row_classes, column_classes, quantized)
+
+
+def decode_matrix(code: MatrixCode) -> np.ndarray:
+    matrix = np.empty((len(code.row_classes), len(code.column_classes)), np.float32)
+    values = dequantize_blocks(code.blocks, _select_block_shape(matrix.size)[1]).ravel()
+    _scatter_entries(values, _sort_entries(code.row_classes, code.column_classes), matrix.ravel())
+    rotate_rows(matrix, code.rotations, True)
+    return matrix
+
+
+def write_matrix_code(writer: SymbolWriter, code: MatrixCode) -> None:
+    row_count, column_count = len(code.row_classes), len(code.column_classes)
+    write_rotations(writer, code.rotations, row_count)
+    writer.write(code.row_classes)
+    writer.write(np.diff(code.column_classes, prepend=0))
+    write_blocks(writer, code.blocks, _select_block_shape(row_count * column_count)[1])
+
+
+def read_matrix_code(reader: SymbolReader, row_count: int, column_count: int) -> MatrixCode:
+    rotations = read_rotations(reader, row_count)
+    row_classes, column_classes = reader.read((row_count,)), np.cumsum(reader.read((column_count,)))
+    if max(np.abs(row_classes).max(), np.abs(column_classes).max()) > _MAX_CLASS:
+        raise FrameError(f"a variance class is outside {-_MAX_CLASS} to {_MAX_CLASS}")
+    blocks = read_blocks(reader, *_select_block_shape(row_count * column_count))
+    return MatrixCode(rotations, row_classes, column_classes.astype(np.int32), blocks)
+
+
+def _select_block_shape(value_count: int) -> tuple[int, int]:
+    size = next((size for size in _BLOCK_SIZES if value_count >= _MIN_BLOCK_COUNT * size), _BLOCK_SIZES[-1])
+    return -(-value_count // size), size
+
+
+def _classify_variances(matrix: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    energies = np.square(matrix)
+    floor = np.float32(0.02 * min(float(energies.mean()), 1.0) + 1e-20)
+    row_factors = np.einsum("ij,j->i", energies, 1 / (energies.mean(axis=0) + floor)) + np.float32(1e-20)
+    row_weights = 1 / (row_factors + np.float32(0.1) * row_factors.mean())
+    column_factors = np.einsum("ij,i->j", energies, row_weights) + np.float32(1e-20)
+    row_classes, column_classes = (
+        np.clip(np.rint(_CLASSES_PER_OCTAVE * (logs - np.median(logs))), -_MAX_CLASS, _MAX_CLASS)
+        for logs in (np.log2(row_factors), np.log2(column_factors))
+    )
+    return row_classes.astype(np.int32), column_classes.astype(np.int32)
+
+
+@numba.njit(cache=True, nogil=True)
+def _sort_entries(row_classes: np.ndarray, column_classes: np.ndarray) -> np.ndarray:
+    """Return row-major indexes, sorted by descending sum of classes, then by column, then by row."""
+    rows = np.empty(len(row_classes), np.int32)
+    class_starts = np.zeros(2 * _MAX_CLASS + 2, np.int64)
+    count = 0
+    for class_index in range(2 * _MAX_CLASS + 1):
+        for row in range(len(row_classes)):
+            if row_classes[row] == class_index - _MAX_CLASS:
+                rows[count] = row * len(column_classes)
+                count += 1
+        class_starts[class_index + 1] = count
+    order = np.empty(len(row_classes) * len(column_classes), np.int32)
+    count = 0
+    for class_sum in range(2 * _MAX_CLASS, -2 * _MAX_CLASS - 1, -1):
+        for column in range(len(column_classes)):
+            class_index = class_sum - column_classes[column] + _MAX_CLASS
+            if 0 <= class_index <= 2 * _MAX_CLASS:
+                for index in range(class_starts[class_index], class_starts[class_index + 1]):
+                    order[count] = rows[index] + column
+                    count += 1
+    return order
+
+
+@numba.njit(cache=True, nogil=True)
+def _scatter_entries(values: np.ndarray, order: np.ndarray, entries: np.ndarray) -> None:
+    for index in range(len(order)):
+        entries[order[index]] = values[index]

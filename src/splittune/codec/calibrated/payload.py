@@ -1,0 +1,109 @@
+"""The payload of all four tensors: a sum of layers in calibrated coordinates, and samples at 16 bits.
+
+The rows of a batch form segments: segment 0 is the BOS row, and segment `i + 1` is sample `i`.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE, expand_levels
+from splittune.codec.calibrated.matrix_code import (
+    MatrixCode,
+    decode_matrix,
+    read_matrix_code,
+    write_matrix_code,
+)
+from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.codec.low_rank import LowRankFactors, read_factors, write_factors
+from splittune.errors import FrameError
+from splittune.model.batch import BatchLayout
+
+MAX_LAYER_COUNT = 6
+MAX_SCALE_LEVEL = 90 * LEVELS_PER_OCTAVE
+
+
+@dataclass(frozen=True)
+class Layer:
+    """A matrix that is scaled segment by segment and added to the coefficients of some segments."""
+
+    is_covered: np.ndarray
+    """bool [segment_count]."""
+    scale_levels: np.ndarray
+    """int32 [covered segments]."""
+    code: MatrixCode | LowRankFactors
+
+
+@dataclass(frozen=True)
+class Payload:
+    layers: list[Layer] = field(default_factory=list)
+    is_verbatim: np.ndarray | None = None
+    """bool [segment_count]: the segments that `verbatim_rows` replaces, in this frame only."""
+    verbatim_rows: bytes = b""
+    """A 16-bit payload in the model's coordinates."""
+
+
+def count_segment_rows(layout: BatchLayout) -> np.ndarray:
+    return np.array([1, *layout.sample_row_counts])
+
+
+def add_layer(coefficients: np.ndarray, layer: Layer, segment_row_counts: np.ndarray) -> None:
+    code = layer.code
+    matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.multiply().numpy()
+    matrix *= expand_row_scales(layer.scale_levels, segment_row_counts[layer.is_covered])
+    if layer.is_covered.all():
+        coefficients += matrix
+    else:
+        coefficients[np.repeat(layer.is_covered, segment_row_counts)] += matrix
+
+
+def expand_row_scales(scale_levels: np.ndarray, row_counts: np.ndarray) -> np.ndarray:
+    """Return float32 [rows, 1]."""
+    return np.repeat(expand_levels(scale_levels), row_counts).astype(np.float32)[:, None]
+
+
+def serialize_payload(payload: Payload) -> bytes:
+    writer = SymbolWriter()
+    writer.write_uniform(len(payload.layers), MAX_LAYER_COUNT + 1)
+    for layer in payload.layers:
+        writer.write(~layer.is_covered * 1)
+        writer.write(np.diff(layer.scale_levels, prepend=0))
+        writer.write_uniform(isinstance(layer.code, LowRankFactors), 2)
+        if isinstance(layer.code, LowRankFactors):
+            write_factors(writer, layer.code)
+        else:
+            write_matrix_code(writer, layer.code)
+    writer.write_uniform(payload.is_verbatim is not None, 2)
+    if payload.is_verbatim is not None:
+        writer.write_uniform(payload.is_verbatim, 2)
+        writer.write_uniform(np.frombuffer(payload.verbatim_rows, np.uint8), 256)
+    return writer.finish()
+
+
+def parse_payload(stream: bytes, segment_row_counts: np.ndarray, hidden_size: int) -> Payload:
+    reader = SymbolReader(stream)
+    layer_count = int(reader.read_uniform(1, MAX_LAYER_COUNT + 1)[0])
+    layers = [_read_layer(reader, segment_row_counts, hidden_size) for _ in range(layer_count)]
+    is_verbatim, verbatim_rows = None, b""
+    if reader.read_uniform(1, 2)[0]:
+        is_verbatim = reader.read_uniform(len(segment_row_counts), 2) > 0
+        byte_count = count_half_precision_bytes(int(segment_row_counts @ is_verbatim), hidden_size)
+        verbatim_rows = reader.read_uniform(byte_count, 256).astype(np.uint8).tobytes()
+        if not verbatim_rows:
+            raise FrameError("the payload announces 16-bit segments but names none")
+    reader.finish()
+    return Payload(layers, is_verbatim, verbatim_rows)
+
+
+def _read_layer(reader: SymbolReader, segment_row_counts: np.ndarray, hidden_size: int) -> Layer:
+    is_covered = reader.read((len(segment_row_counts),)) == 0
+    if not is_covered.any():
+        raise FrameError("a layer covers no segment")
+    scale_levels = np.cumsum(reader.read((int(is_covered.sum()),)))
+    if np.abs(scale_levels).max() > MAX_SCALE_LEVEL:
+        raise FrameError(f"a scale level is outside {-MAX_SCALE_LEVEL} to {MAX_SCALE_LEVEL}")
+    shape = (int(segment_row_counts @ is_covered), hidden_size)
+    is_low_rank = reader.read_uniform(1, 2)[0]
+    code = read_factors(reader, *shape) if is_low_rank else read_matrix_code(reader, *shape)
+    return Layer(is_covered, scale_levels, code)

@@ -1,0 +1,93 @@
+"""The codec profile and its binary format: a header, then one entropy-coded stream for each tensor kind."""
+
+import struct
+import zlib
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from splittune.codec.calibrated.basis import TensorBasis
+from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.frames import pack_link, unpack_link
+from splittune.codec.interface import TensorKind
+from splittune.errors import FrameError
+from splittune.model.backend import use_single_thread
+
+PROFILE_FORMAT_VERSION = 1
+_MAGIC = b"STCP"
+_HEADER = struct.Struct("<4sBBII")
+"""Magic, format version, whether the head gradient is predicted, hidden size, CRC-32 of the rest."""
+_PREDICTS_HEAD_GRADIENT = 1
+
+
+@dataclass(frozen=True, kw_only=True)
+class StoredBasis:
+    """A `TensorBasis` whose axis `i` has the entries `symbols[i] * axis_scales[i] * dimension_scales`."""
+
+    means: np.ndarray
+    bos_scale: float
+    sensitivity: float
+    axis_scales: np.ndarray
+    dimension_scales: np.ndarray
+    symbols: np.ndarray
+
+
+@dataclass(frozen=True)
+class Profile:
+    bases: dict[TensorKind, TensorBasis]
+    predicts_head_gradient: bool
+    """False if the model failed the self-test in `head_check`."""
+
+
+def serialize_profile(bases: dict[TensorKind, StoredBasis], predicts_head_gradient: bool) -> bytes:
+    sections = []
+    for kind in TensorKind:
+        basis = bases[kind]
+        scalars = [basis.bos_scale, basis.sensitivity]
+        vectors = np.concatenate([scalars, *basis.means, basis.axis_scales, basis.dimension_scales])
+        writer = SymbolWriter()
+        writer.write(basis.symbols)
+        sections += [vectors.astype("<f4").tobytes(), writer.finish()]
+    body = pack_link(sections)
+    hidden_size = len(bases[TensorKind.CUT_ACTIVATION].symbols)
+    header = (_MAGIC, PROFILE_FORMAT_VERSION, predicts_head_gradient, hidden_size, zlib.crc32(body))
+    return _HEADER.pack(*header) + body
+
+
+def validate_profile(data: bytes, hidden_size: int) -> None:
+    """Raise FrameError unless `data` is an intact profile of this format version and `hidden_size`."""
+    if len(data) < _HEADER.size or not data.startswith(_MAGIC):
+        raise FrameError(f"the codec profile ({len(data)} bytes) is not one of the calibrated codec")
+    _, format_version, _, stored_hidden_size, checksum = _HEADER.unpack_from(data)
+    if format_version != PROFILE_FORMAT_VERSION:
+        raise FrameError(f"codec profile format is {format_version}; expected {PROFILE_FORMAT_VERSION}")
+    if stored_hidden_size != hidden_size:
+        raise FrameError(f"codec profile has hidden size {stored_hidden_size}; expected {hidden_size}")
+    if checksum != zlib.crc32(memoryview(data)[_HEADER.size :]):
+        raise FrameError("the codec profile does not match its checksum")
+
+
+def parse_profile(data: bytes, hidden_size: int) -> Profile:
+    validate_profile(data, hidden_size)
+    sections = unpack_link(data[_HEADER.size :])
+    bases = {kind: _parse_basis(*sections[2 * kind : 2 * kind + 2], hidden_size) for kind in TensorKind}
+    return Profile(bases, bool(_HEADER.unpack_from(data)[2] & _PREDICTS_HEAD_GRADIENT))
+
+
+@use_single_thread()
+def _parse_basis(vector_bytes: bytes, stream: bytes, hidden_size: int) -> TensorBasis:
+    values = np.frombuffer(vector_bytes, "<f4").astype(np.float32)
+    vectors = values[2:].reshape(4, hidden_size)
+    reader = SymbolReader(stream)
+    symbols = reader.read((hidden_size, hidden_size))
+    reader.finish()
+    transposed_axes = np.ascontiguousarray((symbols.astype(np.float32) * vectors[2, :, None] * vectors[3]).T)
+    return TensorBasis(
+        means=vectors[:2],
+        bos_scale=float(values[0]),
+        sensitivity=float(values[1]),
+        transposed_axes=transposed_axes,
+        axis_energy=float(np.square(transposed_axes).sum(dtype=np.float64)),
+        dual_axes=torch.linalg.inv(torch.from_numpy(transposed_axes).double()).float().contiguous().numpy(),
+    )

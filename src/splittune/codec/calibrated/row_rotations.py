@@ -1,0 +1,139 @@
+"""An orthonormal transform across the rows of a batch, built from rotations of two rows each.
+
+Many rows of a batch are nearly parallel. Rotating such a pair moves what they share into one row and leaves a
+small difference in the other. The encoder repeats this greedily on the Gram matrix while a rotation saves
+more bits than it costs. Being orthonormal, the transform keeps the size of the noise and its zero mean.
+"""
+
+import math
+
+import numba
+import numpy as np
+
+from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.entropy import SymbolReader, SymbolWriter
+
+_ANGLE_COUNT = 32
+_ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
+_MAX_ROTATIONS_PER_ROW = 4
+_MAX_GROUP_ROW_COUNT = 1536
+"""Rows are paired within groups, so that time and memory stay linear in the batch size."""
+_MIN_SAVED_BITS = 28
+
+
+def select_rotations(matrix: np.ndarray, noise_variance: float) -> np.ndarray:
+    """Return int32 [rotation_count, 3]: two row indexes and an angle code, in order of application."""
+    # With this weighting, the log-determinant of the Gram matrix's diagonal approximates the rate.
+    weights = 1 / (np.square(matrix).mean(axis=0) + noise_variance)
+    min_correlation = 1 - 2.0 ** (-2 * _MIN_SAVED_BITS / matrix.shape[1])
+    parts, start = [], 0
+    for group in np.array_split(matrix, math.ceil(len(matrix) / _MAX_GROUP_ROW_COUNT)):
+        gram = multiply_transposed(group * weights, group)
+        energies = gram.diagonal() + np.float32(noise_variance * weights.sum())
+        np.fill_diagonal(gram, 0)
+        rotations = _search_rotations(gram, energies, min_correlation, _MAX_ROTATIONS_PER_ROW * len(group))
+        rotations[:, :2] += start
+        parts.append(rotations)
+        start += len(group)
+    return np.concatenate(parts)
+
+
+def write_rotations(writer: SymbolWriter, rotations: np.ndarray, row_count: int) -> None:
+    writer.write_uniform(len(rotations), _MAX_ROTATIONS_PER_ROW * row_count + 1)
+    writer.write_uniform(rotations[:, :2], row_count)
+    writer.write_uniform(rotations[:, 2], _ANGLE_COUNT)
+
+
+def read_rotations(reader: SymbolReader, row_count: int) -> np.ndarray:
+    count = int(reader.read_uniform(1, _MAX_ROTATIONS_PER_ROW * row_count + 1)[0])
+    pairs = reader.read_uniform(2 * count, row_count).reshape(count, 2)
+    return np.column_stack([pairs, reader.read_uniform(count, _ANGLE_COUNT)])
+
+
+@numba.njit(cache=True, nogil=True, fastmath=True)
+def _rotate_pair(first: np.ndarray, second: np.ndarray, angle: float) -> None:
+    cosine, sine = np.float32(math.cos(angle)), np.float32(math.sin(angle))
+    for index in range(len(first)):
+        left, right = first[index], second[index]
+        first[index] = cosine * left + sine * right
+        second[index] = cosine * right - sine * left
+
+
+@numba.njit(cache=True, nogil=True)
+def _expand_angle(angle_code: int) -> float:
+    return (angle_code + 0.5 - _ANGLE_COUNT / 2) * _ANGLE_STEP
+
+
+@numba.njit(cache=True, nogil=True)
+def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> None:
+    """Apply `rotations` to float32 `matrix` in place, or undo them."""
+    for step in range(len(rotations)):
+        first, second, angle_code = rotations[len(rotations) - 1 - step if is_inverse else step]
+        _rotate_pair(matrix[first], matrix[second], _expand_angle(angle_code) * (-1 if is_inverse else 1))
+
+
+@numba.njit(cache=True, nogil=True, fastmath=True)
+def _find_maximum(values: np.ndarray) -> int:
+    """`argmax` of non-negative float32 values. They order as their bit patterns do, which vectorizes."""
+    patterns = values.view(np.int32)
+    maximum = np.int32(0)
+    for index in range(len(patterns)):
+        maximum = max(maximum, patterns[index])
+    for index in range(len(patterns)):
+        if patterns[index] == maximum:
+            return index
+    return 0
+
+
+@numba.njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+def _find_partner(gram: np.ndarray, energies: np.ndarray, row: int, scratch: np.ndarray) -> tuple[int, float]:
+    """Return the row that has the largest squared correlation with `row`, and that value."""
+    for index in range(len(energies)):
+        scratch[index] = gram[row, index] * gram[row, index] / energies[index]
+    partner = _find_maximum(scratch)
+    return partner, scratch[partner] / energies[row]
+
+
+@numba.njit(cache=True, nogil=True, error_model="numpy")
+def _search_rotations(
+    gram: np.ndarray, energies: np.ndarray, min_correlation: float, max_count: int
+) -> np.ndarray:
+    """`gram` has a zero diagonal and `energies` holds the diagonal. Both are overwritten."""
+    row_count = len(energies)
+    scratch, correlations = np.empty(row_count, np.float32), np.empty(row_count, np.float32)
+    for row in range(row_count):
+        correlations[row] = _find_partner(gram, energies, row, scratch)[1]
+    rotations, count = np.empty((max_count, 3), np.int32), 0
+    min_energy = energies.min() * np.float32(1e-6)
+    while count < max_count:
+        first = _find_maximum(correlations)
+        if not correlations[first] >= min_correlation:
+            break
+        # An entry of `correlations` is stale if its partner was rotated since.
+        second, correlation = _find_partner(gram, energies, first, scratch)
+        if not correlation >= 0.999 * correlations[first]:
+            correlations[first] = correlation
+            continue
+        product, first_energy, second_energy = gram[first, second], energies[first], energies[second]
+        ideal_angle = (
+            math.atan2(
+                2 * product * math.copysign(1, first_energy - second_energy),
+                abs(first_energy - second_energy),
+            )
+            / 2
+        )
+        angle_code = min(max(int(ideal_angle / _ANGLE_STEP + _ANGLE_COUNT / 2), 0), _ANGLE_COUNT - 1)
+        angle = _expand_angle(angle_code)
+        shift = math.sin(2 * angle) * product - math.sin(angle) ** 2 * (first_energy - second_energy)
+        energies[first] = max(first_energy + shift, min_energy)
+        energies[second] = max(second_energy - shift, min_energy)
+        _rotate_pair(gram[first], gram[second], angle)
+        # The pair's remaining correlation is due to the rounding of the angle, and is ignored.
+        gram[first, first] = gram[first, second] = gram[second, first] = gram[second, second] = 0
+        for row in (first, second):
+            for index in range(row_count):
+                gram[index, row] = gram[row, index]
+            correlations[row] = _find_partner(gram, energies, row, scratch)[1]
+        rotations[count, 0], rotations[count, 1], rotations[count, 2] = first, second, angle_code
+        count += 1
+    return rotations[:count]

@@ -1,0 +1,91 @@
+"""Measures, on calibration text, each tensor's covariance and how much an error in it matters."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import torch
+
+from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.interface import TensorKind
+from splittune.model.adapters import initialize_adapters
+from splittune.model.batch import TokenBatch
+from splittune.model.parts import PhoneModel, ShardModel
+
+_PERTURBATION_DEVIATION = 0.01
+_MAX_NORM_RATIO = 3.0
+"""Rows are shortened to this multiple of the median norm. A few tokens have activations 100 times as large."""
+
+
+class RowMoments:
+    """Accumulates the first and second moments of a tensor's rows. The BOS row is kept apart."""
+
+    def __init__(self, hidden_size: int) -> None:
+        self._row_count = 0
+        self._row_sum = torch.zeros(hidden_size, dtype=torch.float64)
+        self._product_sum = torch.zeros(hidden_size, hidden_size, dtype=torch.float64)
+        self.bos_rows: list[torch.Tensor] = []
+
+    def add(self, tensor: torch.Tensor) -> None:
+        norms = tensor[1:].norm(dim=1, keepdim=True)
+        rows = tensor[1:] * (_MAX_NORM_RATIO * norms.median() / norms).nan_to_num().clamp(max=1)
+        # The product is centered on the batch, because float32 cannot resolve a variance beside a huge mean.
+        mean = rows.mean(0)
+        columns = (rows - mean).T.contiguous().numpy()
+        self._product_sum += torch.from_numpy(multiply_transposed(columns, columns))
+        self._product_sum += len(rows) * torch.outer(mean.double(), mean.double())
+        self._row_sum += len(rows) * mean.double()
+        self._row_count += len(rows)
+        self.bos_rows.append(tensor[0].double())
+
+    @property
+    def mean(self) -> torch.Tensor:
+        return self._row_sum / self._row_count
+
+    @property
+    def second_moment(self) -> torch.Tensor:
+        return self._product_sum / self._row_count
+
+
+@dataclass(frozen=True)
+class TensorStatistics:
+    values: RowMoments
+    sensitivities: RowMoments
+    """Rows whose inner product with an error is its effect.
+
+    For an activation they are its gradient. For a gradient they are the change of its activation under random
+    changes of the adapters, since an error reaches the adapter gradient through the same Jacobian.
+    """
+
+
+def measure_statistics(
+    phone: PhoneModel, shard: ShardModel, batches: Sequence[TokenBatch], on_progress: Callable[[float], None]
+) -> dict[TensorKind, TensorStatistics]:
+    spec = shard.spec
+    values = {kind: RowMoments(spec.hidden_size) for kind in TensorKind}
+    activation_changes, hidden_changes = RowMoments(spec.hidden_size), RowMoments(spec.hidden_size)
+    side_sizes = [spec.phone_layout.value_count, spec.shard_layout.value_count]
+    generator = torch.Generator().manual_seed(0)
+    for index, batch in enumerate(batches):
+        adapters = initialize_adapters(spec, seed=index)
+        phone_adapters, shard_adapters = adapters.split(side_sizes)
+        activation = phone.compute_output(batch, phone_adapters)
+        shard_pass = shard.forward(activation, batch.layout, shard_adapters)
+        head_gradient = shard.head.compute_loss_gradient(shard_pass.output, batch)[1]
+        tensors = (activation, shard_pass.output, head_gradient, shard_pass.backward(head_gradient)[0])
+        for kind, tensor in zip(TensorKind, tensors, strict=True):
+            values[kind].add(tensor)
+
+        for up_matrix in spec.full_layout.split_matrices(adapters)[1::2]:
+            up_matrix.normal_(0, _PERTURBATION_DEVIATION, generator=generator)
+        changed_activation = phone.compute_output(batch, phone_adapters)
+        activation_changes.add(changed_activation - activation)
+        changed_hidden = shard.compute_output(changed_activation, batch.layout, shard_adapters)
+        hidden_changes.add(changed_hidden - shard_pass.output)
+        on_progress((index + 1) / len(batches))
+    sensitivities = {
+        TensorKind.CUT_ACTIVATION: values[TensorKind.CUT_GRADIENT],
+        TensorKind.FINAL_HIDDEN: values[TensorKind.HEAD_GRADIENT],
+        TensorKind.HEAD_GRADIENT: hidden_changes,
+        TensorKind.CUT_GRADIENT: activation_changes,
+    }
+    return {kind: TensorStatistics(values[kind], sensitivities[kind]) for kind in TensorKind}

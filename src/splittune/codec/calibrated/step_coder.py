@@ -1,0 +1,159 @@
+"""One attempt of the `calibrated` codec: what each tensor sends on a first visit and on a later one."""
+
+import contextlib
+from collections.abc import Callable
+
+import numpy as np
+import torch
+
+from splittune.codec.calibrated.activation_encoder import ActivationEncoder
+from splittune.codec.calibrated.payload import Payload, serialize_payload
+from splittune.codec.calibrated.profile import Profile
+from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError
+from splittune.codec.error_bound import compute_sample_errors, require_finite
+from splittune.codec.frames import build_frame, open_frame, pack_link, split_frame, unpack_link
+from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.codec.interface import StepContext, TensorKind
+from splittune.config.codec import CodecSettings
+from splittune.errors import FrameError
+
+_UNPREDICTED_HIDDEN_NOISE = 0.02
+"""Replaces `final_hidden_noise` if the shard cannot cancel the error of the final hidden state."""
+_DERIVED_NOISE = 0.07
+"""Relative noise of the expected rows in `Reference.derived`. It is small beside `head_gradient_noise`."""
+_LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
+
+
+class CalibratedStepCoder:
+    """A link holds the cut activation's frame. The first also holds those of the two head tensors."""
+
+    def __init__(self, context: StepContext, profile: Profile, settings: CodecSettings) -> None:
+        self._context = context
+        self._profile = profile
+        self._settings = settings
+        self._coders = {kind: TensorCoder(profile.bases[kind], context.layout) for kind in TensorKind}
+        self._frames: dict[TensorKind, bytes] = {}
+        self._derived = context.reference.derived
+        self.max_activation_error = 0.0
+
+    @property
+    def exchanges_head_tensors(self) -> bool:
+        return not (self._profile.predicts_head_gradient and self._context.reference.version)
+
+    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+        coder = self._coders[kind]
+        assert tensor.shape == coder.shape, f"{kind.name} has shape {tensor.shape}; expected {coder.shape}"
+        tensor = tensor.detach().contiguous()
+        require_finite(tensor, kind.name)
+        stream, decoded, is_keyframe = None, None, True
+        with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
+            if kind == TensorKind.CUT_ACTIVATION:
+                payload, decoded, is_keyframe = self._encode_activation(tensor.numpy())
+            else:
+                payload = self._encode_unbounded(kind, tensor.numpy())
+            stream = serialize_payload(payload)
+        if stream is None or len(stream) > count_half_precision_bytes(*coder.shape):
+            payload = coder.build_verbatim_payload(tensor.numpy())
+            stream, decoded, is_keyframe = serialize_payload(payload), coder.decode([payload]), True
+        if kind == TensorKind.CUT_ACTIVATION:
+            assert decoded is not None
+            self.max_activation_error = float(compute_sample_errors(decoded, tensor, coder.layout).max())
+        self._frames[kind] = build_frame(kind, stream, None if is_keyframe else self._context.reference)
+        return self._frames[kind]
+
+    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+        header, stream = open_frame(frame, kind, self._context.reference)
+        if not header.is_keyframe and kind != TensorKind.CUT_ACTIVATION:
+            raise FrameError(f"the {kind.name} frame is a residual frame; expected a keyframe")
+        earlier_payloads = [] if header.is_keyframe else self._parse_activation_chain()
+        with np.errstate(all="ignore"):
+            tensor = self._coders[kind].decode([*earlier_payloads, self._coders[kind].parse(stream)])
+        self._frames[kind] = frame
+        return tensor
+
+    def resolve_head_gradient(
+        self,
+        frame: bytes | None,
+        final_hidden: torch.Tensor,
+        expect_rows: Callable[[torch.Tensor], torch.Tensor],
+    ) -> torch.Tensor:
+        """Move the phone's gradient, taken at the hidden state that it received, to `final_hidden`."""
+        if (frame is None) == self.exchanges_head_tensors:
+            state = "is missing" if frame is None else "is not expected, since the reference holds one"
+            raise FrameError(f"the HEAD_GRADIENT frame {state}")
+        if frame is None:
+            gradient = self._decode_first_visit(TensorKind.HEAD_GRADIENT)
+        else:
+            gradient = self.decode(TensorKind.HEAD_GRADIENT, frame)
+        if not self._profile.predicts_head_gradient:
+            return gradient
+        change = expect_rows(final_hidden) - self._get_first_expected_rows(expect_rows)
+        change[0] *= self._context.layout.sample_count
+        return gradient + change
+
+    def build_link(self) -> tuple[bytes, bytes]:
+        holds_head_tensors = self._profile.predicts_head_gradient and self.exchanges_head_tensors
+        kinds = _LINKED_KINDS if holds_head_tensors else _LINKED_KINDS[:1]
+        return pack_link([self._frames[kind] for kind in kinds]), self._derived
+
+    def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor, bool]:
+        coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
+        encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
+        if self._context.reference.version and encoder.accept_reference(
+            coder.sum_layers(self._parse_activation_chain())
+        ):
+            noise_variance = settings.calibrated.residual_noise_nats / coder.basis.sensitivity
+            return *encoder.encode_residual(noise_variance), False
+        return *encoder.encode_keyframe(
+            settings.calibrated.keyframe_noise_nats / coder.basis.sensitivity
+        ), True
+
+    def _encode_unbounded(self, kind: TensorKind, tensor: np.ndarray) -> Payload:
+        settings, is_predicted = self._settings.calibrated, self._profile.predicts_head_gradient
+        relative_noise = {
+            TensorKind.FINAL_HIDDEN: settings.final_hidden_noise
+            if is_predicted
+            else _UNPREDICTED_HIDDEN_NOISE,
+            TensorKind.HEAD_GRADIENT: settings.head_gradient_noise,
+            TensorKind.CUT_GRADIENT: settings.cut_gradient_noise,
+        }[kind]
+        return self._coders[kind].encode_relative(
+            tensor,
+            relative_noise,
+            self._context.random_generator,
+            is_unbiased=kind != TensorKind.FINAL_HIDDEN,
+            # At the low rates of the other two tensors, no rotation saves its own bits.
+            rotates_rows=kind == TensorKind.HEAD_GRADIENT,
+        )
+
+    def _parse_activation_chain(self) -> list[Payload]:
+        """Return the reference's payloads from its last keyframe on."""
+        kind, payloads = TensorKind.CUT_ACTIVATION, []
+        for link in reversed(self._context.reference.links):
+            header, stream = split_frame(unpack_link(link)[kind], kind)
+            payloads.append(self._coders[kind].parse(stream))
+            if header.is_keyframe:
+                return payloads[::-1]
+        raise FrameError(f"the reference has no {kind.name} keyframe")
+
+    def _decode_first_visit(self, kind: TensorKind) -> torch.Tensor:
+        links = self._context.reference.links
+        frame = unpack_link(links[0])[kind] if links else self._frames[kind]
+        return self._coders[kind].decode([self._coders[kind].parse(split_frame(frame, kind)[1])])
+
+    def _get_first_expected_rows(self, expect_rows: Callable[[torch.Tensor], torch.Tensor]) -> torch.Tensor:
+        """Return `expect_rows` of the hidden state that the phone received. `derived` saves that product."""
+        coder = self._coders[TensorKind.HEAD_GRADIENT]
+        if self._derived:
+            return coder.decode([coder.parse(self._derived)])
+        expected_rows = expect_rows(self._decode_first_visit(TensorKind.FINAL_HIDDEN))
+        with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
+            payload = coder.encode_relative(
+                expected_rows.numpy(),
+                _DERIVED_NOISE,
+                self._context.random_generator,
+                is_unbiased=True,
+                rotates_rows=True,
+            )
+            self._derived = serialize_payload(payload)
+        return expected_rows

@@ -1,0 +1,107 @@
+"""Builds and applies the payloads of one tensor of one batch."""
+
+import numpy as np
+import torch
+
+from splittune.codec.calibrated.basis import TensorBasis
+from splittune.codec.calibrated.levels import round_to_levels
+from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix
+from splittune.codec.calibrated.payload import (
+    MAX_SCALE_LEVEL,
+    Layer,
+    Payload,
+    add_layer,
+    count_segment_rows,
+    expand_row_scales,
+    parse_payload,
+)
+from splittune.codec.error_bound import require_finite
+from splittune.codec.half_precision import decode_half_precision, encode_half_precision
+from splittune.model.batch import BatchLayout
+
+
+class UnrepresentableError(Exception):
+    """The tensor's range exceeds that of a layer. The encoder sends it at 16 bits instead."""
+
+
+class TensorCoder:
+    def __init__(self, basis: TensorBasis, layout: BatchLayout) -> None:
+        self.basis = basis
+        self.layout = layout
+        self.segment_row_counts = count_segment_rows(layout)
+        self.shape = (layout.row_count, len(basis.dual_axes))
+
+    def parse(self, stream: bytes) -> Payload:
+        return parse_payload(stream, self.segment_row_counts, self.shape[1])
+
+    def sum_layers(self, payloads: list[Payload]) -> np.ndarray:
+        """Return the coefficients after a keyframe and the residuals that follow it."""
+        coefficients = np.zeros(self.shape, np.float32)
+        for payload in payloads:
+            for layer in payload.layers:
+                add_layer(coefficients, layer, self.segment_row_counts)
+        return coefficients
+
+    def decode(self, payloads: list[Payload]) -> torch.Tensor:
+        tensor = self.apply_verbatim_rows(self.basis.synthesize(self.sum_layers(payloads)), payloads[-1])
+        require_finite(tensor, "the decoded tensor")
+        return tensor
+
+    def apply_verbatim_rows(self, rows: np.ndarray, payload: Payload) -> torch.Tensor:
+        if payload.is_verbatim is not None:
+            mask = np.repeat(payload.is_verbatim, self.segment_row_counts)
+            rows[mask] = decode_half_precision(payload.verbatim_rows, mask.sum(), self.shape[1]).numpy()
+        return torch.from_numpy(rows)
+
+    def build_payload(self, layers: list[Layer], tensor: np.ndarray, is_verbatim: np.ndarray) -> Payload:
+        if not is_verbatim.any():
+            return Payload(layers)
+        rows = tensor[np.repeat(is_verbatim, self.segment_row_counts)]
+        return Payload(layers, is_verbatim, encode_half_precision(torch.from_numpy(rows)))
+
+    def build_verbatim_payload(self, tensor: np.ndarray) -> Payload:
+        return self.build_payload([], tensor, np.ones(len(self.segment_row_counts), bool))
+
+    def scale_rows(
+        self, coefficients: np.ndarray, noise_variances: np.ndarray, is_covered: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the covered segments' scale levels, and their rows scaled to a noise variance of 1."""
+        deviations = np.sqrt(noise_variances[is_covered])
+        if not (np.isfinite(deviations).all() and deviations.min() > 0):
+            raise UnrepresentableError
+        scale_levels = round_to_levels(deviations)
+        if np.abs(scale_levels).max() > MAX_SCALE_LEVEL:
+            raise UnrepresentableError
+        if not is_covered.all():
+            coefficients = coefficients[np.repeat(is_covered, self.segment_row_counts)]
+        matrix = coefficients / expand_row_scales(scale_levels, self.segment_row_counts[is_covered])
+        if not max(matrix.max(), -matrix.min()) < MAX_MAGNITUDE:
+            raise UnrepresentableError
+        return scale_levels, matrix
+
+    def encode_relative(
+        self,
+        tensor: np.ndarray,
+        relative_noise: float,
+        random_generator: np.random.Generator,
+        *,
+        is_unbiased: bool,
+        rotates_rows: bool,
+    ) -> Payload:
+        """Return a keyframe whose noise is `relative_noise` times the root mean square of the coefficients."""
+        coefficients = self.basis.analyze(tensor)
+        if not coefficients.any():
+            return Payload()
+        row_energies = compute_row_energies(coefficients)
+        # The BOS row of a gradient is a sum over the samples, and would loosen the target of the others.
+        mean_energy = (row_energies[1:].mean() or row_energies[0]) / self.shape[1]
+        is_covered = np.ones(len(self.segment_row_counts), bool)
+        noise_variances = np.full(len(is_covered), relative_noise**2 * mean_energy)
+        scale_levels, matrix = self.scale_rows(coefficients, noise_variances, is_covered)
+        code = encode_matrix(matrix, random_generator, is_unbiased=is_unbiased, rotates_rows=rotates_rows)
+        return Payload([Layer(is_covered, scale_levels, code)])
+
+
+def compute_row_energies(matrix: np.ndarray) -> np.ndarray:
+    """Return float64 [row_count]."""
+    return torch.linalg.vector_norm(torch.from_numpy(matrix), dim=1, dtype=torch.float64).square().numpy()
