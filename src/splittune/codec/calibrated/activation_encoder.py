@@ -1,4 +1,4 @@
-"""Adds layers to the cut activation until it meets the noise target and every sample meets the error bound."""
+"""Adds layers to the cut activation until it meets the noise target and each sample its error bound."""
 
 import numpy as np
 import torch

@@ -16,7 +16,7 @@ class TensorBasis:
     bos_scale: float
     """How much more an error in the BOS row matters than one in another row, as a ratio of amplitudes."""
     sensitivity: float
-    """For an activation: the rise of the loss, in nats a token, per unit of noise variance in a coefficient."""
+    """For an activation: the rise of the loss, in nats a token, per unit of coefficient noise variance."""
     transposed_axes: np.ndarray
     """float32 [hidden_size, hidden_size]."""
     dual_axes: np.ndarray

@@ -34,7 +34,7 @@ _TOKENS_PER_DIMENSION = 32
 _TOKEN_COUNT_RANGE = (3072, 40960)
 _MIN_TOKENS_PER_DIMENSION = 4
 _RELATIVE_STEPS = (0.1, 0.14, 0.2, 0.28)
-"""Precisions of the stored axes, from 5.4 to 3.9 bits an entry. The first that fits the size limit is used."""
+"""Precisions of the stored axes, from 5.4 to 3.9 bits an entry. The first within the size limit is used."""
 
 
 def load_or_build_profile(

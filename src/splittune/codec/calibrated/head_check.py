@@ -15,7 +15,7 @@ _MAX_RELATIVE_ERROR = 0.05
 
 @torch.enable_grad()
 def check_head_prediction(head: OutputHead, final_hidden: torch.Tensor, batch: TokenBatch) -> bool:
-    """Compare the prediction with autograd, between the rows of `final_hidden` and coarse versions of them."""
+    """Compare the prediction with autograd, between rows of `final_hidden` and coarse versions of them."""
     exact, labels = final_hidden[1 : 1 + _ROW_COUNT], batch.labels[:_ROW_COUNT]
     coarse = (exact + exact.roll(1, dims=0)) / 2
     gradients = []

@@ -13,7 +13,7 @@ from splittune.model.parts import PhoneModel, ShardModel
 
 _PERTURBATION_DEVIATION = 0.01
 _MAX_NORM_RATIO = 3.0
-"""Rows are shortened to this multiple of the median norm. A few tokens have activations 100 times as large."""
+"""Rows are shortened to this multiple of the median norm. A few activations are 100 times as large."""
 
 
 class RowMoments:

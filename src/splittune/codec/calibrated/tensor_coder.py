@@ -88,7 +88,7 @@ class TensorCoder:
         is_unbiased: bool,
         rotates_rows: bool,
     ) -> Payload:
-        """Return a keyframe whose noise is `relative_noise` times the root mean square of the coefficients."""
+        """Return a keyframe whose noise is `relative_noise` times the coefficients' root mean square."""
         coefficients = self.basis.analyze(tensor)
         if not coefficients.any():
             return Payload()
