@@ -25,7 +25,7 @@ _VARIANCE_CLASS_COUNT = 16
 """Class `c` holds the components whose variance is near `rank * 2^-c`, with the mean variance at 1."""
 
 
-def _orient_matrices(vector: np.ndarray, shapes: Sequence[tuple[int, int]]) -> list[np.ndarray]:
+def orient_matrices(vector: np.ndarray, shapes: Sequence[tuple[int, int]]) -> list[np.ndarray]:
     """Return a [length, rank] view of each matrix. A and B alternate."""
     parts = np.split(vector, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
     matrices = [part.reshape(shape) for part, shape in zip(parts, shapes, strict=True)]
@@ -77,7 +77,7 @@ def encode_adapter_gradient(
     """Return a payload that decodes to `gradient` plus zero-mean noise of `noise_ratio` times its energy."""
     writer = SymbolWriter()
     components: dict[int, list[np.ndarray]] = {}
-    for matrix in _orient_matrices(gradient.double().numpy(), shapes):
+    for matrix in orient_matrices(gradient.double().numpy(), shapes):
         exponents = _measure_block_exponents(matrix)
         writer.write_uniform(int(matrix.any()), 2)
         if not matrix.any():  # The gradient of A is zero while B is.
@@ -112,7 +112,7 @@ def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -
     gradient = np.zeros(sum(math.prod(shape) for shape in shapes))
     components: dict[int, list[np.ndarray]] = {}
     transforms = []
-    for matrix in _orient_matrices(gradient, shapes):
+    for matrix in orient_matrices(gradient, shapes):
         if not reader.read_uniform(1, 2)[0]:
             continue
         row_count, rank = matrix.shape

@@ -15,7 +15,6 @@ import numpy as np
 
 from splittune.codec.entropy_tables import (
     CENTRED,
-    CLASS_LOW_BIT_COUNTS,
     CLASS_STARTS,
     DIRECT_MAGNITUDE_COUNT,
     MAX_MAGNITUDE,
@@ -23,17 +22,17 @@ from splittune.codec.entropy_tables import (
     SCALE_COUNT,
     SHAPE_COUNT,
     TOKEN_CLASSES,
+    TOKEN_COSTS,
     TOKEN_COUNT,
     TOKEN_SIGNS,
+    TOKEN_WIDTHS,
     build_token_model,
-    compute_token_costs,
 )
 from splittune.errors import FrameError
 
 _Uniform = constriction.stream.model.Uniform
 _DIRECT_TOKEN_COUNT = 2 * DIRECT_MAGNITUDE_COUNT - 1
 _TOKEN_VALUES = (TOKEN_SIGNS * CLASS_STARTS[TOKEN_CLASSES]).astype(np.int32)
-_TOKEN_WIDTHS = (1 << CLASS_LOW_BIT_COUNTS[TOKEN_CLASSES]).astype(np.int32)
 _CHECKSUM_RANGE = 2**16
 _SCALE_DIFFERENCE_TABLE = SHAPE_COUNT * 56
 """The heavy-tailed table (v = 4) for the differences between the scale indexes of successive contexts."""
@@ -153,7 +152,7 @@ class SymbolWriter:
         costs = np.zeros((partition.context_count, SCALE_COUNT * SHAPE_COUNT), np.float32)
         for rank, offset_index, run in partition.runs:
             counts = np.bincount(tokens[run], minlength=token_count).astype(np.float32)
-            costs[rank] += counts @ compute_token_costs(offset_index)[:token_count]
+            costs[rank] += counts @ TOKEN_COSTS[offset_index][:token_count]
         table_indexes = costs.argmin(axis=1)
         self._write_table_indexes(table_indexes)
         for rank, offset_index, run in partition.runs:
@@ -249,7 +248,7 @@ class SymbolReader:
         large_indexes = np.flatnonzero(tokens >= _DIRECT_TOKEN_COUNT)
         if len(large_indexes):
             large_tokens = tokens[large_indexes]
-            low_bits = self._coder.decode(_Uniform(), _TOKEN_WIDTHS[large_tokens])
+            low_bits = self._coder.decode(_Uniform(), TOKEN_WIDTHS[large_tokens])
             symbols[large_indexes] += TOKEN_SIGNS[large_tokens] * low_bits
         return symbols
 

@@ -22,6 +22,7 @@ CLASS_STARTS = np.cumsum(1 << CLASS_LOW_BIT_COUNTS) - (1 << CLASS_LOW_BIT_COUNTS
 TOKEN_COUNT = 2 * len(CLASS_STARTS) - 1
 TOKEN_CLASSES = (np.arange(TOKEN_COUNT) + 1) // 2
 TOKEN_SIGNS = np.where(np.arange(TOKEN_COUNT) % 2 == 1, 1, -1)
+TOKEN_WIDTHS = (1 << CLASS_LOW_BIT_COUNTS[TOKEN_CLASSES]).astype(np.int32)
 
 SCALE_COUNT = 176
 SHAPE_COUNT = 4
@@ -33,21 +34,23 @@ CENTRED = OFFSET_COUNT
 _SHAPE_SQUARING_COUNTS = (1, 2, 3, 6)
 _PRECISION = 2**24
 _POINTS_PER_TOKEN = 16
+_POINT_FRACTIONS = (np.arange(_POINTS_PER_TOKEN)[:, None, None] + 0.5) / _POINTS_PER_TOKEN
+_POINTS = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + TOKEN_WIDTHS * _POINT_FRACTIONS)
 
 
-def _compute_weights(scale_indexes: np.ndarray, shape_index: int, offset_index: int) -> np.ndarray:
-    """Return unnormalized probabilities, [len(scale_indexes), TOKEN_COUNT], by the midpoint rule."""
+def _compute_weights(
+    scale_indexes: np.ndarray, shape_index: int, offset_index: int, token_count: int = TOKEN_COUNT
+) -> np.ndarray:
+    """Return unnormalized probabilities, [len(scale_indexes), token_count], by the midpoint rule."""
     squaring_count = _SHAPE_SQUARING_COUNTS[shape_index]
     divisors = np.ldexp(4.0 + scale_indexes % 4, scale_indexes // 4 - 13 + squaring_count)[:, None]
     centre = 0.0 if offset_index == CENTRED else (offset_index + 0.5) / (2 * OFFSET_COUNT)
-    widths = (1 << CLASS_LOW_BIT_COUNTS)[TOKEN_CLASSES]
-    fractions = (np.arange(_POINTS_PER_TOKEN)[:, None, None] + 0.5) / _POINTS_PER_TOKEN
-    points = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + widths * fractions) - centre
+    points = _POINTS[:, :, :token_count] - centre
     with np.errstate(under="ignore"):
         densities = 1.0 / (1.0 + points * points / divisors)
         for _ in range(squaring_count):
             densities *= densities
-    return np.cumsum(densities, axis=0)[-1] * widths
+    return np.cumsum(densities, axis=0)[-1] * TOKEN_WIDTHS[:token_count]
 
 
 @functools.lru_cache(maxsize=1024)
@@ -57,17 +60,20 @@ def build_token_model(table_index: int, offset_index: int, token_count: int) -> 
     The integers below sum to `2^24 - token_count`. constriction adds 1 to each and rounds nothing.
     """
     scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
-    weights = _compute_weights(np.array([scale_index]), shape_index, offset_index)[0, :token_count]
+    weights = _compute_weights(np.array([scale_index]), shape_index, offset_index, token_count)[0]
     total = _PRECISION - token_count
     frequencies = np.floor(weights / np.cumsum(weights)[-1] * total)
     frequencies[0] += total - frequencies.sum()
     return constriction.stream.model.Categorical(frequencies, perfect=False)
 
 
-@functools.cache
-def compute_token_costs(offset_index: int) -> np.ndarray:
-    """Return the bits of each token under each table, float32 [TOKEN_COUNT, table_count]. Encoder only."""
+def _compute_token_costs(offset_index: int) -> np.ndarray:
+    """Return the bits of each token under each table, float32 [TOKEN_COUNT, table_count]."""
     scale_indexes = np.arange(SCALE_COUNT)
     weights = np.stack([_compute_weights(scale_indexes, i, offset_index) for i in range(SHAPE_COUNT)], axis=1)
     probabilities = (weights / weights.sum(axis=2, keepdims=True)).reshape(-1, TOKEN_COUNT)
     return np.ascontiguousarray(-np.log2(probabilities + 1 / _PRECISION).T, dtype=np.float32)
+
+
+TOKEN_COSTS = tuple(_compute_token_costs(offset_index) for offset_index in range(CENTRED + 1))
+"""For the encoder's choice of a table. Computed on import, so that forked phones share the memory."""

@@ -12,7 +12,8 @@ from collections.abc import Sequence
 import numpy as np
 import torch
 
-from splittune.codec.adapter_gradient import decode_adapter_gradient, encode_adapter_gradient
+from splittune.codec.adapter_gradient import decode_adapter_gradient, encode_adapter_gradient, orient_matrices
+from splittune.codec.column_prediction import read_predicted_columns, write_predicted_columns
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.error_bound import require_finite
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
@@ -82,7 +83,11 @@ class LatticeAdapterCodec:
         writer = SymbolWriter()
         writer.write_uniform(zlib.crc32(canonical) % _CHECKSUM_RANGE, _CHECKSUM_RANGE)
         writer.write(levels - base_levels)
-        writer.write(symbols - predicted, self._compute_contexts())
+        write_predicted_columns(
+            writer,
+            orient_matrices(symbols - predicted, self._shapes),
+            orient_matrices(predicted, self._shapes),
+        )
         return build_frame(AdapterKind.ADAPTER_SYNC, writer.finish())
 
     def decode_sync(self, frame: bytes, base: bytes | None) -> bytes:
@@ -90,17 +95,16 @@ class LatticeAdapterCodec:
         reader = SymbolReader(open_frame(frame, AdapterKind.ADAPTER_SYNC)[1])
         checksum = reader.read_uniform(1, _CHECKSUM_RANGE)[0]
         levels = (base_levels + reader.read(base_levels.shape)) % _LEVEL_COUNT
-        differences = reader.read(base_symbols.shape, self._compute_contexts())
-        reader.finish()
-        canonical = self._serialize(
-            levels, self._rescale_symbols(base_symbols, base_levels, levels) + differences
+        predicted = self._rescale_symbols(base_symbols, base_levels, levels)
+        differences = np.zeros_like(predicted)
+        read_predicted_columns(
+            reader, orient_matrices(differences, self._shapes), orient_matrices(predicted, self._shapes)
         )
+        reader.finish()
+        canonical = self._serialize(levels, predicted + differences)
         if zlib.crc32(canonical) % _CHECKSUM_RANGE != checksum:
             raise FrameError("the ADAPTER_SYNC frame was encoded against another base version")
         return canonical
-
-    def _compute_contexts(self) -> np.ndarray:
-        return np.repeat(np.arange(len(self._shapes)).astype(np.uint8), self._value_counts)
 
     def _rescale_symbols(self, symbols: np.ndarray, old_levels: np.ndarray, levels: np.ndarray) -> np.ndarray:
         """Return the nearest symbols on the new lattice. Ties round towards zero."""
