@@ -266,6 +266,7 @@ class Shard:
             "audit_max_error": steps.auditor.max_error,
             "clipped_updates_total": steps.clipper.clipped_count,
             "expired_attempts_total": steps.attempts.expired_count,
+            "unreserved_keyframe_bytes_total": steps.attempts.keyframes.unreserved_bytes,
             "active_phones": admission.active_phone_count,
             "in_flight_tokens": admission.in_flight_token_count,
             "waiting_steps": admission.waiting_count,
