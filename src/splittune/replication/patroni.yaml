@@ -20,7 +20,8 @@ bootstrap:
     # Fail over at once when PostgreSQL crashes, instead of waiting for its recovery.
     primary_start_timeout: 0
     postgresql:
-      use_pg_rewind: true
+      # A deposed primary is cloned again: pg_rewind copies all retained WAL, which outweighs the tables.
+      use_pg_rewind: false
       # A slot would let an absent member fill the primary's disk. One that falls behind is cloned again.
       use_slots: false
       parameters:
@@ -28,7 +29,6 @@ bootstrap:
         wal_keep_size: 1GB
         max_wal_size: 2GB
         wal_buffers: 64MB
-        shared_buffers: 256MB
         wal_retrieve_retry_interval: 200ms
         wal_sender_timeout: 15s
         wal_receiver_timeout: 15s
@@ -36,7 +36,9 @@ bootstrap:
         default_toast_compression: lz4
         autovacuum_naptime: 2s
         autovacuum_vacuum_scale_factor: 0.02
-        autovacuum_vacuum_cost_limit: 4000
+        autovacuum_vacuum_cost_delay: 0
+        # With a small buffer ring, vacuum waits for a WAL flush every few pages. Ignored before PostgreSQL 16.
+        vacuum_buffer_usage_limit: 256MB
         # Release the locks and connections of a client whose machine is gone.
         tcp_keepalives_idle: 5
         tcp_keepalives_interval: 2
@@ -46,7 +48,7 @@ bootstrap:
         log_checkpoints: "off"
 postgresql:
   basebackup: [{checkpoint: fast}]
-  remove_data_directory_on_rewind_failure: true
+  remove_data_directory_on_diverged_timelines: true
   pg_hba:
     - hostssl all all all scram-sha-256
     - hostssl replication replicator all scram-sha-256

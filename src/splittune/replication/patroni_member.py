@@ -1,14 +1,18 @@
 """Configures and starts a member's Patroni, and has a standby cloned again when it cannot catch up."""
 
+import contextlib
 import importlib.resources
 import json
 import logging
+import re
 import shlex
 import shutil
 import subprocess
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
+
+import psutil
 
 from splittune.config.replicated_store import MemberSettings
 from splittune.replication.api_client import ApiClient
@@ -21,6 +25,7 @@ from splittune.replication.credentials import (
 )
 from splittune.replication.processes import (
     create_service_directory,
+    find_member_processes,
     find_patroni_interpreter,
     find_postgres_directory,
     start_program,
@@ -29,7 +34,8 @@ from splittune.replication.processes import (
 
 logger = logging.getLogger(__name__)
 
-STALL_TIMEOUT_SECONDS = 20.0
+STALL_TIMEOUT_SECONDS = 15.0
+_MAX_CACHE_BYTES = 4 << 30
 # Patroni's strict mode has gaps: 4.1 writes an invalid value when it creates a store, and none when it
 # promotes a member that had no standby. PostgreSQL then falls back to this value instead of asynchrony.
 _BASE_CONFIGURATION = b"synchronous_standby_names = 'ANY 1 (*)'\n"
@@ -81,12 +87,31 @@ class PatroniMember:
         own = next((member for member in members if member["name"] == self._name), None)
         if own is None or own["role"] == "leader" or own["state"] in ("streaming", "creating replica"):
             self._stall = None
-        elif self._stall is None or self._stall[0] != own.get("lsn") or not self._has_primary_peer():
-            self._stall = (own.get("lsn"), now_seconds)
+            return
+        # Patroni reports no position until the server accepts connections.
+        segment = self._find_replayed_segment()
+        position = (own.get("lsn"), segment)
+        is_syncing_files = own["state"] == "starting" and segment is None
+        if (
+            self._stall is None
+            or self._stall[0] != position
+            or is_syncing_files
+            or not self._has_primary_peer()
+        ):
+            self._stall = (position, now_seconds)
         elif now_seconds - self._stall[1] >= STALL_TIMEOUT_SECONDS:
             logger.warning("no WAL replayed for %g s; cloning the primary", STALL_TIMEOUT_SECONDS)
-            self._client.request_json(f"{url}/reinitialize", {"force": False})
+            # `force` cancels Patroni's 60 s wait for a server that cannot become consistent.
+            self._client.request_json(f"{url}/reinitialize", {"force": segment is not None})
             self._stall = None
+
+    def _find_replayed_segment(self) -> str | None:
+        """Return the WAL segment that PostgreSQL's startup process names in its title."""
+        for process in find_member_processes(self._data_directory):
+            with contextlib.suppress(psutil.Error):
+                if match := re.search(r"startup .*([0-9A-F]{24})", " ".join(process.cmdline())):
+                    return match[1]
+        return None
 
     def _has_primary_peer(self) -> bool:
         replies = (self._client.request_json(f"{peer.patroni_url}/patroni") for peer in self._settings.peers)
@@ -117,7 +142,12 @@ class PatroniMember:
             "key": key,
         }
         configuration["bootstrap"]["post_bootstrap"] = self._write_bootstrap_script()
-        configuration["postgresql"]["parameters"].update(ssl_cert_file=certificate, ssl_key_file=key)
+        configuration["postgresql"]["parameters"].update(
+            ssl_cert_file=certificate,
+            ssl_key_file=key,
+            # Vacuum keeps pace with the deleted rows only while their pages are in this cache.
+            shared_buffers=f"{min(psutil.virtual_memory().total // 4, _MAX_CACHE_BYTES) >> 20}MB",
+        )
         configuration["postgresql"].update(
             listen=f"{settings.listen_host}:{address.port}",
             connect_address=str(address),

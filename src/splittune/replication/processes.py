@@ -124,7 +124,7 @@ def find_member_processes(directory: Path) -> list[psutil.Process]:
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):
             if Path(process.cwd()).is_relative_to(directory) and (
-                process.name() in ("etcd", "postgres", "pg_basebackup", "pg_rewind")
+                process.name() in ("etcd", "postgres", "pg_basebackup")
                 or process.cmdline()[-3:-1] == ["-m", "patroni"]
             ):
                 processes.update([process, *process.children(recursive=True)])
