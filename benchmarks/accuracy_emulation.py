@@ -1,6 +1,6 @@
 """Train with the product's optimizer in one process, with an exact and repeatable gradient staleness.
 
-    python benchmarks/accuracy_emulation.py --data messages.jsonl --training-tokens 140000 --in-flight-tokens 32768
+    python benchmarks/accuracy_emulation.py --data messages.jsonl --in-flight-tokens 32768
 
 Active phones take turns. A step's gradient is computed when it is admitted, and is aggregated after the steps
 that were in flight before it. `--in-flight-tokens 1` is synchronous training. The output is a JSON object.

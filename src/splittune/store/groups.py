@@ -1,10 +1,12 @@
 """The group commit: the transaction after which updates are acknowledged."""
 
+import functools
 import math
 import secrets
 from collections.abc import Collection, Sequence
 
 import numpy as np
+import sqlalchemy as sa
 
 from splittune.errors import RefusalCode
 from splittune.store import schema
@@ -159,14 +161,28 @@ def _find_contradiction(
     return None
 
 
-def _read_attempt_ids(transaction: RunTransaction, keys: Collection[UpdateKey]) -> dict[UpdateKey, bytes]:
-    """Return the winning attempts of those `keys` that are stored, and possibly of other steps."""
-    table = schema.updates
-    # Both planners turn two IN lists into primary-key lookups. SQLite scans for a list of row values.
-    query = transaction.select_rows(
-        table,
-        [table.c.phone_id, table.c.step_index, table.c.attempt_id],
-        table.c.phone_id.in_(sorted({phone_id for phone_id, _ in keys})),
-        table.c.step_index.in_(sorted({index for _, index in keys if 0 <= index <= MAX_INTEGER})),
+@functools.lru_cache(maxsize=256)
+def _build_key_query(key_count: int) -> sa.TextClause:
+    # A correlated subquery makes both planners do one primary-key lookup per key, whatever their statistics.
+    key_rows = ", ".join(f"(:phone_{index}, :step_{index})" for index in range(key_count))
+    return sa.text(
+        f"WITH keys (phone_id, step_index) AS (VALUES {key_rows}) "
+        "SELECT phone_id, step_index, (SELECT attempt_id FROM updates WHERE run_id = :run_id "
+        "AND updates.phone_id = keys.phone_id AND updates.step_index = keys.step_index) FROM keys"
     )
-    return {(row.phone_id, row.step_index): row.attempt_id for row in transaction.connection.execute(query)}
+
+
+def _read_attempt_ids(transaction: RunTransaction, keys: Collection[UpdateKey]) -> dict[UpdateKey, bytes]:
+    """Return the winning attempts of those `keys` that are stored."""
+    valid_keys = {key for key in keys if 0 <= key[1] <= MAX_INTEGER}
+    if not valid_keys:
+        return {}
+    parameters: dict[str, bytes | int] = {"run_id": transaction.run_id}
+    for index, key in enumerate(valid_keys):
+        parameters[f"phone_{index}"], parameters[f"step_{index}"] = key
+    rows = transaction.connection.execute(_build_key_query(len(valid_keys)), parameters)
+    return {
+        (phone_id, step_index): attempt_id
+        for phone_id, step_index, attempt_id in rows
+        if attempt_id is not None
+    }
