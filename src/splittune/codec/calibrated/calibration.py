@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import os
-import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,7 +12,6 @@ from splittune.codec.calibrated.basis_fit import FittedBasis, fit_basis
 from splittune.codec.calibrated.calibration_text import (
     build_calibration_batches,
     generate_messages,
-    read_public_messages,
 )
 from splittune.codec.calibrated.head_check import check_head_prediction
 from splittune.codec.calibrated.profile import PROFILE_FORMAT_VERSION, serialize_profile, validate_profile
@@ -22,6 +20,7 @@ from splittune.codec.interface import TensorKind
 from splittune.config.calibrated import CalibratedSettings
 from splittune.config.model import ComputeSettings
 from splittune.errors import DataError, FrameError
+from splittune.files import read_text_file, replace_file
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
 
@@ -41,7 +40,8 @@ def load_or_build_profile(
     settings: CalibratedSettings, spec: ModelSpec, on_progress: ProgressCallback
 ) -> bytes:
     """Return the cached profile if it is intact. A cache that cannot be written only costs time."""
-    messages = None if settings.calibration_file is None else read_public_messages(settings.calibration_file)
+    file_name = settings.calibration_file
+    messages = None if file_name is None else read_text_file(Path(file_name)).splitlines()
     path = _get_cache_path(spec, messages)
     with contextlib.suppress(OSError, FrameError):
         profile = path.read_bytes()
@@ -51,9 +51,7 @@ def load_or_build_profile(
     profile = fit_profile(spec, statistics, predicts_head_gradient, on_progress)
     with contextlib.suppress(OSError):
         path.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-            file.write(profile)
-        Path(file.name).replace(path)
+        replace_file(path, profile, is_durable=False)
     return profile
 
 

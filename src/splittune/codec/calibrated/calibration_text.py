@@ -3,12 +3,10 @@
 import math
 import re
 from collections.abc import Callable
-from pathlib import Path
 
 import torch
 
 from splittune.config.model import ComputeSettings
-from splittune.errors import DataError
 from splittune.model.backend import flush_denormals, select_backend
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
@@ -32,14 +30,6 @@ _CONTINUATION_TOKEN_COUNT = 32
 _BATCH_TOKEN_COUNT = 1024
 _SAMPLE_TOKEN_COUNT = 128
 _MESSAGE_BOUNDARY = re.compile(r"\n|(?<=[.!?]) ")
-
-
-def read_public_messages(path: str) -> list[str]:
-    """Return the lines of a UTF-8 text file."""
-    try:
-        return Path(path).read_text(encoding="utf-8-sig").splitlines()
-    except (OSError, UnicodeDecodeError) as error:
-        raise DataError(f"cannot read calibration_file {path!r}: {error}") from error
 
 
 @torch.no_grad()

@@ -71,7 +71,9 @@ def validate_profile(data: bytes, hidden_size: int) -> None:
 def parse_profile(data: bytes, hidden_size: int) -> Profile:
     validate_profile(data, hidden_size)
     sections = unpack_link(data[_HEADER.size :])
-    bases = {kind: _parse_basis(*sections[2 * kind : 2 * kind + 2], hidden_size) for kind in TensorKind}
+    bases = {
+        kind: _parse_basis(sections[2 * kind], sections[2 * kind + 1], hidden_size) for kind in TensorKind
+    }
     return Profile(bases, bool(_HEADER.unpack_from(data)[2] & _PREDICTS_HEAD_GRADIENT))
 
 

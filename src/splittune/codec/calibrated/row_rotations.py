@@ -114,22 +114,22 @@ def _search_rotations(
         if not correlation >= 0.999 * correlations[first]:
             correlations[first] = correlation
             continue
-        product, first_energy, second_energy = gram[first, second], energies[first], energies[second]
-        ideal_angle = (
-            math.atan2(
-                2 * product * math.copysign(1, first_energy - second_energy),
-                abs(first_energy - second_energy),
-            )
-            / 2
-        )
+        product, difference = gram[first, second], energies[first] - energies[second]
+        ideal_angle = math.atan2(2 * product * math.copysign(1, difference), abs(difference)) / 2
         angle_code = min(max(int(ideal_angle / _ANGLE_STEP + _ANGLE_COUNT / 2), 0), _ANGLE_COUNT - 1)
         angle = _expand_angle(angle_code)
-        shift = math.sin(2 * angle) * product - math.sin(angle) ** 2 * (first_energy - second_energy)
-        energies[first] = max(first_energy + shift, min_energy)
-        energies[second] = max(second_energy - shift, min_energy)
+        shift = math.sin(2 * angle) * product - math.sin(angle) ** 2 * difference
+        first_energy = max(energies[first] + shift, min_energy)
+        second_energy = max(energies[second] - shift, min_energy)
+        if first_energy / energies[first] * second_energy / energies[second] > 1 - min_correlation:
+            # The rounding of the angle takes away the gain.
+            correlations[first] = 0
+            continue
+        energies[first], energies[second] = first_energy, second_energy
         _rotate_pair(gram[first], gram[second], angle)
-        # The pair's remaining correlation is due to the rounding of the angle, and is ignored.
-        gram[first, first] = gram[first, second] = gram[second, first] = gram[second, second] = 0
+        gram[first, first] = gram[second, second] = 0
+        remaining_product = math.cos(2 * angle) * product - math.sin(2 * angle) * difference / 2
+        gram[first, second] = gram[second, first] = remaining_product
         for row in (first, second):
             for index in range(row_count):
                 gram[index, row] = gram[row, index]

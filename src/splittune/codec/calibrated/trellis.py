@@ -47,11 +47,11 @@ def search_path(values: np.ndarray, labels: np.ndarray, path: np.ndarray) -> Non
         for butterfly in range(_BUTTERFLY_COUNT):
             scores[2 * butterfly] = even_scores[butterfly]
             scores[2 * butterfly + 1] = odd_scores[butterfly]
-    state = np.argmax(scores)
+    state = int(np.argmax(scores))
     for step in range(bit_count - 1, -1, -1):
         bit, butterfly = state & 1, state >> 1
         path[step] = bit
-        state = butterfly + _BUTTERFLY_COUNT * np.int64(decisions[step, butterfly + _BUTTERFLY_COUNT * bit])
+        state = butterfly + _BUTTERFLY_COUNT * int(decisions[step, butterfly + _BUTTERFLY_COUNT * bit] > 0)
 
 
 @numba.njit(cache=True, nogil=True)
@@ -61,7 +61,7 @@ def expand_path(path: np.ndarray, labels: np.ndarray, signs: np.ndarray) -> None
     state, start = 0, 0
     for step in range(bit_count):
         end = (step + 1) * value_count // bit_count
-        bit = np.int64(path[step])
+        bit = int(path[step] > 0)
         polarity = np.float32(1 - 2 * (bit ^ (state // _BUTTERFLY_COUNT)))
         butterfly = state & (_BUTTERFLY_COUNT - 1)
         for position in range(start, end):

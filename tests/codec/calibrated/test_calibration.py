@@ -1,0 +1,93 @@
+import numpy as np
+import pytest
+import torch
+
+from splittune.codec.calibrated.head_check import check_head_prediction
+from splittune.codec.calibrated.profile import parse_profile
+from splittune.codec.factory import build_profile
+from splittune.codec.interface import TensorKind
+from splittune.config.calibrated import CalibratedSettings
+from splittune.config.codec import CodecSettings
+from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.errors import ConfigurationError, DataError, FrameError
+from splittune.model.batch import build_token_batch
+from splittune.model.parts import PhoneModel
+from splittune.model.spec import inspect_model
+from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
+
+
+@pytest.fixture(autouse=True)
+def cache_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    return tmp_path / "cache"
+
+
+def calibrate_model(spec, calibration_file=None):
+    """Return the profile and the stages that reported progress."""
+    stages = set()
+    calibrated = CalibratedSettings(calibration_file=calibration_file and str(calibration_file))
+    settings = CodecSettings(name="calibrated", calibrated=calibrated)
+    return build_profile(settings, spec, lambda stage, fraction: stages.add(stage)), stages
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_every_family_calibrates_and_passes_the_self_test(family, tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model(family, tmp_path / "model"))))
+    profile = parse_profile(calibrate_model(spec)[0], spec.hidden_size)
+    assert profile.predicts_head_gradient
+    tensor = np.random.default_rng(0).standard_normal((5, spec.hidden_size), np.float32)
+    for kind in TensorKind:
+        basis = profile.bases[kind]
+        np.testing.assert_allclose(basis.synthesize(basis.analyze(tensor)), tensor, atol=1e-3)
+
+
+def test_profile_is_cached_and_a_corrupt_cache_file_is_rebuilt(spec, cache_directory):
+    profile, stages = calibrate_model(spec)
+    assert "Sampling text" in stages
+    assert calibrate_model(spec) == (profile, set())
+    (path,) = (cache_directory / "splittune" / "profiles").iterdir()
+    path.write_bytes(profile[:-10])
+    assert calibrate_model(spec) == (profile, stages)
+
+
+def test_unwritable_cache_is_not_an_error(spec, cache_directory, profile):
+    cache_directory.write_text("a file where the directory should be")
+    assert calibrate_model(spec)[0] == profile
+
+
+def test_public_file_replaces_generated_text(spec, tmp_path, profile):
+    lines = [f"Message {index} says {index**3}." for index in range(300)]
+    (tmp_path / "clean.txt").write_text("\n".join(lines))
+    (tmp_path / "windows.txt").write_bytes("\r\n".join(lines).encode("utf-8-sig"))
+    from_file, stages = calibrate_model(spec, tmp_path / "clean.txt")
+    assert from_file != profile and "Sampling text" not in stages
+    assert calibrate_model(spec, tmp_path / "windows.txt")[0] == from_file
+
+
+def test_unusable_public_file_is_named(spec, tmp_path):
+    with pytest.raises(ConfigurationError, match=r"absent\.txt"):
+        calibrate_model(spec, tmp_path / "absent.txt")
+    (tmp_path / "short.txt").write_text("Hello.")
+    with pytest.raises(DataError, match="too short"):
+        calibrate_model(spec, tmp_path / "short.txt")
+
+
+def test_damaged_or_foreign_profile_is_refused(profile):
+    for data, hidden_size, message in [
+        (b"", 64, "not one of the calibrated codec"),
+        (profile[:4] + b"\x09" + profile[5:], 64, "format is 9"),
+        (profile, 32, "hidden size 64"),
+        (profile[:-1], 64, "checksum"),
+    ]:
+        with pytest.raises(FrameError, match=message):
+            parse_profile(data, hidden_size)
+
+
+def test_self_test_rejects_soft_capped_logits(spec):
+    head = PhoneModel(spec, ComputeSettings()).head
+    batch = build_token_batch(create_random_samples([40]))
+    hidden = 4 * torch.randn(41, 64, generator=torch.Generator().manual_seed(0))
+    assert check_head_prediction(head, hidden, batch)
+    compute_linear_logits = head.compute_logits
+    head.compute_logits = lambda rows: 5 * torch.tanh(compute_linear_logits(rows) / 5)
+    assert not check_head_prediction(head, hidden, batch)

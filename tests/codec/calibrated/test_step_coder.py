@@ -1,0 +1,237 @@
+import contextlib
+import dataclasses
+
+import numpy as np
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splittune.codec.calibrated.profile import parse_profile
+from splittune.codec.calibrated.step_coder import CalibratedStepCoder
+from splittune.codec.error_bound import compute_sample_errors
+from splittune.codec.frames import build_frame, get_max_frame_bytes, read_frame_header, split_frame
+from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.config.calibrated import CalibratedSettings
+from splittune.config.codec import CodecSettings
+from splittune.config.model import ComputeSettings
+from splittune.errors import FrameError, ReferenceMismatchError
+from splittune.model.adapters import initialize_adapters
+from splittune.model.batch import BatchLayout, build_token_batch
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.references.chain import extend_reference
+from tests.tiny_models import create_random_samples
+
+ACTIVATION, HIDDEN, HEAD_GRADIENT, CUT_GRADIENT = TensorKind
+BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))
+
+
+class Visits:
+    """Both sides of one batch's visits."""
+
+    def __init__(self, profile, layout, error_bound=0.2, predicts_head_gradient=True, **targets):
+        self.profile = dataclasses.replace(
+            parse_profile(profile, 64), predicts_head_gradient=predicts_head_gradient
+        )
+        self.settings = CodecSettings(
+            name="calibrated", error_bound=error_bound, calibrated=CalibratedSettings(**targets)
+        )
+        self.layout, self.reference, self.random_generator = layout, Reference(), np.random.default_rng(0)
+
+    def open_step(self, reference=None):
+        context = StepContext(
+            layout=self.layout,
+            reference=reference or self.reference,
+            epoch_index=0,
+            random_generator=self.random_generator,
+        )
+        return CalibratedStepCoder(context, self.profile, self.settings)
+
+    def visit_tensor(self, tensor):
+        """Send `tensor` as every kind, check the bound, and return the activation's frame."""
+        encoder, decoder = self.open_step(), self.open_step()
+        kinds = TensorKind if encoder.exchanges_head_tensors else (ACTIVATION, CUT_GRADIENT)
+        frames = [encoder.encode(kind, tensor) for kind in kinds]
+        decoded = [decoder.decode(kind, frame) for kind, frame in zip(kinds, frames, strict=True)]
+        assert max(map(len, frames)) <= get_max_frame_bytes(*tensor.shape)
+        max_error = compute_sample_errors(decoded[0], tensor, self.layout).max()
+        assert max_error == encoder.max_activation_error <= self.settings.error_bound
+        assert encoder.build_link() == decoder.build_link()
+        self.reference = extend_reference(self.reference, *encoder.build_link())
+        return frames[0]
+
+    def visit_head(self, head, hidden):
+        """Return the relative error of the shard's head gradient, and the number of head evaluations."""
+        phone, shard, frame, calls = self.open_step(), self.open_step(), None, []
+        shard.decode(ACTIVATION, phone.encode(ACTIVATION, hidden))
+        if phone.exchanges_head_tensors:
+            received = phone.decode(HIDDEN, shard.encode(HIDDEN, hidden))
+            frame = phone.encode(HEAD_GRADIENT, head.compute_loss_gradient(received, BATCH)[1])
+        gradient = shard.resolve_head_gradient(
+            frame, hidden, lambda rows: calls.append(1) or head.expect_rows(rows)
+        )
+        assert phone.build_link()[0] == shard.build_link()[0]
+        self.reference = extend_reference(self.reference, *shard.build_link())
+        exact = head.compute_loss_gradient(hidden, BATCH)[1]
+        row_errors = (gradient - exact).norm(dim=1) / exact.norm(dim=1).clamp(min=exact.norm(dim=1).median())
+        return float(row_errors.max()), len(calls)
+
+
+@pytest.fixture(scope="module")
+def phone(spec):
+    return PhoneModel(spec, ComputeSettings(precision="float32"))
+
+
+@pytest.fixture(scope="module")
+def activation(spec, phone):
+    return phone.compute_output(BATCH, initialize_adapters(spec, 0)[: spec.phone_layout.value_count])
+
+
+@pytest.fixture(scope="module")
+def hidden(spec, activation):
+    shard = ShardModel(spec, ComputeSettings(precision="float32"))
+    return shard.compute_output(activation, BATCH.layout, torch.zeros(spec.shard_layout.value_count))
+
+
+def draw_normal(seed, *shape):
+    return torch.randn(shape, generator=torch.Generator().manual_seed(seed))
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=150)
+@given(
+    row_counts=st.lists(st.sampled_from([1, 1, 2, 11, 40]), min_size=1, max_size=6),
+    error_bound=st.sampled_from([0.001, 0.02, 0.2, 1]),
+    scale=st.sampled_from([0, 1e-42, 1e-20, 1e-4, 1, 1, 1, 1e4, 1e25, 1e33]),
+    changes=st.lists(st.sampled_from(["none", "low_rank", "dense", "outlier", "zero", "shrink"]), max_size=4),
+    seed=st.integers(0, 1000),
+)
+def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, changes, seed):
+    visits = Visits(profile, BatchLayout(tuple(row_counts)), error_bound)
+    row_count = visits.layout.row_count
+    tensor = draw_normal(seed, row_count, 64)
+    visits.visit_tensor(tensor * scale)
+    for index, change in enumerate(changes):
+        rows = visits.layout.get_sample_rows((seed + index) % len(row_counts))
+        if change == "low_rank":
+            tensor += 0.3 * draw_normal(index, row_count, 1) * draw_normal(index, 1, 64)
+        elif change == "dense":
+            tensor += 0.3 * draw_normal(index, row_count, 64)
+        elif change == "outlier":
+            tensor[rows.start, seed % 64] = 1e4
+        elif change != "none":
+            tensor[rows] *= 0 if change == "zero" else 1e-3
+        visits.visit_tensor(tensor * scale)
+
+
+def test_later_visits_cost_what_changed(profile, activation):
+    visits = Visits(profile, BATCH.layout)
+    keyframe = visits.visit_tensor(activation)
+    assert len(keyframe) < 2 * activation.numel() / 4
+    assert len(visits.visit_tensor(activation)) < 32
+    change = activation.std() * draw_normal(0, len(activation), 1) * draw_normal(1, 1, 64)
+    residual = visits.visit_tensor(activation + 0.3 * change)
+    assert not read_frame_header(residual).is_keyframe
+    assert len(residual) < len(keyframe) / 5
+    unrelated = activation.std() * draw_normal(2, *activation.shape)
+    assert read_frame_header(visits.visit_tensor(unrelated)).is_keyframe
+    assert len(visits.visit_tensor(unrelated)) < 32
+
+
+def test_error_does_not_accumulate_over_visits(profile, activation):
+    visits, tensor = Visits(profile, BATCH.layout), activation.clone()
+    for seed in range(12):
+        tensor += 0.1 * activation.std() * draw_normal(seed, *tensor.shape)
+        frame = visits.visit_tensor(tensor)
+    assert read_frame_header(frame).reference_version == 11
+
+
+def test_residual_of_another_reference_is_refused(profile, activation):
+    visits, other = Visits(profile, BATCH.layout), Visits(profile, BATCH.layout)
+    visits.visit_tensor(activation)
+    other.visit_tensor(1.1 * activation)
+    frame = visits.open_step().encode(ACTIVATION, activation)
+    for reference in (other.reference, Reference()):
+        with pytest.raises(ReferenceMismatchError):
+            visits.open_step(reference).decode(ACTIVATION, frame)
+
+
+def test_shard_cancels_the_coarse_hidden_state_and_predicts_later_gradients(profile, phone, hidden):
+    visits = Visits(profile, BATCH.layout, head_gradient_noise=0.01)
+    # The factor sharpens the softmax, so that the gradient depends strongly on the hidden state.
+    error, evaluation_count = visits.visit_head(phone.head, 4 * hidden)
+    assert error < 0.05 and evaluation_count == 2
+    assert not visits.open_step().exchanges_head_tensors
+    changed = 4 * hidden.roll(1, dims=0)
+    first_gradient, later_gradient = (
+        phone.head.compute_loss_gradient(h, BATCH)[1] for h in (4 * hidden, changed)
+    )
+    assert (later_gradient - first_gradient)[1:].norm() > 0.3 * later_gradient[1:].norm()
+    error, evaluation_count = visits.visit_head(phone.head, changed)
+    assert error < 0.1 and evaluation_count == 1
+    visits.reference = dataclasses.replace(visits.reference, derived=b"")
+    error, evaluation_count = visits.visit_head(phone.head, changed)
+    assert error < 0.05 and evaluation_count == 2
+
+
+def test_without_prediction_the_head_tensors_travel_in_every_visit(profile, phone, hidden):
+    visits = Visits(profile, BATCH.layout, predicts_head_gradient=False, head_gradient_noise=0.01)
+    for tensor in (hidden, hidden.roll(1, dims=0)):
+        assert visits.open_step().exchanges_head_tensors
+        error, evaluation_count = visits.visit_head(phone.head, tensor)
+        assert error < 0.05 and evaluation_count == 0
+
+
+def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
+    visits = Visits(profile, BATCH.layout)
+    frame = visits.open_step().encode(HEAD_GRADIENT, hidden)
+    with pytest.raises(FrameError, match="is missing"):
+        visits.open_step().resolve_head_gradient(None, hidden, phone.head.expect_rows)
+    visits.visit_head(phone.head, hidden)
+    with pytest.raises(FrameError, match="not expected"):
+        visits.open_step().resolve_head_gradient(frame, hidden, phone.head.expect_rows)
+
+
+@pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
+def test_gradient_frames_are_unbiased(profile, kind):
+    visits = Visits(profile, BatchLayout((3, 20)))
+    gradient, draw_count = 1e-3 * draw_normal(0, 24, 64), 300
+    decoded = [
+        visits.open_step().decode(kind, visits.open_step().encode(kind, gradient)) for _ in range(draw_count)
+    ]
+    errors = torch.stack(decoded) - gradient
+    assert 0.7 < draw_count * errors.mean(0).square().sum() / errors.square().mean(0).sum() < 1.3
+
+
+def test_zero_gradient_decodes_to_zero(profile):
+    visits = Visits(profile, BATCH.layout)
+    frame = visits.open_step().encode(CUT_GRADIENT, torch.zeros(BATCH.layout.row_count, 64))
+    assert not visits.open_step().decode(CUT_GRADIENT, frame).any()
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("inf")])
+def test_non_finite_tensor_is_refused(profile, activation, value):
+    tensor = activation.clone()
+    tensor[3, 3] = value
+    with pytest.raises(FrameError, match="NaN or infinity"):
+        Visits(profile, BATCH.layout).open_step().encode(ACTIVATION, tensor)
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=300)
+@given(
+    position=st.floats(0, 1),
+    garbage=st.binary(max_size=40),
+    keeps_end=st.booleans(),
+    is_residual=st.booleans(),
+)
+def test_malformed_payload_gives_a_frame_error_or_a_finite_tensor(
+    profile, position, garbage, keeps_end, is_residual
+):
+    visits, tensor = Visits(profile, BatchLayout((1, 30, 9))), draw_normal(0, 41, 64)
+    if is_residual:
+        visits.visit_tensor(tensor + 0.5 * draw_normal(1, 41, 1))
+    stream = split_frame(visits.open_step().encode(ACTIVATION, tensor), ACTIVATION)[1]
+    index = int(position * len(stream))
+    stream = stream[:index] + garbage + (stream[index + len(garbage) :] if keeps_end else b"")
+    with contextlib.suppress(FrameError):
+        decoded = visits.open_step().decode(ACTIVATION, build_frame(ACTIVATION, stream, visits.reference))
+        assert decoded.shape == tensor.shape and decoded.isfinite().all()
