@@ -109,7 +109,7 @@ def test_other_key_run_phone_or_batch_is_a_miss(tmp_path, cache):
         (tmp_path / phone_id.hex()).mkdir(exist_ok=True)
         shutil.copy(original, tmp_path / phone_id.hex() / f"{batch_id.hex()}.ref")
         assert cache.load(phone_id, batch_id, build_identity(0)[2], KEY) is None
-    assert cache.collect_metrics()["reference_corrupt_count"] == 4
+    assert cache.collect_metrics()["reference_corrupt_files_total"] == 4
 
 
 def test_every_truncation_and_byte_flip_is_a_miss(tmp_path, cache):
@@ -185,7 +185,7 @@ def test_finished_phone_frees_its_space(tmp_path, cache):
     assert load_reference(cache, 3) is None
     cache.wait_until_idle()
     assert visit_batch(cache, phone_count) == (False, True)
-    assert cache.collect_metrics()["reference_evicted_phone_count"] == 1
+    assert cache.collect_metrics()["reference_evicted_phones_total"] == 1
     assert_index_matches_disk(cache, tmp_path)
 
 
@@ -194,7 +194,7 @@ def test_only_overdue_phones_are_evicted_and_only_for_space(cache, clock):
     clock.now += 1000
     visit_batch(cache, 0)
     cache.wait_until_idle()
-    assert cache.collect_metrics()["reference_evicted_phone_count"] == 0
+    assert cache.collect_metrics()["reference_evicted_phones_total"] == 0
     phone_count = fill_cache(cache)
     cache.wait_until_idle()
     assert load_reference(cache, 9999) is None
@@ -302,7 +302,7 @@ def test_concurrent_operations_keep_the_index_exact(tmp_path, clock):
 
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(run_operations, range(6)))
-    assert cache.collect_metrics()["reference_corrupt_count"] == 0
+    assert cache.collect_metrics()["reference_corrupt_files_total"] == 0
     assert_index_matches_disk(cache, tmp_path)
     assert measure_disk_bytes(tmp_path) <= 1_000_000
 

@@ -66,7 +66,10 @@ def test_standby_commits_nothing_until_the_active_aggregator_stalls(sqlite_ledge
     assert standby.poll_ledger()
     assert not active.poll_ledger()
     assert standby.poll_ledger()
-    assert (active.collect_metrics()["is_standby"], standby.collect_metrics()["rounds_committed"]) == (1, 2)
+    assert (active.collect_metrics()["is_standby"], standby.collect_metrics()["committed_rounds_total"]) == (
+        1,
+        2,
+    )
     assert_applied_exactly_once(sqlite_ledger)
 
 
@@ -102,7 +105,7 @@ def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatc
     with UnreliableLedger(sqlite_ledger.settings, RUN_ID) as unreliable:
         aggregator = Aggregator(unreliable, TRAINING, quantize)
         aggregator.run(threading.Event())
-    assert aggregator.collect_metrics()["store_errors"] == 3
+    assert aggregator.collect_metrics()["store_errors_total"] == 3
     assert sqlite_ledger.read_status().state is RunState.SEALED
     assert list_update_counts(sqlite_ledger) == [3, 3, 3, 3, 2]
     assert_applied_exactly_once(sqlite_ledger)

@@ -30,6 +30,13 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
     settings: RunSettings
 
 
+def encode_manifest(manifest: RunManifest) -> bytes:
+    """Write every setting, so that neither other clients nor later releases depend on today's defaults."""
+    # msgspec omits the defaulted fields of a dataclass that it constructed itself.
+    fields = msgspec.structs.asdict(manifest) | {"settings": dataclasses.asdict(manifest.settings)}
+    return msgspec.json.format(msgspec.json.encode(fields)) + b"\n"
+
+
 @dataclass(frozen=True, kw_only=True)
 class PhoneBundle:
     """What a phone needs, apart from the base model, to take part in a run."""

@@ -17,14 +17,14 @@ MAX_INLINE_REBUILD_PHONE_COUNT = 4
 PHONE_LOCK_COUNT = 64
 
 _COUNTER_NAMES = (
-    "reference_hit_count",
-    "reference_miss_count",
-    "reference_corrupt_count",
-    "reference_write_count",
-    "reference_refused_write_count",
-    "reference_failed_write_count",
-    "reference_evicted_phone_count",
-    "reference_evicted_bytes",
+    "reference_hits_total",
+    "reference_misses_total",
+    "reference_corrupt_files_total",
+    "reference_writes_total",
+    "reference_refused_writes_total",
+    "reference_failed_writes_total",
+    "reference_evicted_phones_total",
+    "reference_evicted_bytes_total",
 )
 
 
@@ -55,9 +55,9 @@ class ReferenceCache:
         """Return the stored reference, or None if it is missing, corrupt or from another run."""
         content = self._directory.read_file(phone_id, batch_id, MAX_FILE_BYTES)
         reference = decrypt_reference(content or b"", phone_id, batch_id, root_digest, key)
-        outcome = "hit" if reference else "miss" if content is None else "corrupt"
+        outcome = "hits" if reference else "misses" if content is None else "corrupt_files"
         with self._lock:
-            self._counters[f"reference_{outcome}_count"] += 1
+            self._counters[f"reference_{outcome}_total"] += 1
             self._index.record_visit(phone_id)
             is_resident = self._index.get_phone_bytes(phone_id) > 0
         if reference is None and is_resident:
@@ -150,7 +150,7 @@ class ReferenceCache:
             is_reserved = self._reserve_file(phone_id, len(content), is_replacement=True)
         if not is_reserved:
             with self._lock:
-                self._counters["reference_refused_write_count"] += 1
+                self._counters["reference_refused_writes_total"] += 1
             return False
         try:
             self._directory.write_file(phone_id, batch_id, content)
@@ -159,13 +159,13 @@ class ReferenceCache:
             byte_count = self._directory.scan_phone(phone_id)
             with self._lock:
                 self._index.add_bytes(phone_id, byte_count - self._index.get_phone_bytes(phone_id))
-                self._counters["reference_failed_write_count"] += 1
+                self._counters["reference_failed_writes_total"] += 1
                 if error.errno in DISK_FULL_ERRORS:
                     self._index.record_disk_full()
             return False
         with self._lock:
             self._index.add_bytes(phone_id, -old_bytes)
-            self._counters["reference_write_count"] += 1
+            self._counters["reference_writes_total"] += 1
         return True
 
     def _delete_file(self, phone_id: bytes, batch_id: bytes) -> None:
@@ -192,8 +192,8 @@ class ReferenceCache:
             self._index.release_bytes(byte_count)
 
     def _count_eviction(self, byte_count: int) -> None:
-        self._counters["reference_evicted_phone_count"] += 1
-        self._counters["reference_evicted_bytes"] += byte_count
+        self._counters["reference_evicted_phones_total"] += 1
+        self._counters["reference_evicted_bytes_total"] += byte_count
 
     def _start_worker_if_needed(self) -> None:
         with self._lock:

@@ -47,7 +47,10 @@ class Aggregator:
         self._takeover_at: float | None = None
         self._final_state: RunState | None = None
         self._metrics = collections.Counter(
-            dict.fromkeys(("rounds_committed", "round_conflicts", "store_errors", "unclaimed_tokens"), 0)
+            dict.fromkeys(
+                ("committed_rounds_total", "round_conflicts_total", "store_errors_total", "unclaimed_tokens"),
+                0,
+            )
         )
 
     def collect_metrics(self) -> dict[str, float]:
@@ -60,10 +63,10 @@ class Aggregator:
             try:
                 has_progressed = self.poll_ledger()
             except StoreUnavailableError as error:
-                if self.has_store_contact or not self._metrics["store_errors"]:
+                if self.has_store_contact or not self._metrics["store_errors_total"]:
                     logger.warning("retrying: %s", error)
                 self.has_store_contact = False
-                self._metrics["store_errors"] += 1
+                self._metrics["store_errors_total"] += 1
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
             self.has_store_contact = True
@@ -126,10 +129,10 @@ class Aggregator:
     def _commit_round(self, open_round: OpenRound) -> bool:
         proposal = open_round.build_proposal(self._quantize)
         if not self._ledger.commit_round(proposal):
-            self._metrics["round_conflicts"] += 1
+            self._metrics["round_conflicts_total"] += 1
             self._round = None
             return False
-        self._metrics["rounds_committed"] += 1
+        self._metrics["committed_rounds_total"] += 1
         self._round = OpenRound(proposal.checkpoint, self._settings)
         self._version_number = proposal.checkpoint.version.number
         return True

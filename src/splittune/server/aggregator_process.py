@@ -28,7 +28,8 @@ def run_aggregator(
         signal.signal(signal_number, lambda number, frame: stop.set())
 
     def collect_metrics() -> dict[str, float]:
-        return collect_process_metrics() | aggregator.collect_metrics()
+        metrics = collect_process_metrics() | aggregator.collect_metrics()
+        return metrics | {"store_contact": float(aggregator.has_store_contact)}
 
     with serve_monitoring(
         monitoring_address, "aggregator", collect_metrics, lambda: aggregator.has_store_contact

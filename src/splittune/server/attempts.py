@@ -35,6 +35,7 @@ class Attempt:
     is_connected: Callable[[], bool]
     """Whether the connection of the attempt's last request is open."""
     number: int = field(default_factory=lambda: next(_attempt_numbers))
+    start_time: float = field(default_factory=time.monotonic)
     next_request: RequestName | None = None
     """None while the shard works on the attempt, during which it cannot expire."""
     deadline: float = 0.0

@@ -47,8 +47,8 @@ class GroupCommitter:
         return {
             "pending_updates": len(self._queue) + len(self._committing),
             "commit_interval_seconds": self._interval_seconds,
-            "group_commits": self._group_count,
-            "store_errors": self._store_error_count,
+            "group_commits_total": self._group_count,
+            "store_errors_total": self._store_error_count,
         }
 
     async def commit(self, update: Update) -> StoredReceipt:

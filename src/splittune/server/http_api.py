@@ -32,6 +32,7 @@ from splittune.server.admin_service import apply_admin_action
 from splittune.server.attempts import MIN_LINK_BYTES_PER_SECOND
 from splittune.server.credentials import require_secret
 from splittune.server.membership_service import MembershipService
+from splittune.server.monitoring import create_counters
 from splittune.server.step_service import StepService
 from splittune.server.store_client import build_retryable_refusal
 
@@ -55,6 +56,11 @@ STATUS_BY_CODE = {
     RefusalCode.RUN_CLOSED: 410,
     RefusalCode.TOO_LARGE: 413,
 }
+COUNTER_NAMES = (
+    "uplink_body_bytes_total",
+    "downlink_body_bytes_total",
+    *(f"refusals_total:{code}" for code in RefusalCode),
+)
 
 Handler = Callable[[web.Request], Awaitable[Message]]
 
@@ -65,7 +71,7 @@ class HttpApi:
     membership: MembershipService
     enrolment_secret_hash: str
     admin_secret_hash: str
-    counters: Counter[str] = field(default_factory=Counter)
+    counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
     _receiving_bytes: int = 0
 
     def build_application(self) -> web.Application:

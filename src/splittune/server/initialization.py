@@ -17,7 +17,7 @@ from splittune.files import read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
-from splittune.protocol.manifest import PhoneBundle, RunManifest, write_phone_bundle
+from splittune.protocol.manifest import PhoneBundle, RunManifest, encode_manifest, write_phone_bundle
 from splittune.server.certificates import create_authority, create_server_context, issue_server_certificate
 from splittune.server.credentials import hash_secret
 from splittune.server.run_directory import RunDirectory, ServerConfiguration
@@ -101,7 +101,7 @@ def initialize_run(
         settings=settings,
     )
     bundle = PhoneBundle(
-        manifest_json=msgspec.json.format(msgspec.json.encode(manifest)) + b"\n",
+        manifest_json=encode_manifest(manifest),
         profile=profile,
         authority_pem=authority_pem,
         enrolment_secret=secrets.token_urlsafe(24),

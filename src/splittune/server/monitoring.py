@@ -1,29 +1,64 @@
 """Prometheus metrics and a health check on a plain HTTP port, and a log of metrics for the report."""
 
+import bisect
 import contextlib
+import itertools
 import json
+import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import psutil
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from splittune.errors import ConfigurationError
 
 METRICS_FILE_NAME = "metrics.jsonl"
 METRICS_FORMAT_VERSION = 1
+MAX_LOG_INTERVAL_SECONDS = 60.0
+DURATION_BOUNDS_SECONDS = (0.1, 0.25, 0.5, 1, 2, 4, 8, 15, 30, 60, 120, math.inf)
 
 CollectMetrics = Callable[[], dict[str, float]]
-"""Names that end in `_total` are counters. `name:value` adds the label `code="value"`."""
+"""Names that end in `_total` are counters. `name:value` adds the label `code`, or `le` to a bucket."""
+
+
+def create_counters(names: Iterable[str]) -> Counter[str]:
+    """Return counters at zero. Prometheus misses the first increase of a counter that it has not seen."""
+    return Counter(dict.fromkeys(names, 0))
+
+
+class DurationHistogram:
+    def __init__(self) -> None:
+        self._counts = [0] * len(DURATION_BOUNDS_SECONDS)
+        self._sum_seconds = 0.0
+
+    def record_duration(self, seconds: float) -> None:
+        self._counts[bisect.bisect_left(DURATION_BOUNDS_SECONDS, seconds)] += 1
+        self._sum_seconds += seconds
+
+    def collect_metrics(self, name: str) -> dict[str, float]:
+        buckets = zip(DURATION_BOUNDS_SECONDS, itertools.accumulate(self._counts), strict=True)
+        return {
+            **{f"{name}_bucket:{floatToGoString(bound)}": count for bound, count in buckets},
+            f"{name}_count": sum(self._counts),
+            f"{name}_sum": self._sum_seconds,
+        }
 
 
 def collect_process_metrics() -> dict[str, float]:
     return {"cpu_seconds_total": time.process_time(), "resident_bytes": psutil.Process().memory_info().rss}
+
+
+def compute_log_interval(uptime_seconds: float) -> float:
+    """Lengthen the interval between logged samples with the uptime, so that a long run's log stays small."""
+    return min(uptime_seconds / 3600, MAX_LOG_INTERVAL_SECONDS)
 
 
 def append_metrics(path: Path, metrics: dict[str, float]) -> None:
@@ -39,16 +74,21 @@ class _MetricsCollector(Collector):
         self._collect_metrics = collect_metrics
 
     def collect(self) -> Iterator[Metric]:
-        families: dict[str, CounterMetricFamily | GaugeMetricFamily] = {}
-        for key, value in sorted(self._collect_metrics().items()):
-            name, _, code = key.partition(":")
-            if name not in families:
-                family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-                labels = ["code"] if code else []
-                families[name] = family_type(
-                    f"splittune_{self._role}_{name}", name.replace("_", " "), labels=labels
-                )
-            families[name].add_metric([code] if code else [], value)
+        metrics, families = self._collect_metrics(), dict[str, Metric]()
+        histogram_names = {key.partition("_bucket:")[0] for key in metrics if "_bucket:" in key}
+        for key, value in metrics.items():
+            name, _, label_value = key.partition(":")
+            stem, _, suffix = name.rpartition("_")
+            if stem in histogram_names:
+                family_name, family_type = stem, "histogram"
+            else:
+                family_name, family_type = (stem, "counter") if suffix == "total" else (name, "gauge")
+            prefix = f"splittune_{self._role}_"
+            family = families.setdefault(
+                family_name, Metric(prefix + family_name, family_name.replace("_", " "), family_type)
+            )
+            labels = {"le" if family_type == "histogram" else "code": label_value} if label_value else {}
+            family.add_sample(prefix + name, labels, value)
         yield from families.values()
 
 

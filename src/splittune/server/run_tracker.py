@@ -64,6 +64,10 @@ class RunTracker:
         return self._halt_reason is None and time.monotonic() - self._view_time < MAX_VIEW_AGE_SECONDS
 
     @property
+    def is_halted(self) -> bool:
+        return self._halt_reason is not None or (self.has_version and self.view.run_state is RunState.HALTED)
+
+    @property
     def shard_count(self) -> int:
         return max(1, len(self.view.shards)) if self.has_version else 1
 
@@ -133,7 +137,7 @@ class RunTracker:
         return self._recent_versions[version_number][1]
 
     def require_current(self) -> None:
-        if self._halt_reason is not None or (self.has_version and self.view.run_state is RunState.HALTED):
+        if self.is_halted:
             raise RefusalError(RefusalCode.LEDGER_ROLLBACK, self._halt_reason or "the run is halted")
         if not self.is_current:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE)

@@ -15,6 +15,7 @@ from typing import NoReturn
 import torch
 import uvloop
 from aiohttp import web
+from cryptography import x509
 
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.config.model import ComputeSettings
@@ -39,6 +40,7 @@ from splittune.server.monitoring import (
     METRICS_FILE_NAME,
     append_metrics,
     collect_process_metrics,
+    compute_log_interval,
     serve_monitoring,
 )
 from splittune.server.routing import Router
@@ -103,6 +105,8 @@ class Shard:
         self._port = options.listen_port or parse_shard_url(options.url)[1]
         self._shard_id = options.shard_id or hashlib.sha256(options.url.encode()).hexdigest()[:8]
         self._ssl_context = create_server_context(run.certificate_path, run.certificate_key_path)
+        certificate = x509.load_pem_x509_certificate(run.certificate_path.read_bytes())
+        self._certificate_expiry_time = certificate.not_valid_after_utc.timestamp()
         self._run_settings = bundle.manifest.settings
         self._stop_deadline: float | None = None
         self._metrics: dict[str, float] = {}
@@ -243,11 +247,13 @@ class Shard:
         steps.attempts.keyframes.set_share(settings.keyframe_bytes_per_second / shard_count, time.monotonic())
 
     async def _record_metrics(self) -> NoReturn:
+        path = self._options.directory / METRICS_FILE_NAME
+        start_time = next_log_time = time.monotonic()
         while True:
-            self._metrics = self._collect_metrics()
-            await asyncio.to_thread(
-                append_metrics, self._options.directory / METRICS_FILE_NAME, self._metrics
-            )
+            self._metrics, now = self._collect_metrics(), time.monotonic()
+            if now >= next_log_time:
+                next_log_time = now + compute_log_interval(now - start_time)
+                await asyncio.to_thread(append_metrics, path, self._metrics)
             await asyncio.sleep(METRICS_INTERVAL_SECONDS)
 
     def _collect_metrics(self) -> dict[str, float]:
@@ -260,6 +266,7 @@ class Shard:
             **steps.committer.collect_metrics(),
             **compute_counters,
             **steps.counters,
+            **steps.step_durations.collect_metrics("step_duration_seconds"),
             **self._api.counters,
             "audits_total": steps.auditor.audit_count,
             "audit_violations_total": steps.auditor.violation_count,
@@ -272,5 +279,7 @@ class Shard:
             "waiting_steps": admission.waiting_count,
             "worker_pending_tokens": steps.workers.pending_token_count,
             "version": steps.tracker.version.number if steps.tracker.has_version else 0,
+            "run_halted": float(steps.tracker.is_halted),
+            "certificate_expiry_time_seconds": self._certificate_expiry_time,
             "store_contact": float(steps.tracker.is_current),
         }

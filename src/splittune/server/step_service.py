@@ -25,6 +25,7 @@ from splittune.server.attempts import Attempt, AttemptTable, compute_turn_timeou
 from splittune.server.credentials import Signer
 from splittune.server.error_audit import ErrorAuditor
 from splittune.server.group_commit import GroupCommitter
+from splittune.server.monitoring import DurationHistogram, create_counters
 from splittune.server.run_tracker import RunTracker
 from splittune.server.step_computation import ComputeResources, StepComputation
 from splittune.server.store_client import StoreClient, build_retryable_refusal
@@ -33,6 +34,17 @@ from splittune.server.worker_pool import WorkerPool
 from splittune.store.records import RunState, StoredReceipt, Update
 
 MAX_LOSS_PER_TOKEN = 100.0
+COUNTER_NAMES = (
+    "acknowledged_steps_total",
+    "acknowledged_tokens_total",
+    "acknowledged_rows_total",
+    "duplicate_commits_total",
+    "keyframe_bytes_total",
+    "keyframe_steps_total",
+    "reference_matches_total",
+    "reference_mismatches_total",
+    "reference_refreshes_total",
+)
 
 
 @dataclass(kw_only=True)
@@ -51,7 +63,9 @@ class StepService:
     auditor: ErrorAuditor
     observe_stage: Callable[[StepStage], None]
     clipper: UpdateClipper
-    counters: Counter[str] = field(default_factory=Counter)
+    counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
+    step_durations: DurationHistogram = field(default_factory=DurationHistogram)
+    """Of acknowledged attempts, from `admit` to the receipt."""
     is_draining: bool = False
 
     async def admit(self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]) -> Grant:
@@ -148,6 +162,8 @@ class StepService:
                 self.counters["acknowledged_steps_total"] += 1
                 self.counters["acknowledged_tokens_total"] += update.token_count
                 self.counters["acknowledged_rows_total"] += attempt.layout.row_count
+                self.counters["keyframe_steps_total"] += attempt.computation.context.reference.version == 0
+                self.step_durations.record_duration(time.monotonic() - attempt.start_time)
             self.observe_stage(StepStage.REFERENCE_STORED)
         self.attempts.remove_attempt(attempt, completed=True)
         return receipt

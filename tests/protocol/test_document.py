@@ -1,0 +1,84 @@
+"""docs/protocol.md is checked by a client that was written from it, and by its golden frames."""
+
+import ast
+import contextlib
+import re
+from pathlib import Path
+
+import pytest
+import torch
+
+from splittune.codec.frames import build_frame
+from splittune.codec.half_precision import encode_half_precision
+from splittune.codec.interface import Reference, TensorKind
+from splittune.errors import RefusalCode
+from splittune.protocol.messages import Receipt, Refusal, encode_message
+from splittune.server.http_api import STATUS_BY_CODE
+from tests.cluster_harness import create_messages, start_harness, wait_until
+from tests.protocol import minimal_client
+
+DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "protocol.md"
+
+
+def compute_unsplit_loss_and_gradient(client, samples):
+    loss_sum = sum(
+        client.model(torch.tensor([sample]), labels=torch.tensor([sample])).loss * (len(sample) - 1)
+        for sample in samples
+    )
+    gradients = torch.autograd.grad(loss_sum, client.adapters)
+    return loss_sum.item(), torch.cat([part.flatten() for part in gradients])
+
+
+def test_minimal_client_imports_nothing_from_the_package():
+    nodes = list(ast.walk(ast.parse(Path(minimal_client.__file__).read_text())))
+    modules = [node.module for node in nodes if isinstance(node, ast.ImportFrom)]
+    modules += [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+    assert "http.client" in modules
+    assert not [module for module in modules if module.startswith(("splittune", "tests"))]
+
+
+def test_minimal_client_gets_steps_acknowledged(tmp_path):
+    values = {"codec.name": "none", "compute.precision": "float32", "training.round_token_count": 128}
+    with (
+        start_harness(tmp_path, values) as harness,
+        contextlib.closing(minimal_client.MinimalClient(harness.run.path / "phone")) as client,
+    ):
+        client.join_run()
+        samples = [client.tokenize_message(text) for text in create_messages(8)]
+
+        # At version 0 the shard's adapters have no effect, so the client's model is the whole model.
+        first_loss_sum, gradient = client.train_step(samples, epoch_index=0)
+        expected_loss_sum, expected_gradient = compute_unsplit_loss_and_gradient(client, samples)
+        assert first_loss_sum == pytest.approx(expected_loss_sum, rel=1e-3)
+        assert (gradient - expected_gradient).norm() < 0.01 * expected_gradient.norm()
+
+        for epoch_index in (1, 2):
+            wait_until(lambda: harness.ledger.read_status().version_number >= epoch_index)  # noqa: B023
+            loss_sum, _ = client.train_step(samples, epoch_index)
+        client.join_run()
+        client.leave_run()
+
+        assert client.last_receipt[0] == 2
+        assert client.held_version_number > 0
+        assert loss_sum < first_loss_sum
+        assert harness.ledger.find_receipt(client.phone_id, 2).attempt_id == client.last_receipt[1]
+        assert harness.ledger.read_status().token_count == 3 * sum(len(sample) - 1 for sample in samples)
+
+
+def test_golden_frames_are_what_the_package_produces():
+    section = DOCUMENT_PATH.read_text().partition("### Golden frames")[2].partition("\n## ")[0]
+    documented = [bytes.fromhex(text) for text in re.findall(r"\| `([0-9a-f]+)` \|$", section, re.MULTILINE)]
+    activation = [[1.0, -2.0], [0.5, 0.0]]
+
+    assert documented == [
+        build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(torch.tensor(activation))),
+        build_frame(TensorKind.CUT_GRADIENT, b"\xab", Reference(links=(b"", b""), digest=bytes(range(16)))),
+        encode_message(Refusal(RefusalCode.OVERLOADED, 1500, "")),
+        encode_message(Receipt(2, bytes(range(8)), bytes(16))),
+    ]
+    assert documented[0] == minimal_client.encode_frame(minimal_client.CUT_ACTIVATION, activation)
+
+
+def test_every_refusal_is_documented_with_its_status():
+    rows = re.findall(r"^\| `(\w+)` \| (\d{3}) \|", DOCUMENT_PATH.read_text(), re.MULTILINE)
+    assert {code: int(status) for code, status in rows} == STATUS_BY_CODE
