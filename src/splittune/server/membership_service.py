@@ -40,8 +40,11 @@ class MembershipService:
         return EnrolReply(phone_id, self.signer.issue_credential(phone_id))
 
     async def discover(self, request: DiscoverRequest) -> DiscoverReply:
-        self.tracker.require_settled()
-        shards = self.router.choose_shards(request, self.tracker.view.shards, time.monotonic())
+        self.tracker.require_current()
+        leases = self.tracker.view.shards
+        if all(lease.shard_id != request.preferred_shard_id for lease in leases):
+            self.tracker.require_settled()
+        shards = self.router.choose_shards(request, leases, time.monotonic())
         if not shards:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING, "no shard takes phones")
         return DiscoverReply(shards)

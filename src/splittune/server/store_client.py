@@ -11,7 +11,7 @@ from splittune.store.ledger import Ledger
 
 THREAD_COUNT = 2
 MAX_PENDING_CALLS = 128
-MAX_RETRY_SECONDS = 2.0
+MAX_RETRY_SECONDS = 1.0
 
 Result = TypeVar("Result")
 
