@@ -1,0 +1,28 @@
+# Baseline
+
+Later versions are measured against commit `7e5f128137dc458954406352b744b63794789896`, the first that ran the main
+job with `none` and `svd`.
+
+    splittune simulate --model distilbert/distilgpt2 --data TRAIN.jsonl --eval-data HELD_OUT.jsonl \
+        --phones 32 --shards 2 --epochs 3 --codec CODEC --link LINK [--pack] --output-dir DIRECTORY
+
+The training data is the first 32 users of The Self-dialogue Corpus subset (4,138 messages, 58,727 tokens). The
+held-out data is the first 40 messages of each of the last 30 users. Each run had an 8-core AMD EPYC virtual machine
+to itself, and was run once.
+
+| Samples | Codec | Link | MB per phone | Perplexity | Tokens/s | Step latency p50 / p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| single messages | base model | | | 71.26 | | |
+| single messages | `none` | none | 32.94 | 40.17 | 2,103 | 2.9 / 13.4 |
+| single messages | `none` | 4g | 32.98 | 41.27 | 598 | 11.2 / 16.1 |
+| single messages | `svd` | none | 14.26 | 43.05 | 1,573 | 5.1 / 15.7 |
+| single messages | `svd` | 4g | 13.85 | 41.20 | 1,165 | 5.1 / 17.1 |
+| packed | base model | | | 106.81 | | |
+| packed | `none` | none | 35.12 | 30.52 | 1,802 | 3.7 / 16.1 |
+| packed | `none` | 4g | 35.14 | 30.41 | 542 | 10.7 / 17.1 |
+| packed | `svd` | none | 15.12 | 30.57 | 1,361 | 5.2 / 22.3 |
+| packed | `svd` | 4g | 14.89 | 30.29 | 1,070 | 4.9 / 19.2 |
+
+The link cannot change the arithmetic, so the spread between the two links of a row (up to 4.5%) is run-to-run noise.
+This commit's training defaults were untuned: eight rounds were in flight, and the shards clipped 25 of 216 honest
+updates in one run. Its perplexities are therefore no evidence for or against a codec.
