@@ -45,6 +45,7 @@ class RefusalCode(enum.StrEnum):
     OVERLOADED = "overloaded"
     TOO_MANY_PHONES = "too_many_phones"
     KEYFRAME_BUDGET = "keyframe_budget"
+    AHEAD_OF_RUN = "ahead_of_run"
     AGGREGATION_BACKLOG = "aggregation_backlog"
     STORE_UNAVAILABLE = "store_unavailable"
     RUN_PAUSED = "run_paused"

@@ -18,6 +18,12 @@ class TrainingSettings:
     """Tokens of all phones over all epochs. It sets the round size and the learning-rate decay."""
     active_phone_limit: int = 5000
     """Phones that may train at once. The others are told when to return."""
+    pace_phones: bool | None = None
+    """Delay phones that are ahead of the run, so that the largest ones do not train last and alone.
+
+    It lowers the perplexity when all phones are active at once, and `simulate` then turns it on. Otherwise it
+    is off, because phones that replace each other must finish before the run does (journal/pacing.md).
+    """
     learning_rate: float = 2e-3
     """Peak learning rate of Adam for a full round."""
     round_token_count: int | None = None

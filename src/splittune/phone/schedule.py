@@ -10,6 +10,8 @@ from splittune.phone.storage import Batch, Snapshot
 @dataclass(frozen=True, kw_only=True)
 class Step:
     index: int
+    position: float
+    """Fraction of the run at which the step is due, if the run paces its phones."""
     epoch_index: int
     batch_id: bytes
     samples: Batch
@@ -22,10 +24,21 @@ def plan_steps(snapshot: Snapshot, epoch_count: int, seed: int) -> list[Step]:
         (compute_batch_id(snapshot.derive_key(b"batch %d" % index), samples), samples)
         for index, samples in enumerate(snapshot.batches)
     ]
-    random_source = random.Random(seed * 2**32 + len(batches))
+    token_count = sum(len(sample) for samples in snapshot.batches for sample in samples)
+    random_source = random.Random(seed * 2**32 + token_count)
+    # The offset keeps phones with equal step counts from being due together.
+    offset, step_count = random_source.random(), epoch_count * len(batches)
     steps: list[Step] = []
     for epoch_index in range(epoch_count):
         # Sorting by random() gives the same order in every Python version, which shuffle() does not promise.
         for batch_id, samples in sorted(batches, key=lambda _: random_source.random()):
-            steps.append(Step(index=len(steps), epoch_index=epoch_index, batch_id=batch_id, samples=samples))
+            steps.append(
+                Step(
+                    index=len(steps),
+                    position=(len(steps) + offset) / step_count,
+                    epoch_index=epoch_index,
+                    batch_id=batch_id,
+                    samples=samples,
+                )
+            )
     return steps

@@ -126,6 +126,7 @@ class StepRunner:
             is_returning=is_returning,
             may_wait=may_wait,
             expired_attempt_count=expired_attempt_count,
+            position=step.position,
         )
         grant = self.client.send_request(connection, "admit", request, Grant)
         self.history.record_event(

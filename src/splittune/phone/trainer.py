@@ -272,6 +272,9 @@ class _Trainer:
         if refusal.code in INVALID_ATTEMPT_CODES:
             self._recover_from_invalid_attempt(refusal)
         self._needs_shard |= refusal.code in REROUTE_CODES
+        if refusal.code is RefusalCode.AHEAD_OF_RUN:
+            # The step is not due yet, so the wait is not part of its latency.
+            self._first_attempt_times.pop(self._progress.next_step_index, None)
         self._expired_count += refusal.code is RefusalCode.ATTEMPT_EXPIRED
         self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
         time.sleep(refusal.retry_after_seconds)

@@ -106,6 +106,8 @@ class AdmitRequest(Message, frozen=True):
     may_wait: bool
     """False while the phone has another step in flight: the shard then answers at once."""
     expired_attempt_count: Count
+    position: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    """How far into the phone's own plan this step is. A paced run delays steps that are ahead of it."""
 
 
 class Grant(Message, frozen=True):

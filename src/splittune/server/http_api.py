@@ -43,6 +43,7 @@ STATUS_BY_CODE = {
     RefusalCode.OVERLOADED: 429,
     RefusalCode.TOO_MANY_PHONES: 429,
     RefusalCode.KEYFRAME_BUDGET: 429,
+    RefusalCode.AHEAD_OF_RUN: 429,
     RefusalCode.AGGREGATION_BACKLOG: 429,
     RefusalCode.STORE_UNAVAILABLE: 503,
     RefusalCode.RUN_PAUSED: 503,

@@ -43,6 +43,7 @@ from splittune.server.monitoring import (
     compute_log_interval,
     serve_monitoring,
 )
+from splittune.server.pacing import Pacer
 from splittune.server.routing import Router
 from splittune.server.run_directory import RunDirectory
 from splittune.server.run_tracker import RunTracker
@@ -140,6 +141,7 @@ class Shard:
                 self._run_settings.codec.error_bound, settings.audit_fraction, random.SystemRandom()
             ),
             clipper=UpdateClipper(self._run_settings.training.max_update_norm),
+            pacer=Pacer(self._run_settings.training) if self._run_settings.training.pace_phones else None,
             observe_stage=options.observe_stage,
         )
         membership = MembershipService(
@@ -231,6 +233,9 @@ class Shard:
         steps.is_draining |= any(
             lease.is_draining for lease in steps.tracker.view.shards if lease.shard_id == self._shard_id
         )
+        if steps.pacer is not None:
+            token_count = steps.tracker.view.claimed_token_count + steps.tracker.view.unclaimed_token_count
+            steps.pacer.observe_run(token_count, admission.in_flight_token_count > 0, time.monotonic())
         queue_token_count = (
             QUEUED_STEPS_PER_WORKER * workers.worker_count * self._run_settings.samples.batch_token_count
         )

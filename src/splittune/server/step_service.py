@@ -26,6 +26,7 @@ from splittune.server.credentials import Signer
 from splittune.server.error_audit import ErrorAuditor
 from splittune.server.group_commit import GroupCommitter
 from splittune.server.monitoring import DurationHistogram, create_counters
+from splittune.server.pacing import Pacer
 from splittune.server.run_tracker import RunTracker
 from splittune.server.step_computation import ComputeResources, StepComputation
 from splittune.server.store_client import StoreClient, build_retryable_refusal
@@ -63,6 +64,7 @@ class StepService:
     auditor: ErrorAuditor
     observe_stage: Callable[[StepStage], None]
     clipper: UpdateClipper
+    pacer: Pacer | None
     counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
     step_durations: DurationHistogram = field(default_factory=DurationHistogram)
     """Of acknowledged attempts, from `admit` to the receipt."""
@@ -74,6 +76,8 @@ class StepService:
         self.signer.verify_version(request.highest_version)
         await self.tracker.confirm_version(request.highest_version)
         self._require_open_run()
+        if self.pacer is not None:
+            self.pacer.require_due(request.position, time.monotonic())
         timeout_seconds = compute_turn_timeout(
             self.settings.turn_timeout_seconds, request.expired_attempt_count
         )

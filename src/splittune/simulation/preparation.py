@@ -38,8 +38,13 @@ def count_training_tokens(population: Population, spec: ModelSpec, settings: Set
 
 def plan_training(settings: Settings, population: Population, spec: ModelSpec) -> Settings:
     """Fill in the training settings that follow from the data and the fleet."""
+    are_all_active = (
+        population.phone_count <= settings.fleet.active_phones and not settings.fleet.abandon_fraction
+    )
+    pace_phones = settings.training.pace_phones
     return build_settings(
         {
+            "training.pace_phones": are_all_active if pace_phones is None else pace_phones,
             "training.planned_token_count": count_training_tokens(population, spec, settings)
             * settings.training.epochs,
             "training.active_phone_limit": min(settings.fleet.active_phones, population.phone_count),

@@ -16,7 +16,7 @@ from splittune.store.groups import Group
 from splittune.store.reader import LedgerReader
 from splittune.store.records import ClusterView, RoundProposal, RunState, ShardLease, StoredReceipt, Update
 from splittune.store.rounds import RoundConflictError, commit_round
-from splittune.store.schema import phones, revocations, runs, shard_leases, unclaimed_groups
+from splittune.store.schema import phones, revocations, rounds, runs, shard_leases, unclaimed_groups
 
 __all__ = ["Ledger", "create_run"]
 
@@ -97,6 +97,9 @@ class Ledger(LedgerReader):
             return ClusterView(
                 run_state=transaction.run_state,
                 version_number=transaction.version_number,
+                claimed_token_count=transaction.read_value(
+                    rounds, rounds.c.total_token_count, rounds.c.number == transaction.version_number
+                ),
                 unclaimed_token_count=int(unclaimed_token_count or 0),
                 shards=self._read_current_leases(transaction),
                 revocation_count=transaction.read_value(revocations, _REVOCATION_COUNT),

@@ -74,6 +74,7 @@ class ClusterView:
 
     run_state: RunState
     version_number: int
+    claimed_token_count: int
     unclaimed_token_count: int
     shards: tuple[ShardLease, ...]
     """Shards with a current lease, the caller included."""
