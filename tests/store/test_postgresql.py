@@ -13,7 +13,7 @@ from splittune.store import postgresql
 from splittune.store.creation import open_database
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
-from splittune.store.postgresql import is_single_local_server, parse_url
+from splittune.store.postgresql import is_single_local_server, move_host_first, parse_url
 from splittune.store.records import RunState, ShardLease
 from tests.ledger_fixtures import (
     PHONE_IDS,
@@ -46,6 +46,14 @@ def test_only_one_local_server_may_lack_a_standby(url, expected, monkeypatch):
     monkeypatch.delenv("PGHOST", raising=False)
     monkeypatch.delenv("PGHOSTADDR", raising=False)
     assert is_single_local_server(parse_url(url)) is expected
+
+
+@pytest.mark.parametrize(
+    ("ports", "expected_ports"), [("1,5432,3", "5432,1,3"), ("5432", "5432,5432,5432"), (",,", ",,")]
+)
+def test_last_primary_is_tried_first(ports, expected_ports):
+    parameters = move_host_first({"host": "a,b,c", "port": ports, "user": "u"}, "b", 5432)
+    assert parameters == {"host": "b,a,c", "port": expected_ports, "user": "u"}
 
 
 def test_parse_error_does_not_quote_the_password():

@@ -85,6 +85,16 @@ def is_single_local_server(parameters: dict[str, Any]) -> bool:
         return host in ("", "localhost") or host.startswith(("/", "@"))
 
 
+def move_host_first(parameters: dict[str, Any], host: str, port: int) -> dict[str, Any]:
+    """Reorder a multi-host list. Each unreachable host before the primary costs a connect timeout."""
+    hosts, ports = (str(parameters.get(name, "")).split(",") for name in ("host", "port"))
+    members = list(zip(hosts, ports * len(hosts) if len(ports) == 1 else ports, strict=False))
+    if len(members) < 2 or "hostaddr" in parameters:
+        return parameters
+    members.sort(key=lambda member: member not in ((host, str(port)), (host, "")))
+    return parameters | {"host": ",".join(m[0] for m in members), "port": ",".join(m[1] for m in members)}
+
+
 class PostgresqlDatabase(Database):
     current_time = sa.literal_column("date_part('epoch', clock_timestamp())", sa.Double)
 
@@ -131,6 +141,7 @@ class PostgresqlDatabase(Database):
     def _connect(self) -> psycopg.Connection[Any]:
         # A generic plan that is prepared while a table is empty keeps scanning it sequentially as it grows.
         connection = psycopg.connect(cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters)
+        self._parameters = move_host_first(self._parameters, connection.info.host, connection.info.port)
         if deadline := getattr(self._thread_state, "deadline", None):
             # SQLAlchemy queries its first connection before it hands it out.
             deadline.watch_connection(connection)
