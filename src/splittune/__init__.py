@@ -1,1 +1,50 @@
-"""Split federated LoRA fine-tuning."""
+"""Split federated LoRA fine-tuning. The names below are the public API; see docs/python-api.md.
+
+They are imported on first use, so that importing the package does not import torch.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from splittune.config.loading import Settings as Settings
+    from splittune.config.loading import build_settings as build_settings
+    from splittune.config.loading import load_settings as load_settings
+    from splittune.errors import SplittuneError as SplittuneError
+    from splittune.phone.runtime import PhoneRuntime as PhoneRuntime
+    from splittune.phone.runtime import load_phone_runtime as load_phone_runtime
+    from splittune.phone.trainer import PhoneResult as PhoneResult
+    from splittune.phone.trainer import train_phone as train_phone
+    from splittune.report.summary import Summary as Summary
+    from splittune.simulation.progress import ProgressObserver as ProgressObserver
+    from splittune.simulation.progress import TrainingProgress as TrainingProgress
+    from splittune.simulation.simulate import simulate as simulate
+
+__version__ = "0.1.0"
+
+_MODULE_NAMES = {
+    "PhoneResult": "phone.trainer",
+    "PhoneRuntime": "phone.runtime",
+    "ProgressObserver": "simulation.progress",
+    "Settings": "config.loading",
+    "SplittuneError": "errors",
+    "Summary": "report.summary",
+    "TrainingProgress": "simulation.progress",
+    "build_settings": "config.loading",
+    "load_phone_runtime": "phone.runtime",
+    "load_settings": "config.loading",
+    "simulate": "simulation.simulate",
+    "train_phone": "phone.trainer",
+}
+
+if not TYPE_CHECKING:
+    # Hidden from type checkers, which would otherwise accept every misspelt name.
+    __all__ = list(_MODULE_NAMES)
+
+    def __getattr__(name: str) -> object:
+        if name not in _MODULE_NAMES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module(f"{__name__}.{_MODULE_NAMES[name]}"), name)
+
+    def __dir__() -> list[str]:
+        return [*__all__, "__version__"]

@@ -6,9 +6,8 @@ the number of updates.
 
 import contextlib
 import itertools
-import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -17,9 +16,8 @@ from splittune.audit.findings import Check, Findings
 from splittune.audit.phone_checks import PhoneChecker
 from splittune.audit.round_checks import RoundChecker
 from splittune.config.run import RunSettings
-from splittune.errors import ConfigurationError
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
-from splittune.server.monitoring import METRICS_FILE_NAME
+from splittune.report.records import find_record_files
 from splittune.store.reader import LedgerReader
 from splittune.store.records import RunState, UpdateRecord
 
@@ -40,7 +38,7 @@ def verify_run(
 
     Unless `allows_subset`, finding histories of only some phones makes the others' updates violations.
     """
-    findings, paths = Findings(), sorted(set(_find_record_files(directories)))
+    findings, paths = Findings(), sorted(set(find_record_files(directories)))
     status = ledger.read_status()
     if status.state is RunState.HALTED:
         findings.add_violation(Check.RESUMED_FROM_LATEST, f"the run is halted: {status.halt_reason}")
@@ -87,17 +85,6 @@ def verify_run(
                 check_phone(_read_phone_id(path), [], [path])
     rounds.finish()
     return findings
-
-
-def _find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
-    for directory in directories:
-        if not directory.is_dir():
-            raise ConfigurationError(f"{directory} is not a directory")
-        for parent, child_names, file_names in os.walk(directory.resolve()):
-            for name in {HISTORY_FILE_NAME, METRICS_FILE_NAME}.intersection(file_names):
-                yield Path(parent, name)
-                # Below the state directory of a phone or a shard there are only references.
-                child_names.clear()
 
 
 def _read_phone_id(path: Path) -> bytes:

@@ -31,13 +31,12 @@ def run_command(arguments: argparse.Namespace) -> None:
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", TOKENIZERS_PARALLELISM="false")
 
     from splittune.phone.data_file import read_messages
-    from splittune.phone.runtime import PhoneRuntime
-    from splittune.protocol.manifest import read_phone_bundle
+    from splittune.phone.runtime import load_phone_runtime
     from splittune.simulation.fleet import Fleet, PhoneExit
     from splittune.simulation.population import Population
 
     population = Population(read_messages(arguments.data, settings.data), settings.fleet)
-    runtime = PhoneRuntime(read_phone_bundle(arguments.bundle_directory), settings.compute, arguments.model)
+    runtime = load_phone_runtime(arguments.bundle_directory, settings.compute, arguments.model)
     fleet = Fleet(runtime, population, arguments.state_dir, settings.fleet, settings.phone)
     part_index, part_count = arguments.part
     outcomes = fleet.run_phones(range(part_index, population.phone_count, part_count))

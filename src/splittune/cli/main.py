@@ -8,10 +8,15 @@ import sys
 from collections.abc import Sequence
 from typing import NoReturn
 
+from splittune import __version__
 from splittune.errors import SplittuneError
 
 COMMAND_NAMES = (
     "simulate",
+    "status",
+    "export",
+    "evaluate",
+    "report",
     "init",
     "store",
     "shard",
@@ -29,6 +34,7 @@ INTERRUPTED_STATUS = 130
 
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="splittune", description="Split federated LoRA fine-tuning.")
+    parser.add_argument("--version", action="version", version=f"splittune {__version__}")
     subparsers = parser.add_subparsers(title="commands", required=True, metavar="COMMAND")
     for name in COMMAND_NAMES:
         module = importlib.import_module(f"splittune.cli.{name.replace('-', '_')}")
@@ -45,7 +51,7 @@ def main(argv: Sequence[str] | None = None) -> NoReturn:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         sys.exit(arguments.run_command(arguments))
-    except SplittuneError as error:
+    except (SplittuneError, OSError) as error:
         print(f"splittune: error: {error}", file=sys.stderr)
         sys.exit(USAGE_ERROR_STATUS)
     except KeyboardInterrupt:

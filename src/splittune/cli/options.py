@@ -93,6 +93,38 @@ def add_initial_adapter_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_json_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--json", action="store_true", help="print the result as JSON")
+
+
+def add_version_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--version",
+        type=_parse_version,
+        metavar="N",
+        help="any version that `status` lists (default: the newest)",
+    )
+
+
+def add_histories_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--histories",
+        nargs="+",
+        type=Path,
+        metavar="DIRECTORY",
+        help="state directories of any of the phones, fleets and shards (default: the run's directory)",
+    )
+
+
+def add_evaluation_options(parser: argparse.ArgumentParser) -> None:
+    add_run_directory_argument(parser)
+    parser.add_argument(
+        "--eval-data", type=Path, metavar="FILE", help="held-out text (default: what `simulate` used)"
+    )
+    add_local_model_option(parser)
+    add_setting_options(parser, "--device", *COLUMN_OPTIONS)
+
+
 def add_server_options(parser: argparse.ArgumentParser) -> None:
     add_run_directory_argument(parser)
     add_local_model_option(parser)
@@ -113,6 +145,12 @@ def add_phone_options(parser: argparse.ArgumentParser) -> None:
         "--state-dir", type=Path, required=True, metavar="DIRECTORY", help="state to resume from"
     )
     add_local_model_option(parser)
+
+
+def _parse_version(text: str) -> int:
+    if not text.isdecimal() or int(text) >= 2**31:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a version number")
+    return int(text)
 
 
 def _parse_address(text: str) -> tuple[str, int]:

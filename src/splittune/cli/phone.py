@@ -18,9 +18,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     import random
 
     from splittune.phone.data_file import read_messages
-    from splittune.phone.runtime import PhoneRuntime
+    from splittune.phone.runtime import load_phone_runtime
     from splittune.phone.trainer import train_phone
-    from splittune.protocol.manifest import read_phone_bundle
     from splittune.simulation.link import create_link
 
     messages = read_messages(arguments.data, settings.data)
@@ -29,7 +28,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         raise DataError(
             f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
         )
-    runtime = PhoneRuntime(read_phone_bundle(arguments.bundle_directory), settings.compute, arguments.model)
+    runtime = load_phone_runtime(arguments.bundle_directory, settings.compute, arguments.model)
     link = create_link(settings.fleet.link, random.Random())
     result = train_phone(runtime, messages[user], arguments.state_dir, settings.phone, link=link)
     print(f"{result.acknowledged_step_count} of {result.planned_step_count} steps are acknowledged")

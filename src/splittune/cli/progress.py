@@ -1,50 +1,124 @@
-"""Progress and results in the terminal."""
+"""Progress and results in the terminal: a live display, or log lines if the output is redirected."""
 
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Iterator
-from pathlib import Path
+
+from rich.console import Console
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.spinner import Spinner
+from rich.table import Table
+from rich.text import Text
 
 from splittune.report.summary import Summary
-from splittune.server.run_directory import RunDirectory
-from splittune.simulation.progress import ProgressObserver
-from splittune.store.records import RunStatus
+from splittune.report.units import format_bytes, format_duration, format_saving
+from splittune.simulation.progress import ProgressObserver, TrainingProgress
 
 LOG_INTERVAL_SECONDS = 10.0
+BAR_WIDTH = 36
+LABEL_WIDTH = 10
 
 logger = logging.getLogger(__name__)
 
 
+def describe_training(progress: TrainingProgress) -> dict[str, str]:
+    """Return the rows of the display, without those that have no value yet."""
+    rows = {
+        "Tokens": f"{progress.token_count:,} of {progress.planned_token_count:,}",
+        "Phones": f"{progress.active_phone_count:,} active, "
+        f"{progress.enrolled_phone_count:,} of {progress.phone_count:,} enrolled",
+        "Rounds": f"{progress.round_count:,}",
+    }
+    if progress.tokens_per_second:
+        rows["Tokens"] += f" at {progress.tokens_per_second:,.0f}/s"
+    if progress.loss is not None:
+        rows["Loss"] = f"{progress.loss:.3f}"
+    if progress.body_bytes and progress.uncompressed_bytes:
+        saving = format_saving(progress.body_bytes, progress.uncompressed_bytes)
+        rows["Traffic"] = (
+            f"{format_bytes(progress.body_bytes)}, {saving} than {format_bytes(progress.uncompressed_bytes)}"
+        )
+    refusals = sorted(progress.refusal_counts.items(), key=lambda item: -item[1])
+    rows["Refusals"] = ", ".join(f"{count:,} {code}" for code, count in refusals) or "none"
+    if progress.paced_step_count:
+        rows["Pacing"] = f"{progress.paced_step_count:,} waits for slower phones"
+    if progress.remaining_seconds:
+        rows["Time left"] = format_duration(math.ceil(progress.remaining_seconds))
+    return rows
+
+
 class LogObserver(ProgressObserver):
     def __init__(self) -> None:
+        self._task = ""
         self._next_log_time = 0.0
 
     def report_task(self, task: str, fraction: float) -> None:
-        self._log_line(f"{task}: {fraction:.0%}")
+        self._log_line(task, f"{fraction:.0%}")
 
-    def report_training(self, run: RunDirectory, status: RunStatus, phone_count: int) -> None:
-        planned_token_count = run.bundle.manifest.settings.training.planned_token_count
-        self._log_line(
-            f"{status.token_count:,} of {planned_token_count:,} tokens, round {status.version_number}, "
-            f"{status.phone_count} of {phone_count} phones enrolled"
-        )
+    def report_training(self, progress: TrainingProgress) -> None:
+        rows = describe_training(progress)
+        self._log_line("Training", "; ".join(f"{label.lower()} {text}" for label, text in rows.items()))
 
-    def _log_line(self, line: str) -> None:
-        if time.monotonic() >= self._next_log_time:
-            self._next_log_time = time.monotonic() + LOG_INTERVAL_SECONDS
-            logger.info(line)
+    def _log_line(self, task: str, text: str) -> None:
+        if task != self._task or time.monotonic() >= self._next_log_time:
+            self._task, self._next_log_time = task, time.monotonic() + LOG_INTERVAL_SECONDS
+            logger.info("%s: %s", task, text)
+
+
+class LiveObserver(ProgressObserver):
+    def __init__(self, live: Live) -> None:
+        self._live = live
+        self._spinner = Spinner("dots", style="cyan")
+        self._training_rows: dict[str, str] = {}
+
+    def report_task(self, task: str, fraction: float) -> None:
+        self._update_display(task, fraction)
+
+    def report_training(self, progress: TrainingProgress) -> None:
+        self._training_rows = describe_training(progress)
+        task = "Training" if progress.enrolled_phone_count else "Starting shards and phones"
+        self._update_display(task, min(1.0, progress.token_count / progress.planned_token_count))
+
+    def _update_display(self, task: str, fraction: float) -> None:
+        heading, rows, display = Table.grid(padding=(0, 1)), Table.grid(padding=(0, 2)), Table.grid()
+        bar = ProgressBar(total=1, completed=fraction, width=BAR_WIDTH, complete_style="cyan")
+        heading.add_row(self._spinner, Text(task, "bold"), bar, f"{fraction:.0%}")
+        for label, text in self._training_rows.items():
+            rows.add_row(Text(f"  {label:<{LABEL_WIDTH}}", "dim"), Text(text))
+        display.add_row(heading)
+        display.add_row(rows)
+        self._live.update(display)
 
 
 @contextlib.contextmanager
 def open_progress_display() -> Iterator[ProgressObserver]:
-    yield LogObserver()
+    console = Console(stderr=True)
+    if not console.is_interactive:
+        yield LogObserver()
+        return
+    with Live(console=console, refresh_per_second=8, transient=True, redirect_stdout=False) as live:
+        yield LiveObserver(live)
 
 
-def print_summary(summary: Summary, output_directory: Path) -> None:
-    print(f"Held-out perplexity: {summary.base_perplexity:.2f} before, {summary.perplexity:.2f} after")
-    ratio = summary.uncompressed_bytes / (summary.uplink_bytes + summary.downlink_bytes)
-    print(
-        f"Traffic: {summary.bytes_per_phone_mean / 1e6:.2f} MB a phone, {ratio:.1f}x less than 16-bit tensors"
-    )
-    print(f"Adapter: {output_directory / 'adapter'}")
+def describe_summary(summary: Summary) -> dict[str, str]:
+    rows = {
+        "Held-out perplexity": f"{summary.base_perplexity:.2f} before, {summary.perplexity:.2f} after",
+        "Top-3 accuracy": f"{summary.base_top3_accuracy:.1%} before, {summary.top3_accuracy:.1%} after",
+    }
+    if summary.uncompressed_bytes:
+        saving = format_saving(summary.uplink_bytes + summary.downlink_bytes, summary.uncompressed_bytes)
+        rows |= {
+            "Traffic": f"{format_bytes(summary.bytes_per_phone_mean)} a phone, {saving} than 16-bit tensors",
+            "Activation error": f"at most {summary.max_activation_error:.3f}; "
+            f"the bound is {summary.error_bound:g}",
+            "Training time": format_duration(summary.training_seconds),
+        }
+    if summary.recorded_phone_count < summary.phone_count:
+        rows["Histories"] = (
+            f"found for {summary.recorded_phone_count:,} of {summary.phone_count:,} phones; "
+            "traffic, error and latency cover only those"
+        )
+    return rows

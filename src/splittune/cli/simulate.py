@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from splittune.cli import options
+from splittune.cli.output import print_rows
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -16,9 +17,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--output-dir",
         type=Path,
-        default=Path("runs/example"),
         metavar="DIRECTORY",
-        help="where the run is kept; an existing run resumes (default: %(default)s)",
+        help="where the run is kept; an existing run resumes (default: runs/NAME, after the data file)",
     )
     options.add_initial_adapter_option(parser)
     options.add_setting_options(
@@ -30,16 +30,23 @@ def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
 
     from splittune import example
-    from splittune.cli.progress import open_progress_display, print_summary
-    from splittune.simulation.simulate import simulate
+    from splittune.cli.progress import describe_summary, open_progress_display
+    from splittune.report.results import REPORT_FILE_NAME
+    from splittune.simulation.simulate import ADAPTER_DIRECTORY_NAME, simulate
 
+    default_name = arguments.data.stem if arguments.data else "example"
+    output_directory = arguments.output_dir or Path("runs", default_name)
     with open_progress_display() as observer:
         summary = simulate(
             arguments.data or example.TRAIN_PATH,
-            arguments.output_dir,
+            output_directory,
             settings,
             evaluation_data=arguments.eval_data or (None if arguments.data else example.HELD_OUT_PATH),
             initial_adapter=arguments.initial_adapter,
             observer=observer,
         )
-    print_summary(summary, arguments.output_dir)
+    paths = {
+        "Adapter": output_directory / ADAPTER_DIRECTORY_NAME,
+        "Report": output_directory / REPORT_FILE_NAME,
+    }
+    print_rows(describe_summary(summary) | paths)

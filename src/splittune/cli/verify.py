@@ -1,7 +1,6 @@
 """Check the ledger and the phones' histories against the promises. Exit status 1 on a violation."""
 
 import argparse
-from pathlib import Path
 
 from splittune.cli import options
 from splittune.errors import ConfigurationError, LedgerRollbackError
@@ -11,13 +10,7 @@ VIOLATION_STATUS = 1
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_run_directory_argument(parser)
-    parser.add_argument(
-        "--histories",
-        nargs="+",
-        type=Path,
-        metavar="DIRECTORY",
-        help="state directories of any of the phones, fleets and shards (default: the run's directory)",
-    )
+    options.add_histories_option(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:

@@ -83,7 +83,8 @@ def _find_nearest_name(name: str, valid_names: list[str]) -> str:
 
 
 def build_settings(values: Mapping[str, Any], base: Settings | None = None) -> Settings:
-    """Return `base`, or the defaults, with `values` applied. Their names are dotted."""
+    """Return `base`, or the defaults, with `values` applied. Their names are dotted, or nested."""
+    values = flatten_table(values)
     valid_names = list(_list_setting_names(Settings))
     for name in values:
         if name not in valid_names:
@@ -100,13 +101,14 @@ def build_settings(values: Mapping[str, Any], base: Settings | None = None) -> S
         raise ConfigurationError(f"{subject}: {problem}" if name else problem) from None
 
 
-def load_settings(path: Path | None, overrides: Mapping[str, Any]) -> Settings:
+def load_settings(path: str | Path | None, overrides: Mapping[str, Any] | None = None) -> Settings:
     """Return the file's settings, if there is a file, with `overrides` applied."""
+    overrides = overrides or {}
     if path is None:
         return build_settings(overrides)
-    text = read_text_file(path)
+    text = read_text_file(Path(path))
     try:
-        settings = build_settings(flatten_table(tomllib.loads(text)))
+        settings = build_settings(tomllib.loads(text))
     except (tomllib.TOMLDecodeError, ConfigurationError) as error:
         raise ConfigurationError(f"{path}: {error}") from None
     return build_settings(overrides, settings)

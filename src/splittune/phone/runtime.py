@@ -1,6 +1,7 @@
 """The model, codec and tokenizer of a run. Simulated phones share one copy."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 from splittune.config.model import ComputeSettings
 from splittune.model.parts import PhoneModel
@@ -8,7 +9,7 @@ from splittune.model.spec import load_tokenizer
 from splittune.phone.dataset import group_samples, tokenize_messages
 from splittune.phone.storage import Batch
 from splittune.phone.transport import create_client_context
-from splittune.protocol.manifest import PhoneBundle
+from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 
 
 class PhoneRuntime:
@@ -26,3 +27,10 @@ class PhoneRuntime:
     def build_batches(self, messages: Sequence[str]) -> list[Batch]:
         samples = tokenize_messages(messages, self._tokenizer, self.spec, self.settings.samples)
         return group_samples(samples, self.settings.samples)
+
+
+def load_phone_runtime(
+    bundle_directory: str | Path, compute: ComputeSettings | None = None, model_name: str | None = None
+) -> PhoneRuntime:
+    """Load the run in the `phone` directory from `init`. `model_name` is a local copy of its base model."""
+    return PhoneRuntime(read_phone_bundle(Path(bundle_directory)), compute, model_name)

@@ -14,6 +14,7 @@ import torch
 
 from splittune.config.phone import PhoneSettings
 from splittune.errors import (
+    DataError,
     FrameError,
     ReferenceMismatchError,
     RefusalCode,
@@ -63,7 +64,7 @@ class PhoneResult:
 def train_phone(
     runtime: PhoneRuntime,
     messages: Sequence[str],
-    directory: Path,
+    directory: str | Path,
     settings: PhoneSettings | None = None,
     *,
     max_epochs: int | None = None,
@@ -74,6 +75,9 @@ def train_phone(
 
     The first call snapshots the messages into `directory`. Later calls resume from that snapshot.
     """
+    if isinstance(messages, str):
+        raise DataError("messages is one string; pass a list with one string for each message")
+    directory = Path(directory)
     settings, link, hooks = settings or PhoneSettings(), link or Link(), hooks or PhoneHooks()
     with contextlib.ExitStack() as stack:
         stack.enter_context(lock_directory(directory))

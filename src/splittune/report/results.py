@@ -1,58 +1,95 @@
-"""The files that a finished run leaves in its directory."""
+"""The result of a run: `summary.json` and `report.html`."""
 
-import contextlib
 import dataclasses
 import json
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import torch
 
-from splittune.config.data import SampleSettings
 from splittune.config.model import ComputeSettings
 from splittune.files import replace_file
-from splittune.model.batch import TokenBatch, build_token_batch
-from splittune.model.export import export_adapter
-from splittune.model.spec import ModelSpec, load_tokenizer
-from splittune.phone.dataset import group_samples, tokenize_messages
-from splittune.phone.history import HISTORY_FILE_NAME
+from splittune.model.spec import ModelSpec
+from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
 from splittune.processes import count_usable_cores
 from splittune.report.evaluation import Evaluator
+from splittune.report.held_out import Messages, build_evaluation_batches, build_suggestions, evaluate_versions
+from splittune.report.page import ReportData, render_page
+from splittune.report.records import find_record_files
 from splittune.report.summary import Summary, build_summary
+from splittune.report.timeline import build_timeline
 from splittune.report.traffic import sum_histories
+from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.server.run_directory import RunDirectory
 
-
-def build_evaluation_batches(
-    messages: Mapping[str, list[str]], spec: ModelSpec, settings: SampleSettings
-) -> list[TokenBatch]:
-    tokenizer = load_tokenizer(spec)
-    samples = [
-        sample
-        for texts in messages.values()
-        for sample in tokenize_messages(texts, tokenizer, spec, settings)
-    ]
-    return [build_token_batch(batch) for batch in group_samples(samples, settings)]
+SUMMARY_FILE_NAME = "summary.json"
+REPORT_FILE_NAME = "report.html"
 
 
-def write_results(
-    run: RunDirectory, evaluation_batches: Sequence[TokenBatch], on_progress: Callable[[str, float], None]
-) -> Summary:
-    """Export the newest version to `adapter/`, evaluate it, and write `summary.json`."""
-    spec = run.bundle.inspect_model()
-    with contextlib.closing(run.open_ledger()) as ledger:
-        status, weights = ledger.read_status(), torch.tensor(ledger.read_version().weights)
-    export_adapter(spec, weights, run.path / "adapter")
+def create_exact_evaluator(spec: ModelSpec, device: str = "cpu") -> Evaluator:
+    """Use float32, so that stock PEFT reproduces the figures, and every core."""
     torch.set_num_threads(count_usable_cores())
-    # float32, so that stock PEFT reproduces the figures.
-    evaluator = Evaluator(spec, ComputeSettings(precision="float32"))
-    on_progress("Evaluating", 0.0)
-    base = evaluator.evaluate(None, evaluation_batches)
-    on_progress("Evaluating", 0.5)
-    final = evaluator.evaluate(weights, evaluation_batches)
-    on_progress("Evaluating", 1.0)
-    traffic = sum_histories(sorted(run.path.rglob(HISTORY_FILE_NAME)))
-    summary = build_summary(run.bundle, spec, status, traffic, base, final)
-    replace_file(
-        run.path / "summary.json", (json.dumps(dataclasses.asdict(summary), indent=2) + "\n").encode()
+    return Evaluator(spec, ComputeSettings(device=device, precision="float32"))
+
+
+def _is_foreign_history(path: Path, version_digests: set[str]) -> bool:
+    """Version digests are bound to their run."""
+    joins = (event for event in read_history(path) if isinstance(event, JoinEvent))
+    first_join = next(joins, None)
+    return first_join is not None and first_join.version_digest not in version_digests
+
+
+def write_report(
+    run: RunDirectory,
+    spec: ModelSpec,
+    held_out: Messages,
+    *,
+    record_directories: Sequence[Path],
+    output_directory: Path,
+    device: str = "cpu",
+    on_progress: Callable[[str, float], None],
+) -> Summary:
+    """Evaluate the newest version, and summarize the records that are under `record_directories`."""
+    settings = run.bundle.manifest.settings
+    batches = build_evaluation_batches(held_out, spec, settings.samples)
+    record_paths = sorted(set(find_record_files(record_directories)))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with run.open_ledger() as ledger:
+        status, version = ledger.read_status(), ledger.read_version()
+        weights = torch.tensor(version.weights)
+        rounds = [(item.number, item.loss, item.digest.hex()) for item in ledger.iterate_rounds()]
+        on_progress("Evaluating", 0.0)
+        evaluator = create_exact_evaluator(spec, device)
+        base = evaluator.evaluate(None, batches)
+        on_progress("Evaluating", 0.35)
+        final = evaluator.evaluate(weights, batches)
+        suggestions = build_suggestions(evaluator, spec, weights, held_out)
+        on_progress("Evaluating", 0.7)
+        del evaluator
+        curve = evaluate_versions(
+            Evaluator(spec, ComputeSettings(device=device)), ledger, version.number, batches
+        )
+    digests = {digest for _, _, digest in rounds}
+    traffic = sum_histories(
+        path
+        for path in record_paths
+        if path.name == HISTORY_FILE_NAME and not _is_foreign_history(path, digests)
     )
+    summary = build_summary(run.bundle, spec, status, traffic, base, final)
+    summary_json = json.dumps(dataclasses.asdict(summary), indent=2) + "\n"
+    replace_file(output_directory / SUMMARY_FILE_NAME, summary_json.encode())
+    data = ReportData(
+        manifest=run.bundle.manifest,
+        spec=spec,
+        status=status,
+        summary=summary,
+        held_out_token_count=final.token_count,
+        curve=curve,
+        training_losses={number: loss for number, loss, _ in rounds if loss is not None},
+        suggestions=suggestions,
+        traffic=traffic,
+        timeline=build_timeline([path for path in record_paths if path.name == METRICS_FILE_NAME]),
+    )
+    replace_file(output_directory / REPORT_FILE_NAME, render_page(data).encode())
+    on_progress("Evaluating", 1.0)
     return summary

@@ -4,12 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.codec.half_precision import count_half_precision_bytes
-from splittune.codec.interface import TensorKind
 from splittune.model.spec import ModelSpec
 from splittune.protocol.manifest import PhoneBundle
 from splittune.report.evaluation import Evaluation
-from splittune.report.traffic import TrafficTotals
+from splittune.report.traffic import TrafficTotals, count_uncompressed_payloads
 from splittune.store.records import RunStatus
 
 SUMMARY_FORMAT_VERSION = 1
@@ -21,6 +19,8 @@ class Summary:
     model: str
     codec: str
     phone_count: int
+    recorded_phone_count: int
+    """Phones whose history was found. `sample_count`, bytes, times, refusals and errors cover only those."""
     sample_count: int
     epoch_count: int
     acknowledged_sample_count: int
@@ -67,13 +67,12 @@ def build_summary(
 ) -> Summary:
     settings, training_seconds = bundle.manifest.settings, traffic.training_seconds
     latencies = np.percentile(traffic.latencies_seconds or [0.0], [50, 99])
-    tensor_bytes = len(TensorKind) * count_half_precision_bytes(
-        traffic.acknowledged_row_count, spec.hidden_size
-    )
+    uncompressed = count_uncompressed_payloads(spec, traffic.row_counts.total(), traffic.step_counts.total())
     return Summary(
         model=settings.model.name,
         codec=settings.codec.name,
         phone_count=status.phone_count,
+        recorded_phone_count=len(traffic.phone_bytes),
         sample_count=traffic.sample_count,
         epoch_count=settings.training.epochs,
         acknowledged_sample_count=status.sample_count,
@@ -84,8 +83,7 @@ def build_summary(
         downlink_bytes=traffic.downlink_bytes,
         bytes_per_phone_mean=float(np.mean(traffic.phone_bytes or [0])),
         bytes_per_phone_p99=float(np.percentile(traffic.phone_bytes or [0], 99)),
-        uncompressed_bytes=tensor_bytes
-        + count_half_precision_bytes(status.update_count, spec.phone_layout.value_count),
+        uncompressed_bytes=sum(uncompressed.values()),
         payload_bytes_by_epoch={
             name: [counts[epoch_index] for epoch_index in range(settings.training.epochs)]
             for name, counts in traffic.payload_bytes.items()
@@ -106,5 +104,5 @@ def build_summary(
         base_top3_accuracy=base.top3_accuracy,
         top3_accuracy=final.top3_accuracy,
         error_bound=settings.codec.error_bound,
-        max_activation_error=traffic.max_activation_error,
+        max_activation_error=max(traffic.activation_errors, default=0.0),
     )

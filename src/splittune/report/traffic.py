@@ -6,7 +6,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import TensorKind
+from splittune.model.spec import ModelSpec
 from splittune.phone.history import (
     CommitEvent,
     GrantEvent,
@@ -18,6 +20,14 @@ from splittune.phone.history import (
 )
 
 
+def count_uncompressed_payloads(spec: ModelSpec, row_count: int, step_count: int) -> dict[str, int]:
+    """Return the bytes of each tensor, and of the adapter gradients, at 16 bits a value."""
+    sizes = {
+        kind.name.lower(): count_half_precision_bytes(row_count, spec.hidden_size) for kind in TensorKind
+    }
+    return sizes | {"adapter_gradient": count_half_precision_bytes(step_count, spec.phone_layout.value_count)}
+
+
 @dataclass(kw_only=True)
 class TrafficTotals:
     """Socket bytes cover every attempt and request. Payload bytes cover the attempts that sent a commit."""
@@ -25,8 +35,10 @@ class TrafficTotals:
     uplink_bytes: int = 0
     downlink_bytes: int = 0
     sample_count: int = 0
-    acknowledged_row_count: int = 0
-    max_activation_error: float = 0.0
+    row_counts: Counter[int] = field(default_factory=Counter)
+    """Of acknowledged steps, by epoch index, as is `step_counts`."""
+    step_counts: Counter[int] = field(default_factory=Counter)
+    activation_errors: "array[float]" = field(default_factory=lambda: array("d"))
     compute_seconds: float = 0.0
     codec_seconds: float = 0.0
     phone_bytes: list[int] = field(default_factory=list)
@@ -48,7 +60,7 @@ class TrafficTotals:
 
     def add_history(self, path: Path) -> None:
         sample_count = byte_count = sync_bytes = 0
-        row_counts: dict[int, int] = {}
+        commits: dict[int, CommitEvent] = {}
         acknowledged_step_count = 0
         for event in read_history(path):
             self.uplink_bytes += event.uplink_bytes
@@ -63,7 +75,7 @@ class TrafficTotals:
                     sync_bytes += event.sync_bytes
                 case CommitEvent():
                     self._add_commit(event, sync_bytes)
-                    row_counts[event.step_index], sync_bytes = event.row_count, 0
+                    commits[event.step_index], sync_bytes = event, 0
                 case ReceiptEvent():
                     self.latencies_seconds.append(event.latency_seconds)
                     acknowledged_step_count = event.step_index + 1
@@ -72,9 +84,10 @@ class TrafficTotals:
             if self.active_intervals:
                 self.active_intervals[-1][1] = max(self.active_intervals[-1][1], event.time)
         self.sample_count += sample_count
-        self.acknowledged_row_count += sum(
-            count for index, count in row_counts.items() if index < acknowledged_step_count
-        )
+        for commit in commits.values():
+            if commit.step_index < acknowledged_step_count:
+                self.row_counts[commit.epoch_index] += commit.row_count
+                self.step_counts[commit.epoch_index] += 1
         self.phone_bytes.append(byte_count)
 
     def _add_commit(self, event: CommitEvent, sync_bytes: int) -> None:
@@ -86,7 +99,7 @@ class TrafficTotals:
         }
         for name, byte_count in sizes.items():
             self.payload_bytes[name][event.epoch_index] += byte_count
-        self.max_activation_error = max(self.max_activation_error, event.activation_error)
+        self.activation_errors.append(event.activation_error)
         self.compute_seconds += event.compute_seconds
         self.codec_seconds += event.codec_seconds
 

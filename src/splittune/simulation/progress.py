@@ -1,14 +1,114 @@
 """How a simulation reports its progress."""
 
-from splittune.server.run_directory import RunDirectory
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from splittune.model.spec import ModelSpec
+from splittune.report.records import PACING_COUNTER_NAME, MetricsLog, select_refusal_counts
+from splittune.report.traffic import count_uncompressed_payloads
+from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.store.records import RunStatus
+
+RATE_WINDOW_SECONDS = 60.0
+MIN_RATE_SECONDS = 2.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class TrainingProgress:
+    """Counts cover the whole run, also what was done before a resumption."""
+
+    phone_count: int
+    enrolled_phone_count: int
+    active_phone_count: int
+    round_count: int
+    token_count: int
+    planned_token_count: int
+    loss: float | None
+    """Mean training loss of the latest rounds, in nats per token."""
+    body_bytes: int
+    """Of all requests and replies, without headers."""
+    uncompressed_bytes: int
+    refusal_counts: dict[str, int]
+    paced_step_count: int
+    """Times that a phone was told to wait because it was ahead of the others."""
+    tokens_per_second: float | None
+    """Over the last minute. None until it can be measured, as is `remaining_seconds`."""
+    remaining_seconds: float | None
 
 
 class ProgressObserver:
     """Ignores all progress. Subclasses display it."""
 
     def report_task(self, task: str, fraction: float) -> None:
-        """Called during calibration and evaluation."""
+        """Called before training and after it, during calibration and evaluation for example."""
 
-    def report_training(self, run: RunDirectory, status: RunStatus, phone_count: int) -> None:
+    def report_training(self, progress: TrainingProgress) -> None:
         """Called several times a second during training."""
+
+
+class ProgressTracker:
+    """Combines the ledger's status with the metrics logs under `shards_directory`."""
+
+    def __init__(
+        self,
+        shards_directory: Path,
+        spec: ModelSpec,
+        *,
+        phone_count: int,
+        planned_token_count: int,
+        clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._shards_directory = shards_directory
+        self._spec = spec
+        self._phone_count = phone_count
+        self._planned_token_count = planned_token_count
+        self._clock = clock
+        self._logs: dict[Path, MetricsLog] = {}
+        self._active_phone_counts: dict[str, float] = {}
+        self._counters = Counter[str]()
+        self._token_counts: deque[tuple[float, int]] = deque()
+
+    def measure_progress(self, status: RunStatus) -> TrainingProgress:
+        self._read_metrics()
+        counters, rate = self._counters, self._measure_rate(status.token_count)
+        uncompressed = count_uncompressed_payloads(
+            self._spec, counters["acknowledged_rows_total"], counters["acknowledged_steps_total"]
+        )
+        active_counts = (self._active_phone_counts.get(shard.shard_id, 0) for shard in status.shards)
+        return TrainingProgress(
+            phone_count=self._phone_count,
+            enrolled_phone_count=status.phone_count,
+            active_phone_count=min(status.phone_count, round(sum(active_counts))),
+            round_count=status.version_number,
+            token_count=status.token_count,
+            planned_token_count=self._planned_token_count,
+            loss=status.recent_loss,
+            body_bytes=counters["uplink_body_bytes_total"] + counters["downlink_body_bytes_total"],
+            uncompressed_bytes=sum(uncompressed.values()),
+            refusal_counts=select_refusal_counts(counters),
+            paced_step_count=counters[PACING_COUNTER_NAME],
+            tokens_per_second=rate,
+            remaining_seconds=max(0, self._planned_token_count - status.token_count) / rate if rate else None,
+        )
+
+    def _read_metrics(self) -> None:
+        for path in self._shards_directory.glob(f"*/{METRICS_FILE_NAME}"):
+            for sample in self._logs.setdefault(path, MetricsLog(path)).read_new_samples():
+                self._counters += sample.increases
+                self._active_phone_counts[path.parent.name] = sample.values["active_phones"]
+
+    def _measure_rate(self, token_count: int) -> float | None:
+        now, samples = self._clock(), self._token_counts
+        if samples and samples[0][1] == token_count:
+            # Nothing was acknowledged in the whole window, as while the processes start.
+            samples.clear()
+        samples.append((now, token_count))
+        while now - samples[0][0] > RATE_WINDOW_SECONDS:
+            samples.popleft()
+        start_time, start_count = samples[0]
+        return (
+            (token_count - start_count) / (now - start_time) if now - start_time >= MIN_RATE_SECONDS else None
+        )

@@ -1,39 +1,43 @@
 """The main job on one machine: start the cluster, train, export and evaluate."""
 
 import contextlib
-import json
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import torch
+
 from splittune.config.loading import Settings, build_settings, format_settings
 from splittune.errors import LedgerRollbackError, StoreUnavailableError
 from splittune.files import lock_directory, replace_file
+from splittune.model.export import export_adapter
 from splittune.model.spec import inspect_model
 from splittune.phone.data_file import hold_out_users, read_messages
 from splittune.processes import count_usable_cores
-from splittune.report.results import build_evaluation_batches, write_results
+from splittune.report.held_out import HELD_OUT_FILE_NAME, write_messages
+from splittune.report.results import write_report
 from splittune.report.summary import Summary
 from splittune.server.run_directory import RunDirectory
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, allocate_shard_urls
 from splittune.simulation.population import Population
 from splittune.simulation.preparation import open_run, plan_training
-from splittune.simulation.progress import ProgressObserver
+from splittune.simulation.progress import ProgressObserver, ProgressTracker
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
 
+ADAPTER_DIRECTORY_NAME = "adapter"
 POLL_SECONDS = 0.2
 HOLD_OUT_SEED = 0
 """Fixed, so that runs with different seeds are evaluated on the same users."""
 
 
 def simulate(
-    data: Path,
-    output_directory: Path,
+    data: str | Path,
+    output_directory: str | Path,
     settings: Settings | None = None,
     *,
-    evaluation_data: Path | None = None,
-    initial_adapter: Path | None = None,
+    evaluation_data: str | Path | None = None,
+    initial_adapter: str | Path | None = None,
     observer: ProgressObserver | None = None,
 ) -> Summary:
     """Run a federated training on this machine, or resume the one in `output_directory`.
@@ -41,15 +45,15 @@ def simulate(
     Without `evaluation_data`, a tenth of the users is held out of training.
     """
     settings, observer = settings or Settings(), observer or ProgressObserver()
-    messages = read_messages(data, settings.data)
+    output_directory = Path(output_directory)
+    messages = read_messages(Path(data), settings.data)
     if evaluation_data is None:
         messages, held_out = hold_out_users(messages, HOLD_OUT_SEED)
     else:
-        held_out = read_messages(evaluation_data, settings.data)
+        held_out = read_messages(Path(evaluation_data), settings.data)
     population = Population(messages, settings.fleet)
     spec = inspect_model(settings.model)
     settings = plan_training(settings, population, spec)
-    evaluation_batches = build_evaluation_batches(held_out, spec, settings.samples)
 
     with lock_directory(output_directory):
         shard_urls = allocate_shard_urls(settings.cluster.shards)
@@ -58,15 +62,33 @@ def simulate(
             settings,
             messages,
             shard_urls=shard_urls,
-            initial_adapter=initial_adapter,
+            initial_adapter=Path(initial_adapter) if initial_adapter else None,
             on_progress=observer.report_task,
         )
-        with contextlib.closing(run.open_ledger()) as ledger:
+        write_messages(output_directory / HELD_OUT_FILE_NAME, held_out)
+        assert settings.training.planned_token_count is not None
+        tracker = ProgressTracker(
+            output_directory / "shards",
+            spec,
+            phone_count=population.phone_count,
+            planned_token_count=settings.training.planned_token_count,
+        )
+        with run.open_ledger() as ledger:
             if ledger.read_status().state is not RunState.SEALED:
                 with LocalCluster(output_directory / "logs") as cluster:
                     _start_processes(cluster, run, settings, messages, shard_urls)
-                    _supervise_training(cluster, run, ledger, population.phone_count, observer)
-        return write_results(run, evaluation_batches, observer.report_task)
+                    _supervise_training(cluster, ledger, tracker, observer)
+            weights = torch.tensor(ledger.read_version().weights)
+        export_adapter(spec, weights, output_directory / ADAPTER_DIRECTORY_NAME)
+        return write_report(
+            run,
+            spec,
+            held_out,
+            record_directories=[output_directory],
+            output_directory=output_directory,
+            device=settings.compute.device,
+            on_progress=observer.report_task,
+        )
 
 
 def _start_processes(
@@ -82,10 +104,7 @@ def _start_processes(
     settings_path, fleet_directory = run.path / "settings.toml", run.path / "phones"
     replace_file(settings_path, format_settings(build_settings(overrides, settings)).encode())
     fleet_directory.mkdir(exist_ok=True)
-    lines = (
-        json.dumps({"user": user, "text": text}) + "\n" for user, texts in messages.items() for text in texts
-    )
-    replace_file(fleet_directory / "messages.jsonl", "".join(lines).encode())
+    write_messages(fleet_directory / "messages.jsonl", messages)
 
     for index, url in enumerate(shard_urls):
         name = f"shard-{index}"
@@ -98,14 +117,14 @@ def _start_processes(
 
 
 def _supervise_training(
-    cluster: LocalCluster, run: RunDirectory, ledger: Ledger, phone_count: int, observer: ProgressObserver
+    cluster: LocalCluster, ledger: Ledger, tracker: ProgressTracker, observer: ProgressObserver
 ) -> None:
     """Return once the fleet has finished and the run is sealed."""
     while True:
         # A store that fails over is unavailable for a while; the other processes wait for it too.
         with contextlib.suppress(StoreUnavailableError):
             status = ledger.read_status()
-            observer.report_training(run, status, phone_count)
+            observer.report_training(tracker.measure_progress(status))
             if status.state is RunState.HALTED:
                 raise LedgerRollbackError(f"ledger_rollback: {status.halt_reason}")
             if cluster.processes["fleet"].poll() == 0:

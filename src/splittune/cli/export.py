@@ -1,0 +1,28 @@
+"""Write a version as a PEFT adapter, or merged into the base model."""
+
+import argparse
+from pathlib import Path
+
+from splittune.cli import options
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_run_directory_argument(parser)
+    parser.add_argument("--output-dir", type=Path, required=True, metavar="DIRECTORY", help="where to write")
+    parser.add_argument("--merged", action="store_true", help="write a whole transformers checkpoint")
+    options.add_version_option(parser)
+    options.add_local_model_option(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    import torch
+
+    from splittune.model.export import export_adapter, export_merged_model
+    from splittune.server.run_directory import RunDirectory
+
+    run = RunDirectory(arguments.run_directory)
+    with run.open_ledger() as ledger:
+        version = ledger.read_version(arguments.version)
+    export = export_merged_model if arguments.merged else export_adapter
+    export(run.bundle.inspect_model(arguments.model), torch.tensor(version.weights), arguments.output_dir)
+    print(f"Exported version {version.number} to {arguments.output_dir}")

@@ -1,0 +1,36 @@
+"""Write report.html and summary.json for a finished or running run."""
+
+import argparse
+from pathlib import Path
+
+from splittune.cli import options
+from splittune.cli.output import print_rows
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_histories_option(parser)
+    parser.add_argument("--output-dir", type=Path, metavar="DIRECTORY", help="default: the run's directory")
+    options.add_evaluation_options(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    settings = options.read_settings(arguments)
+
+    from splittune.cli.progress import describe_summary, open_progress_display
+    from splittune.report.held_out import read_held_out
+    from splittune.report.results import REPORT_FILE_NAME, write_report
+    from splittune.server.run_directory import RunDirectory
+
+    run = RunDirectory(arguments.run_directory)
+    spec, output_directory = run.bundle.inspect_model(arguments.model), arguments.output_dir or run.path
+    with open_progress_display() as observer:
+        summary = write_report(
+            run,
+            spec,
+            read_held_out(run, arguments.eval_data, settings.data),
+            record_directories=arguments.histories or [run.path],
+            output_directory=output_directory,
+            device=settings.compute.device,
+            on_progress=observer.report_task,
+        )
+    print_rows(describe_summary(summary) | {"Report": output_directory / REPORT_FILE_NAME})

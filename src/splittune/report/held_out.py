@@ -1,0 +1,131 @@
+"""What the report measures on held-out text: accuracy by version, and suggested tokens."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import torch
+
+from splittune.config.data import DataFileSettings, SampleSettings
+from splittune.errors import ConfigurationError
+from splittune.files import replace_file
+from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.phone.data_file import read_messages
+from splittune.phone.dataset import group_samples, tokenize_messages
+from splittune.report.evaluation import Evaluation, Evaluator
+from splittune.server.run_directory import RunDirectory
+from splittune.store.ledger import Ledger
+
+HELD_OUT_FILE_NAME = "held_out.jsonl"
+CURVE_VERSION_COUNT = 7
+CURVE_TOKEN_COUNT = 3072
+PROMPT_COUNT = 6
+PROMPT_WORD_COUNT = 2
+MAX_PROMPT_CHARACTERS = 24
+SUGGESTION_COUNT = 3
+END_OF_MESSAGE = "⏎"
+
+Item = TypeVar("Item")
+Messages = Mapping[str, list[str]]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Suggestion:
+    prompt: str
+    before: list[str]
+    after: list[str]
+    typed: str
+    """The word that most often follows the prompt in the held-out text."""
+
+
+def write_messages(path: Path, messages: Messages) -> None:
+    """Write JSON Lines with the default column names."""
+    rows = ({"user": user, "text": text} for user, texts in messages.items() for text in texts)
+    replace_file(path, "".join(json.dumps(row) + "\n" for row in rows).encode())
+
+
+def read_held_out(run: RunDirectory, path: Path | None, settings: DataFileSettings) -> Messages:
+    """Return the messages of `path`, or by default those that the run's simulation was evaluated on."""
+    if path is not None:
+        return read_messages(path, settings)
+    if not (run.path / HELD_OUT_FILE_NAME).exists():
+        raise ConfigurationError(f"{run.path} has no held-out text; pass --eval-data")
+    return read_messages(run.path / HELD_OUT_FILE_NAME, DataFileSettings())
+
+
+def build_evaluation_batches(
+    messages: Messages, spec: ModelSpec, settings: SampleSettings
+) -> list[TokenBatch]:
+    tokenizer = load_tokenizer(spec)
+    samples = [
+        sample
+        for texts in messages.values()
+        for sample in tokenize_messages(texts, tokenizer, spec, settings)
+    ]
+    return [build_token_batch(batch) for batch in group_samples(samples, settings)]
+
+
+def _select_evenly(items: Sequence[Item], count: int) -> list[Item]:
+    return [items[round(index)] for index in np.linspace(0, len(items) - 1, min(count, len(items)))]
+
+
+def evaluate_versions(
+    evaluator: Evaluator, ledger: Ledger, last_number: int, batches: Sequence[TokenBatch]
+) -> dict[int, Evaluation]:
+    """Evaluate a few evenly spaced versions on a few batches, so that the cost does not grow with the run."""
+    subset = _select_evenly(batches, max(1, round(CURVE_TOKEN_COUNT / batches[0].layout.token_count)))
+    retained = [number for number in ledger.list_retained_versions() if number <= last_number]
+    numbers = {
+        min(retained, key=lambda number: abs(number - target))
+        for target in np.linspace(0, last_number, CURVE_VERSION_COUNT)
+    }
+    # A run in progress may prune a version meanwhile.
+    versions = filter(None, map(ledger.find_version, sorted(numbers)))
+    return {version.number: evaluator.evaluate(torch.tensor(version.weights), subset) for version in versions}
+
+
+def select_prompts(messages: Messages) -> dict[str, str]:
+    """Return the commonest beginnings of messages, each with its commonest next word. No model is asked."""
+    next_words = defaultdict[str, Counter[str]](Counter)
+    for texts in messages.values():
+        for text in texts:
+            words = text.split(maxsplit=PROMPT_WORD_COUNT + 1)
+            if len(words) > PROMPT_WORD_COUNT:
+                prompt, next_word = " ".join(words[:PROMPT_WORD_COUNT]), words[PROMPT_WORD_COUNT]
+            else:
+                # Also for scripts that are written without spaces.
+                prompt, next_word = text[:PROMPT_WORD_COUNT], text[PROMPT_WORD_COUNT : PROMPT_WORD_COUNT + 1]
+                if prompt.isascii():
+                    continue
+            if len(prompt) <= MAX_PROMPT_CHARACTERS:
+                next_words[prompt][next_word[:MAX_PROMPT_CHARACTERS]] += 1
+    prompts = sorted(next_words, key=lambda prompt: -next_words[prompt].total())[:PROMPT_COUNT]
+    return {prompt: next_words[prompt].most_common(1)[0][0] for prompt in prompts}
+
+
+def build_suggestions(
+    evaluator: Evaluator, spec: ModelSpec, weights: torch.Tensor, messages: Messages
+) -> list[Suggestion]:
+    tokenizer = load_tokenizer(spec)
+
+    def suggest_texts(prompt: str, adapter_weights: torch.Tensor | None) -> list[str]:
+        token_ids = [spec.bos_token_id, *tokenizer.encode(prompt).ids]
+        return [
+            END_OF_MESSAGE if token_id == spec.eos_token_id else tokenizer.decode([token_id]).strip() or "␣"
+            for token_id in evaluator.suggest_tokens(adapter_weights, token_ids, SUGGESTION_COUNT)
+        ]
+
+    return [
+        Suggestion(
+            prompt=prompt,
+            before=suggest_texts(prompt, None),
+            after=suggest_texts(prompt, weights),
+            typed=typed,
+        )
+        for prompt, typed in select_prompts(messages).items()
+    ]

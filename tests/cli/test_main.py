@@ -1,0 +1,22 @@
+import subprocess
+import sys
+
+import splittune
+
+LIST_IMPORTS = """
+import sys
+from splittune.cli.main import build_parser
+build_parser().format_help()
+print(*sys.modules)
+"""
+
+
+def test_help_imports_no_heavy_library():
+    modules = set(subprocess.check_output([sys.executable, "-c", LIST_IMPORTS], text=True).split())
+    assert "splittune.cli.report" in modules
+    assert not modules & {"torch", "numpy", "sqlalchemy", "rich", "aiohttp", "cryptography", "matplotlib"}
+
+
+def test_every_public_name_resolves():
+    assert [getattr(splittune, name).__name__ for name in splittune.__all__] == splittune.__all__
+    assert not hasattr(splittune, "simulat")

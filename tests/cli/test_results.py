@@ -1,0 +1,191 @@
+"""`status`, `export`, `evaluate` and `report`, on one simulation that started from an adapter."""
+
+import base64
+import html.parser
+import json
+import shutil
+
+import pytest
+import torch
+from peft import PeftModel
+from transformers import AutoModelForCausalLM
+
+import splittune
+from splittune.cli.main import main
+from splittune.config.model import ModelSettings
+from splittune.model.adapters import initialize_adapters
+from splittune.model.export import export_adapter, load_adapter
+from splittune.model.spec import inspect_model
+from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
+from tests.tiny_models import create_tiny_model
+
+MARKUP = "<img src=x> {{7*7}} hello"
+HISTORY_CHARTS = {"epoch-bytes", "payload-bytes", "error", "latency"}
+METRICS_CHARTS = {"keyframes", "refusals", "evictions"}
+LEDGER_CHARTS = {"perplexity", "accuracy", "loss"}
+
+
+class RecordingObserver(splittune.ProgressObserver):
+    def __init__(self):
+        self.reports = []
+
+    def report_training(self, progress):
+        self.reports.append(progress)
+
+
+class ReportPage(html.parser.HTMLParser):
+    def __init__(self, path):
+        super().__init__()
+        self.charts, self.tags, self.text, self._figure_id = {}, set(), "", None
+        self.feed(path.read_text())
+
+    def handle_starttag(self, tag, attrs):
+        self.tags.add(tag)
+        attributes = dict(attrs)
+        if tag == "figure":
+            self._figure_id = attributes["id"]
+        if tag == "img":
+            prefix, _, content = attributes["src"].partition(",")
+            assert prefix == "data:image/svg+xml;base64"
+            self.charts[self._figure_id] = base64.b64decode(content).decode()
+
+    def handle_data(self, data):
+        self.text += data
+
+
+class Simulation:
+    def __init__(self, directory):
+        self.model_directory = create_tiny_model("gpt2", directory / "model")
+        self.spec = inspect_model(ModelSettings(name=str(self.model_directory)))
+        self.initial_weights = initialize_adapters(self.spec, seed=7) + 0.01
+        export_adapter(self.spec, self.initial_weights, directory / "initial")
+        self.held_out_path = directory / "held_out.jsonl"
+        texts = [MARKUP] * 5 + create_messages(30, seed=100)
+        self.held_out_path.write_text(
+            "".join(json.dumps({"user": "a", "text": text}) + "\n" for text in texts)
+        )
+        self.path, self.observer = directory / "run", RecordingObserver()
+        values = {"model": {"name": str(self.model_directory)}, "codec.name": "svd", "cluster.aggregators": 1}
+        self.summary = splittune.simulate(
+            str(write_data_file(directory / "train.jsonl", [60, 30, 8])),
+            str(self.path),
+            splittune.build_settings(SMALL_SETTINGS | values),
+            evaluation_data=self.held_out_path,
+            initial_adapter=directory / "initial",
+            observer=self.observer,
+        )
+
+
+@pytest.fixture(scope="module")
+def simulation(tmp_path_factory):
+    return Simulation(tmp_path_factory.mktemp("simulation"))
+
+
+@pytest.fixture
+def run_cli(capsys):
+    def run(*arguments, expected_status=None):
+        capsys.readouterr()
+        with pytest.raises(SystemExit) as caught:
+            main(list(map(str, arguments)))
+        output = capsys.readouterr()
+        assert caught.value.code == expected_status, output.err
+        return output.err if expected_status else output.out
+
+    return run
+
+
+@pytest.fixture
+def operator_directory(simulation, tmp_path):
+    """What an operator of several machines has: no histories, metrics or held-out text."""
+    for name in ("phone", "server"):
+        shutil.copytree(simulation.path / name, tmp_path / "run" / name)
+    for path in simulation.path.glob("store.sqlite*"):
+        shutil.copy(path, tmp_path / "run")
+    return tmp_path / "run"
+
+
+def test_progress_ends_at_the_totals_of_the_summary(simulation):
+    last, summary = simulation.observer.reports[-1], simulation.summary
+    assert last.token_count == last.planned_token_count == summary.acknowledged_token_count
+    assert (last.round_count, last.enrolled_phone_count) == (summary.round_count, 3)
+    assert last.body_bytes < summary.uplink_bytes + summary.downlink_bytes
+
+
+def test_status(simulation, run_cli):
+    status = json.loads(run_cli("status", simulation.path, "--json"))
+    assert (status["state"], status["phone_count"]) == ("sealed", 3)
+    assert status["token_count"] == simulation.summary.acknowledged_token_count
+    assert status["retained_versions"][-1] == status["version_number"] == simulation.summary.round_count
+    assert f"{status['token_count']:,} planned (100%)" in run_cli("status", simulation.path)
+
+
+def test_version_zero_is_the_initial_adapter(simulation, run_cli, tmp_path):
+    run_cli("export", simulation.path, "--version", 0, "--output-dir", tmp_path)
+    assert torch.equal(load_adapter(simulation.spec, tmp_path), simulation.initial_weights)
+    assert not torch.equal(
+        load_adapter(simulation.spec, simulation.path / "adapter"), simulation.initial_weights
+    )
+
+
+def test_merged_export_equals_the_adapter(simulation, operator_directory, run_cli, tmp_path):
+    run_cli("export", operator_directory, "--merged", "--output-dir", tmp_path / "merged")
+    base_model = AutoModelForCausalLM.from_pretrained(simulation.model_directory)
+    adapted = PeftModel.from_pretrained(base_model, simulation.path / "adapter")
+    merged = AutoModelForCausalLM.from_pretrained(tmp_path / "merged")
+    tokens = torch.arange(20)[None]
+    torch.testing.assert_close(merged(tokens).logits, adapted(tokens).logits, atol=1e-4, rtol=1e-4)
+
+
+def test_evaluate_reproduces_the_summary(simulation, run_cli):
+    result = json.loads(run_cli("evaluate", simulation.path, "--json"))
+    assert result["tuned"]["perplexity"] == pytest.approx(simulation.summary.perplexity, rel=1e-5)
+    assert result["base"]["perplexity"] == pytest.approx(simulation.summary.base_perplexity, rel=1e-5)
+    initial = json.loads(run_cli("evaluate", simulation.path, "--json", "--version", 0))
+    assert initial["tuned"]["perplexity"] > result["tuned"]["perplexity"]
+
+
+def test_report_is_self_contained_and_keeps_markup_as_text(simulation):
+    page = ReportPage(simulation.path / "report.html")
+    assert set(page.charts) == HISTORY_CHARTS | METRICS_CHARTS | LEDGER_CHARTS
+    assert not page.tags & {"script", "link", "iframe"}
+    assert "<img src=x>" in page.text
+    assert "{{7*7}}" in page.text
+    assert f"{simulation.summary.perplexity:.1f}" in page.text
+    assert "Bound 0.2" in page.charts["error"]
+
+
+def test_report_without_records_says_what_is_missing(simulation, operator_directory, run_cli):
+    assert "pass --eval-data" in run_cli("report", operator_directory, expected_status=2)
+
+    output = run_cli("report", operator_directory, "--eval-data", simulation.held_out_path)
+
+    assert "found for 0 of 3 phones" in output
+    page = ReportPage(operator_directory / "report.html")
+    assert set(page.charts) == LEDGER_CHARTS
+    assert "No phone's history was found" in page.text
+
+
+def test_report_counts_each_history_of_this_run_once(simulation, operator_directory, run_cli, tmp_path):
+    history_path = simulation.path / "phones" / "000000" / "history.jsonl"
+    events = [json.loads(line) for line in history_path.read_text().split()]
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other" / "history.jsonl").write_text(
+        "".join(json.dumps(event | {"version_digest": "00"}) + "\n" for event in events)
+    )
+    directories = [history_path.parent, history_path.parent, tmp_path / "other", simulation.path / "shards"]
+
+    run_cli(
+        "report", operator_directory, "--eval-data", simulation.held_out_path, "--histories", *directories
+    )
+
+    summary = json.loads((operator_directory / "summary.json").read_text())
+    assert summary["uplink_bytes"] == sum(event.get("uplink_bytes", 0) for event in events)
+    assert summary["uncompressed_bytes"] < 0.8 * simulation.summary.uncompressed_bytes
+    assert "cover the 1 of" in ReportPage(operator_directory / "report.html").text
+
+
+def test_errors_name_their_cause(simulation, run_cli, tmp_path):
+    assert "retains [0," in run_cli("evaluate", simulation.path, "--version", 9999, expected_status=2)
+    assert str(tmp_path) in run_cli("status", tmp_path, expected_status=2)
+    (tmp_path / "file").touch()
+    assert "file" in run_cli("export", simulation.path, "--output-dir", tmp_path / "file", expected_status=2)

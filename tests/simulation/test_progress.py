@@ -1,0 +1,76 @@
+import io
+from types import SimpleNamespace
+
+from rich.console import Console
+from rich.live import Live
+
+from splittune.cli.progress import LiveObserver
+from splittune.report.timeline import build_timeline
+from splittune.server.monitoring import METRICS_FILE_NAME, append_metrics
+from splittune.simulation.progress import ProgressTracker
+
+SPEC = SimpleNamespace(hidden_size=500, phone_layout=SimpleNamespace(value_count=0))
+
+
+def create_status(token_count):
+    shards = [SimpleNamespace(shard_id="a")]
+    return SimpleNamespace(
+        token_count=token_count, phone_count=5, version_number=2, recent_loss=3.25, shards=shards
+    )
+
+
+def write_log(directory):
+    """Write the log of a shard that crashed in the middle of a line, and restarted."""
+    path = directory / "a" / METRICS_FILE_NAME
+    path.parent.mkdir()
+    gauges = {"active_phones": 4, "audit_max_error": 0.1}
+
+    def append_sample(row_count):
+        counters = {
+            "acknowledged_rows_total": row_count,
+            "uplink_body_bytes_total": 400 * row_count,
+            "refusals_total:overloaded": row_count // 10,
+            "refusals_total:ahead_of_run": row_count,
+            "refusals_total:malformed": 0,
+        }
+        append_metrics(path, counters | gauges)
+
+    for row_count in (0, 50, 70):
+        append_sample(row_count)
+    with path.open("a") as file:
+        file.write('{"time": 1')
+    for row_count in (0, 10, 30):
+        append_sample(row_count)
+    return path
+
+
+def test_progress_sums_counters_across_a_restart_and_ignores_the_start_up_time(tmp_path):
+    write_log(tmp_path)
+    times = iter([0, 30, 40])
+    tracker = ProgressTracker(
+        tmp_path, SPEC, phone_count=8, planned_token_count=1000, clock=lambda: next(times)
+    )
+
+    reports = [tracker.measure_progress(create_status(token_count)) for token_count in (0, 0, 100)]
+
+    assert [report.remaining_seconds for report in reports] == [None, None, 90]
+    console = Console(file=io.StringIO(), width=100)
+    live = Live(console=console)
+    LiveObserver(live).report_training(reports[-1])
+    console.print(live.renderable)
+    rows = [" ".join(line.split()) for line in console.file.getvalue().splitlines()]
+    assert rows[1:] == [
+        "Tokens 100 of 1,000 at 10/s",
+        "Phones 4 active, 5 of 8 enrolled",
+        "Rounds 2",
+        "Loss 3.250",
+        "Traffic 40 kB, 10.0x less than 400 kB",
+        "Refusals 10 overloaded",
+        "Pacing 100 waits for slower phones",
+        "Time left 1 min 30 s",
+    ]
+
+
+def test_timeline_sums_counters_across_a_restart(tmp_path):
+    assert build_timeline([write_log(tmp_path)]).sum_counters()["acknowledged_rows_total"] == 100
+    assert build_timeline([]) is None
