@@ -1,0 +1,161 @@
+"""Shards, aggregators and phones as processes that a test can hold at a named point."""
+
+import dataclasses
+import enum
+import logging
+import multiprocessing
+import os
+import random
+import signal
+import sys
+import threading
+
+import psutil
+import torch
+
+from splittune.config.store import StoreSettings
+from splittune.errors import RefusalCode, RefusalError
+from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.step import PhoneHooks
+from splittune.phone.trainer import train_phone
+from splittune.processes import exit_with_parent
+from splittune.server.aggregator_process import run_aggregator
+from splittune.server.run_directory import RunDirectory
+from splittune.server.shard import ShardOptions, run_shard
+from splittune.simulation.link import create_link
+from splittune.store import ledger
+from tests.faults.recording import install_recorders
+
+ROLLBACK_EXIT_CODE = 3
+
+# Forking from a server that has imported torch starts a process in milliseconds instead of seconds.
+_CONTEXT = multiprocessing.get_context("forkserver")
+_CONTEXT.set_forkserver_preload([__name__, "tests.faults.preload"])
+
+
+class RoundStage(enum.StrEnum):
+    BEFORE_TRANSACTION = "before_transaction"
+    IN_TRANSACTION = "in_transaction"
+    AFTER_TRANSACTION = "after_transaction"
+
+
+@dataclasses.dataclass(frozen=True)
+class RoutedRun(RunDirectory):
+    """A run whose store is reached through `store`, which may name proxies."""
+
+    store: StoreSettings
+
+    def open_ledger(self):
+        return ledger.Ledger(self.resolve_store(self.store), self.bundle.run_id)
+
+
+class HeldProcess:
+    """A process that stops at a breakpoint until it is released."""
+
+    def __init__(self, name, log_directory, recording_directory, function, *arguments, breakpoint_at=None):
+        self.name = name
+        self._pipe, child_pipe = _CONTEXT.Pipe()
+        if breakpoint_at:
+            self.set_breakpoint(*breakpoint_at)
+        self._process = _CONTEXT.Process(
+            target=_run_child,
+            args=(child_pipe, log_directory / f"{name}.log", recording_directory, function, arguments),
+            daemon=True,
+        )
+        self._process.start()
+        self._child_pipe = child_pipe
+
+    @property
+    def exit_code(self):
+        return self._process.exitcode
+
+    def set_breakpoint(self, stage, skip_count=0):
+        self._pipe.send((stage, skip_count))
+
+    def is_held(self):
+        return self._pipe.poll()
+
+    def release(self):
+        self._pipe.recv()
+        self._pipe.send(None)
+
+    def pause(self):
+        """Return once all of the process's threads are stopped."""
+        os.kill(self._process.pid, signal.SIGSTOP)
+        threads = [psutil.Process(thread.id) for thread in psutil.Process(self._process.pid).threads()]
+        while any(thread.is_running() and thread.status() != psutil.STATUS_STOPPED for thread in threads):
+            os.sched_yield()
+
+    def resume(self):
+        os.kill(self._process.pid, signal.SIGCONT)
+
+    def kill(self):
+        self._process.kill()
+        self._process.join()
+
+
+class _Breakpoint:
+    """The child's end of `HeldProcess`."""
+
+    def __init__(self, pipe):
+        self._pipe = pipe
+        self._lock = threading.Lock()
+        self._stage, self._skip_count = None, 0
+
+    def observe_stage(self, stage):
+        with self._lock:
+            while self._pipe.poll():
+                self._stage, self._skip_count = self._pipe.recv()
+            self._skip_count -= stage == self._stage
+            if self._skip_count < 0:
+                self._stage, self._skip_count = None, 0
+                self._pipe.send(stage)
+                while message := self._pipe.recv():
+                    self._stage, self._skip_count = message
+
+
+def _run_child(pipe, log_path, recording_directory, function, arguments):
+    exit_with_parent()
+    os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND), sys.stderr.fileno())
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    torch.set_num_threads(1)
+    install_recorders(recording_directory)
+    function(_Breakpoint(pipe).observe_stage, *arguments)
+
+
+def serve_shard(observe_stage, run, options):
+    run_shard(run, ShardOptions(**options, observe_stage=observe_stage))
+
+
+def serve_aggregator(observe_stage, run):
+    run_transaction, run_statements = ledger.Ledger.commit_round, ledger.commit_round
+
+    def run_observed_transaction(*arguments):
+        observe_stage(RoundStage.BEFORE_TRANSACTION)
+        is_committed = run_transaction(*arguments)
+        observe_stage(RoundStage.AFTER_TRANSACTION)
+        return is_committed
+
+    def run_observed_statements(*arguments):
+        run_statements(*arguments)
+        observe_stage(RoundStage.IN_TRANSACTION)
+
+    ledger.Ledger.commit_round, ledger.commit_round = run_observed_transaction, run_observed_statements
+    run_aggregator(run)
+
+
+def run_phone(observe_stage, run, messages, directory, settings, max_epochs):
+    try:
+        train_phone(
+            PhoneRuntime(run.bundle),
+            messages,
+            directory,
+            settings,
+            max_epochs=max_epochs,
+            link=create_link("wifi", random.Random(0)),
+            hooks=PhoneHooks(observe_stage=observe_stage),
+        )
+    except RefusalError as refusal:
+        if refusal.code is not RefusalCode.LEDGER_ROLLBACK:
+            raise
+        sys.exit(ROLLBACK_EXIT_CODE)

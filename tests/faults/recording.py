@@ -1,0 +1,136 @@
+"""Numerical checks that rely on none of the product's digests and sketches.
+
+Every process saves the tensors that it encodes and decodes, and every shard the gradients that it tries to
+commit. The checks compare the two ends of each frame, and recompute the final weights from the gradients.
+"""
+
+import dataclasses
+import hashlib
+import secrets
+from collections import defaultdict
+
+import numpy as np
+
+from splittune.codec.frames import read_frame_header
+from splittune.codec.interface import TensorKind
+from splittune.phone.history import JoinEvent, ReceiptEvent, read_history
+from splittune.protocol.manifest import PhoneBundle
+from splittune.server.optimizer import apply_adam
+from splittune.store.ledger import Ledger
+
+
+def install_recorders(directory):
+    """Patch the codec and the ledger of this process to save their tensors under `directory`."""
+    create_codec, commit_group = PhoneBundle.create_codec, Ledger.commit_group
+
+    def create_recorded_codec(bundle, spec):
+        codec = create_codec(bundle, spec)
+        open_step = codec.open_step
+        codec.open_step = lambda context: _open_recorded_step(open_step, context, directory)
+        return codec
+
+    def commit_recorded_group(ledger, shard_id, updates):
+        for update in updates:
+            _save_arrays(directory, f"gradient-{update.attempt_id.hex()}", gradient=update.gradient)
+        return commit_group(ledger, shard_id, updates)
+
+    PhoneBundle.create_codec, Ledger.commit_group = create_recorded_codec, commit_recorded_group
+
+
+def _save_arrays(directory, name, **arrays):
+    path = directory / f"{name}-{secrets.token_hex(4)}.partial"
+    with path.open("wb") as file:
+        np.savez(file, **arrays)
+    path.rename(path.with_suffix(".npz"))
+
+
+def _open_recorded_step(open_step, context, directory):
+    coder = open_step(context)
+    # It decodes every frame against this side's reference, which yields what the encoder expects.
+    local_decoder = open_step(dataclasses.replace(context, random_generator=np.random.default_rng(0)))
+    encode, decode = coder.encode, coder.decode
+
+    def save_frame(side, frame, **arrays):
+        _save_arrays(directory, f"{side}-{hashlib.sha256(frame).hexdigest()[:24]}", **arrays)
+
+    def encode_and_save(kind, tensor):
+        frame = encode(kind, tensor)
+        save_frame(
+            "encoded",
+            frame,
+            original=tensor.detach().numpy(),
+            expected=local_decoder.decode(kind, frame).numpy(),
+            row_counts=context.layout.sample_row_counts,
+            kind=int(kind),
+        )
+        return frame
+
+    def decode_and_save(kind, frame):
+        tensor = decode(kind, frame)
+        local_decoder.decode(kind, frame)
+        save_frame("decoded", frame, decoded=tensor.numpy(), is_keyframe=read_frame_header(frame).is_keyframe)
+        return tensor
+
+    coder.encode, coder.decode = encode_and_save, decode_and_save
+    return coder
+
+
+def _group_files(directory, side):
+    paths = defaultdict(list)
+    for path in directory.glob(f"{side}-*.npz"):
+        paths[path.name.split("-")[1]].append(path)
+    return paths
+
+
+def _load_arrays(path):
+    with np.load(path) as arrays:
+        return dict(arrays)
+
+
+def check_decoded_tensors(directory, error_bound):
+    """Assert that every frame decoded to what its encoder expected. Return the number of residual frames."""
+    encoded_paths, residual_count = _group_files(directory, "encoded"), 0
+    for frame_name, decoded_paths in _group_files(directory, "decoded").items():
+        assert encoded_paths[frame_name], "a frame was decoded that no process encoded"
+        for received in map(_load_arrays, decoded_paths):
+            residual_count += not received["is_keyframe"]
+            for sent in map(_load_arrays, encoded_paths[frame_name]):
+                distance = np.linalg.norm(received["decoded"] - sent["expected"])
+                assert distance <= 1e-5 * np.linalg.norm(sent["expected"]), (
+                    "decoded against another reference"
+                )
+                if sent["kind"] == TensorKind.CUT_ACTIVATION:
+                    ends = 1 + np.cumsum(sent["row_counts"])
+                    for rows in map(slice, ends - sent["row_counts"], ends):
+                        original = sent["original"][rows].astype(np.float64)
+                        error = np.linalg.norm(received["decoded"][rows] - original) / np.linalg.norm(
+                            original
+                        )
+                        assert error <= error_bound
+    return residual_count
+
+
+def check_final_weights(directory, ledger, settings, initial_checkpoint, history_paths):
+    """Assert that the weights are those of applying each acknowledged attempt's gradient exactly once."""
+    acknowledged_ids = set()
+    for event in (event for path in history_paths for event in read_history(path)):
+        if isinstance(event, ReceiptEvent):
+            acknowledged_ids.add(event.attempt_id)
+        elif isinstance(event, JoinEvent) and event.last_attempt_id:
+            acknowledged_ids.add(event.last_attempt_id)
+    updates_by_group, gradient_paths = defaultdict(list), _group_files(directory, "gradient")
+    for update in ledger.iterate_updates():
+        updates_by_group[update.group_id].append(update)
+
+    weights, state, applied_token_count = initial_checkpoint.version.weights, initial_checkpoint.optimizer, 0
+    for record in ledger.list_rounds():
+        gradient_sum, token_count = np.zeros(weights.size), 0
+        for update in (update for group_id in record.group_ids for update in updates_by_group[group_id]):
+            acknowledged_ids.remove(update.attempt_id.hex())
+            gradient_sum += _load_arrays(gradient_paths[update.attempt_id.hex()][0])["gradient"]
+            token_count += update.token_count
+        step = apply_adam(settings, weights, state, gradient_sum, token_count, applied_token_count)
+        weights, state, applied_token_count = step.weights, step.state, applied_token_count + token_count
+    assert not acknowledged_ids, "acknowledged attempts are in no round"
+    change = np.linalg.norm(weights - initial_checkpoint.version.weights)
+    assert np.linalg.norm(ledger.read_version().weights - weights) < 1e-4 * change

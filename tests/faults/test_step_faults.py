@@ -1,0 +1,152 @@
+"""Shards, phones and aggregators fail at named points, while other phones keep training."""
+
+import pytest
+
+from splittune.phone.history import CommitEvent, FailureEvent, GrantEvent, ReceiptEvent, RefusalEvent
+from splittune.protocol.messages import StepStage
+from tests.faults.cluster import FaultCluster
+from tests.faults.processes import RoundStage
+
+ONE_STEP_AT_A_TIME = {"phone.pipeline_depth": 1}
+LATER_EPOCH_STEP_INDEX = 5
+
+
+def test_shard_killed_at_every_stage(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.running_phone_count = 3
+        for index, stage in enumerate(StepStage):
+            cluster.wait_for_breakpoint(cluster.shards[index % 2], stage)
+            cluster.shards.pop(index % 2).kill()
+            cluster.wait_for_progress()
+            cluster.start_shard(index % 2)
+        cluster.finish_and_check()
+
+
+def test_only_shard_killed_after_commit_keeps_its_references(tmp_path):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
+        cluster.shards[0].set_breakpoint(StepStage.COMMITTED, LATER_EPOCH_STEP_INDEX)
+        cluster.start_phone(0)
+        cluster.wait_until(cluster.shards[0].is_held)
+        cluster.start_shard(0)
+        cluster.finish_and_check()
+        grants = cluster.read_events(0, GrantEvent)
+        assert [grant.step_index for grant in grants] == list(range(len(grants)))
+        assert all(grant.shard_reference_version for grant in grants[LATER_EPOCH_STEP_INDEX:])
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_shard_silent_at_each_request_then_returns(tmp_path, fault):
+    stages = [StepStage.ADMITTED, StepStage.FORWARD_DONE, StepStage.BEFORE_COMMIT, StepStage.COMMITTED]
+    with FaultCluster(tmp_path) as cluster:
+        cluster.running_phone_count = 2
+        shard, proxy = cluster.shards[0], cluster.shard_proxies[0]
+        for stage in stages:
+            cluster.wait_for_breakpoint(shard, stage)
+            if fault == "pause":
+                cluster.pause_process(shard)
+            else:
+                proxy.start_partition()
+            shard.release()
+            cluster.wait_for_progress()
+            shard.resume()
+            proxy.heal_partition()
+        cluster.finish_and_check()
+        failures = [event for index in cluster.phones for event in cluster.read_events(index, FailureEvent)]
+        assert {"admit", "forward", "commit"} <= {failure.request for failure in failures}
+
+
+def test_phone_killed_at_every_stage(tmp_path):
+    with FaultCluster(tmp_path, {"training.epochs": 6}) as cluster:
+        cluster.start_phone(1)
+        # The second pass starts in a later epoch, where a codec may have no backward request.
+        for stage in [*StepStage, *(stage for stage in StepStage if stage is not StepStage.BACKWARD_DONE)]:
+            skip_count = 1 if stage in (StepStage.COMMITTED, StepStage.REFERENCE_STORED) else 0
+            cluster.wait_until(cluster.start_phone(0, breakpoint_at=(stage, skip_count)).is_held)
+        cluster.start_phone(0)
+        cluster.finish_and_check()
+
+
+def test_lost_acknowledgement_is_recovered_and_the_reference_prefix_matches(tmp_path):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
+        shard = cluster.shards[0]
+        shard.set_breakpoint(StepStage.REFERENCE_STORED, LATER_EPOCH_STEP_INDEX)
+        cluster.start_phone(0)
+        cluster.wait_until(shard.is_held)
+        cluster.shard_proxies[0].reset_connections()
+        shard.release()
+        cluster.finish_and_check()
+        assert "commit" in {failure.request for failure in cluster.read_events(0, FailureEvent)}
+        commits = cluster.read_events(0, CommitEvent)
+        assert [commit.step_index for commit in commits] == list(range(len(commits)))
+        lost = commits[LATER_EPOCH_STEP_INDEX]
+        next_visit = next(item for item in commits[lost.step_index + 1 :] if item.batch_id == lost.batch_id)
+        assert next_visit.reference_digest == lost.reference_digest
+        assert next_visit.reference_version > 0
+
+
+@pytest.mark.parametrize("winner", ["first", "second", "either"])
+def test_two_attempts_of_one_step_on_two_shards(tmp_path, winner):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME) as cluster:
+        check_two_attempts(cluster, winner)
+
+
+def check_two_attempts(cluster, winner):
+    phone = cluster.start_phone(0, breakpoint_at=(StepStage.BEFORE_COMMIT, LATER_EPOCH_STEP_INDEX))
+    cluster.wait_until(phone.is_held)
+    first_index = cluster.find_current_shard(0)
+    first_shard, second_shard = cluster.shards[first_index], cluster.shards[1 - first_index]
+    first_shard.set_breakpoint(StepStage.BEFORE_COMMIT)
+    phone.set_breakpoint(StepStage.BEFORE_COMMIT)
+    phone.release()
+    cluster.wait_until(first_shard.is_held)
+    cluster.wait_until(phone.is_held)
+    second_shard.set_breakpoint(StepStage.BEFORE_COMMIT)
+    first_shard.set_breakpoint(StepStage.COMMITTED)
+    if winner == "first":
+        first_shard.release()
+        cluster.wait_until(first_shard.is_held)
+    phone.release()
+    cluster.wait_until(second_shard.is_held)
+    second_shard.release()
+    if winner == "second":
+        cluster.wait_for_progress()
+    if winner != "first":
+        first_shard.release()
+        cluster.wait_until(first_shard.is_held)
+    first_shard.release()
+    cluster.finish_and_check()
+
+    def list_attempt_ids(event_type):
+        events = cluster.read_events(0, event_type)
+        return [event.attempt_id for event in events if event.step_index == LATER_EPOCH_STEP_INDEX]
+
+    (first_id, second_id), (winning_id,) = list_attempt_ids(CommitEvent), list_attempt_ids(ReceiptEvent)
+    assert winning_id in {"first": [first_id], "second": [second_id], "either": [first_id, second_id]}[winner]
+
+
+def test_aggregator_killed_or_paused_at_every_stage(tmp_path):
+    with FaultCluster(tmp_path, aggregator_count=1) as cluster:
+        cluster.running_phone_count = 2
+        for stage in RoundStage:
+            cluster.wait_for_breakpoint(cluster.aggregators[0], stage)
+            cluster.start_aggregator(0)
+        for stage in (RoundStage.BEFORE_TRANSACTION, RoundStage.AFTER_TRANSACTION):
+            cluster.wait_for_breakpoint(cluster.aggregators[0], stage)
+            cluster.start_aggregator(1)
+            cluster.wait_for_rounds(2)
+            cluster.aggregators.pop(1).kill()
+            cluster.aggregators[0].release()
+            cluster.wait_for_rounds(2)
+        cluster.finish_and_check()
+
+
+def test_shards_refuse_with_a_hint_while_no_aggregator_runs(tmp_path):
+    with FaultCluster(tmp_path, {"training.in_flight_token_count": 512}, aggregator_count=0) as cluster:
+        for index in range(2):
+            cluster.start_phone(index)
+        cluster.wait_until(
+            lambda: any(event.code == "aggregation_backlog" for event in cluster.read_events(0, RefusalEvent))
+        )
+        assert not cluster.verify_run().violation_counts
+        cluster.start_aggregator(0)
+        cluster.finish_and_check()

@@ -1,0 +1,127 @@
+"""Faults of the replicated store, and of the servers' links to it, while phones train."""
+
+import pytest
+
+from splittune.protocol.messages import StepStage
+from tests.faults.cluster import FaultCluster
+from tests.faults.processes import RoundStage
+from tests.faults.random_faults import PROCESS_FAULTS, run_random_faults
+from tests.faults.test_step_faults import ONE_STEP_AT_A_TIME, check_two_attempts
+from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+
+pytestmark = pytest.mark.replicated_store
+
+
+@pytest.fixture
+def store(replicated_store):  # noqa: F811
+    return replicated_store
+
+
+@pytest.mark.parametrize(
+    ("fault", "stage"), [("wipe_member", StepStage.COMMITTED), ("pause_member", StepStage.BEFORE_COMMIT)]
+)
+def test_primary_lost_during_a_commit(tmp_path, store, fault, stage):
+    with FaultCluster(tmp_path, store=store) as cluster:
+        cluster.running_phone_count = 3
+        cluster.wait_for_rounds(3)
+        primary_index = store.find_primary()
+        cluster.wait_for_breakpoint(cluster.shards[0], stage)
+        getattr(store, fault)(primary_index)
+        cluster.shards[0].release()
+        cluster.wait_for_progress()
+        cluster.wait_for_rounds(3)
+        assert store.find_primary() != primary_index
+        store.restore_members()
+        cluster.wait_for_progress()
+        cluster.finish_and_check()
+
+
+def test_primary_without_standbys_acknowledges_nothing_that_a_failover_loses(tmp_path, store):
+    with FaultCluster(tmp_path, store=store) as cluster:
+        cluster.running_phone_count = 3
+        cluster.wait_for_rounds(3)
+        primary_index = store.find_primary()
+        standby_indices = [index for index in range(3) if index != primary_index]
+        cluster.wait_for_breakpoint(cluster.shards[0], StepStage.BEFORE_COMMIT)
+        store.kill_member(*standby_indices)
+        cluster.shards[0].release()
+        # The commit times out with its rows on the primary alone, and the phones ask for their outcome.
+        cluster.wait_for_duration(1.5 * cluster.settings.store.timeout_seconds)
+        store.wipe_member(primary_index)
+        for index in standby_indices:
+            store.restart_member(index)
+        cluster.wait_for_progress()
+        cluster.finish_and_check()
+
+
+def test_servers_partitioned_from_the_store(tmp_path, store):
+    with FaultCluster(tmp_path, store=store, aggregator_count=1) as cluster:
+        cluster.running_phone_count = 3
+        for process, stage in (
+            (cluster.shards[0], StepStage.BEFORE_COMMIT),
+            (cluster.aggregators[0], RoundStage.IN_TRANSACTION),
+        ):
+            cluster.wait_for_breakpoint(process, stage)
+            for proxy in cluster.get_store_proxies(process.name):
+                proxy.start_partition()
+            process.release()
+            if process is cluster.aggregators[0]:
+                cluster.start_aggregator(1)
+            cluster.wait_for_rounds(3)
+            cluster.wait_for_progress()
+            for proxy in cluster.get_store_proxies(process.name):
+                proxy.heal_partition()
+        cluster.aggregators.pop(1).kill()
+        cluster.wait_for_rounds(3)
+        cluster.finish_and_check()
+
+
+def test_aggregator_paused_in_its_transaction_blocks_no_other(tmp_path, store):
+    with FaultCluster(tmp_path, store=store, aggregator_count=1) as cluster:
+        cluster.running_phone_count = 2
+        cluster.wait_for_breakpoint(cluster.aggregators[0], RoundStage.IN_TRANSACTION)
+        cluster.aggregators[0].pause()
+        cluster.aggregators[0].release()
+        cluster.start_aggregator(1)
+        cluster.wait_for_rounds(3)
+        cluster.aggregators[0].resume()
+        cluster.aggregators.pop(1).kill()
+        cluster.wait_for_rounds(3)
+        cluster.finish_and_check()
+
+
+def test_two_attempts_commit_concurrently(tmp_path, store):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, store=store) as cluster:
+        check_two_attempts(cluster, "either")
+
+
+def partition_primary(cluster, index):
+    """Cut the primary off from one shard and one aggregator."""
+    primary_index = cluster.store.find_primary()
+    proxies = [
+        cluster.get_store_proxies(f"{role}-{index}")[primary_index] for role in ("shard", "aggregator")
+    ]
+    for proxy in proxies:
+        proxy.start_partition()
+    return lambda: [proxy.heal_partition() for proxy in proxies]
+
+
+def reset_store(cluster, index):
+    for role in ("shard", "aggregator"):
+        for proxy in cluster.get_store_proxies(f"{role}-{index}"):
+            proxy.reset_connections()
+    return lambda: None
+
+
+def restart_primary(cluster, index):
+    cluster.store.restart_member(cluster.store.find_primary())
+    return cluster.store.restore_members
+
+
+def test_random_faults(tmp_path, store):
+    with FaultCluster(tmp_path, store=store) as cluster:
+        cluster.running_phone_count = 4
+        cluster.wait_for_progress()
+        faults = [*PROCESS_FAULTS, partition_primary, reset_store, restart_primary]
+        run_random_faults(cluster, seed=3, faults=faults, repeat_count=1)
+        cluster.finish_and_check()

@@ -1,0 +1,82 @@
+"""A store that comes back old or empty halts the run."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from splittune.audit.findings import Check
+from splittune.phone.history import ReceiptEvent
+from splittune.store.records import RunState
+from tests.cluster_harness import run_command
+from tests.faults.cluster import FaultCluster
+from tests.faults.processes import ROLLBACK_EXIT_CODE
+
+
+def copy_database(source_path, target_path):
+    with closing(sqlite3.connect(source_path)) as source, closing(sqlite3.connect(target_path)) as target:
+        source.backup(target)
+
+
+def train_past_backup(cluster, backup_path):
+    """Train one epoch, back up the store, and train another."""
+    cluster.start_phone(0, max_epochs=1)
+    cluster.wait_for_phones()
+    copy_database(cluster.run.path / "store.sqlite", backup_path)
+    cluster.start_phone(0, max_epochs=1)
+    cluster.wait_for_phones()
+
+
+def assert_phone_is_refused(cluster, index):
+    receipt_count = len(cluster.read_events(index, ReceiptEvent))
+    phone = cluster.start_phone(index)
+    cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=(None, 0, ROLLBACK_EXIT_CODE))
+    assert phone.exit_code == ROLLBACK_EXIT_CODE
+    assert len(cluster.read_events(index, ReceiptEvent)) == receipt_count
+
+
+@pytest.mark.parametrize("aggregator_count", [0, 1], ids=["updates lost", "versions lost"])
+def test_phone_halts_a_run_that_restarts_on_an_old_store(tmp_path, aggregator_count):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=aggregator_count) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        cluster.kill_processes()
+        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
+        update_count = cluster.ledger.read_status().update_count
+        cluster.start_servers()
+        assert_phone_is_refused(cluster, 0)
+        cluster.start_shard(0)
+        assert_phone_is_refused(cluster, 1)
+        status = cluster.ledger.read_status()
+        assert (status.state, status.update_count) == (RunState.HALTED, update_count)
+        assert Check.ACKNOWLEDGED_SAVED in cluster.verify_run().violation_counts
+
+
+def test_running_shard_halts_a_run_whose_store_is_replaced(tmp_path):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_for_phones()
+        result = run_command("verify", cluster.run.path)
+        assert (result.returncode, "1 of 1 phones" in result.stdout) == (0, True), result
+        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
+        cluster.wait_until(lambda: cluster.ledger.read_status().state is RunState.HALTED)
+        assert_phone_is_refused(cluster, 1)
+        result = run_command("verify", cluster.run.path)
+        assert (result.returncode, "FAILED  every acknowledged step" in result.stdout) == (1, True), result
+
+
+@pytest.mark.parametrize("leaves_empty_file", [True, False])
+def test_no_run_starts_on_an_empty_store(tmp_path, leaves_empty_file):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_for_phones()
+        cluster.kill_processes()
+        cluster.ledger.close()
+        for path in cluster.run.path.glob("store.sqlite*"):
+            path.unlink()
+        if leaves_empty_file:
+            (cluster.run.path / "store.sqlite").touch()
+        cluster.start_servers()
+        assert_phone_is_refused(cluster, 0)
+        assert_phone_is_refused(cluster, 1)
+        assert run_command("verify", cluster.run.path).returncode == 1
