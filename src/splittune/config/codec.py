@@ -31,7 +31,7 @@ class SvdSettings:
 class CodecSettings:
     """Part of a run's identity."""
 
-    name: str = "svd"
+    name: str = "calibrated"
     """One of `CODEC_NAMES`."""
     error_bound: float = 0.2
     """Largest relative error, in the Frobenius norm, of any sample's decoded cut activation."""

@@ -167,7 +167,7 @@ def test_shard_cancels_the_coarse_hidden_state_and_predicts_later_gradients(prof
     )
     assert (later_gradient - first_gradient)[1:].norm() > 0.3 * later_gradient[1:].norm()
     error, evaluation_count = visits.visit_head(phone.head, changed)
-    assert error < 0.1 and evaluation_count == 1
+    assert error < 0.05 and evaluation_count == 1
     visits.reference = dataclasses.replace(visits.reference, derived=b"")
     error, evaluation_count = visits.visit_head(phone.head, changed)
     assert error < 0.05 and evaluation_count == 2

@@ -9,7 +9,7 @@ import torch
 from splittune.codec.calibrated.activation_encoder import ActivationEncoder
 from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
-from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError
+from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
 from splittune.codec.error_bound import compute_sample_errors, require_finite
 from splittune.codec.frames import build_frame, open_frame, pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import count_half_precision_bytes
@@ -19,8 +19,8 @@ from splittune.errors import FrameError
 
 _UNPREDICTED_HIDDEN_NOISE = 0.02
 """Replaces `final_hidden_noise` if the shard cannot cancel the error of the final hidden state."""
-_DERIVED_NOISE = 0.07
-"""Relative noise of the expected rows in `Reference.derived`. It is small beside `head_gradient_noise`."""
+_DERIVED_NOISE_FRACTION = 0.25
+"""Noise of the expected rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
@@ -87,7 +87,7 @@ class CalibratedStepCoder:
             gradient = self.decode(TensorKind.HEAD_GRADIENT, frame)
         if not self._profile.predicts_head_gradient:
             return gradient
-        change = expect_rows(final_hidden) - self._get_first_expected_rows(expect_rows)
+        change = expect_rows(final_hidden) - self._get_first_expected_rows(gradient, expect_rows)
         change[0] *= self._context.layout.sample_count
         return gradient + change
 
@@ -117,9 +117,10 @@ class CalibratedStepCoder:
             TensorKind.HEAD_GRADIENT: settings.head_gradient_noise,
             TensorKind.CUT_GRADIENT: settings.cut_gradient_noise,
         }[kind]
-        return self._coders[kind].encode_relative(
-            tensor,
-            relative_noise,
+        coefficients = self._coders[kind].basis.analyze(tensor)
+        return self._coders[kind].encode_keyframe(
+            coefficients,
+            relative_noise**2 * compute_mean_energy(coefficients),
             self._context.random_generator,
             is_unbiased=kind != TensorKind.FINAL_HIDDEN,
             # At the low rates of the other two tensors, no rotation saves its own bits.
@@ -141,16 +142,19 @@ class CalibratedStepCoder:
         frame = unpack_link(links[0])[kind] if links else self._frames[kind]
         return self._coders[kind].decode([self._coders[kind].parse(split_frame(frame, kind)[1])])
 
-    def _get_first_expected_rows(self, expect_rows: Callable[[torch.Tensor], torch.Tensor]) -> torch.Tensor:
+    def _get_first_expected_rows(
+        self, gradient: torch.Tensor, expect_rows: Callable[[torch.Tensor], torch.Tensor]
+    ) -> torch.Tensor:
         """Return `expect_rows` of the hidden state that the phone received. `derived` saves that product."""
         coder = self._coders[TensorKind.HEAD_GRADIENT]
         if self._derived:
             return coder.decode([coder.parse(self._derived)])
         expected_rows = expect_rows(self._decode_first_visit(TensorKind.FINAL_HIDDEN))
         with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
-            payload = coder.encode_relative(
-                expected_rows.numpy(),
-                _DERIVED_NOISE,
+            relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
+            payload = coder.encode_keyframe(
+                coder.basis.analyze(expected_rows.numpy()),
+                relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy())),
                 self._context.random_generator,
                 is_unbiased=True,
                 rotates_rows=True,

@@ -79,27 +79,28 @@ class TensorCoder:
             raise UnrepresentableError
         return scale_levels, matrix
 
-    def encode_relative(
+    def encode_keyframe(
         self,
-        tensor: np.ndarray,
-        relative_noise: float,
+        coefficients: np.ndarray,
+        noise_variance: float,
         random_generator: np.random.Generator,
         *,
         is_unbiased: bool,
         rotates_rows: bool,
     ) -> Payload:
-        """Return a keyframe whose noise is `relative_noise` times the coefficients' root mean square."""
-        coefficients = self.basis.analyze(tensor)
+        """Return one layer with the same noise target in all segments, and no error bound."""
         if not coefficients.any():
             return Payload()
-        row_energies = compute_row_energies(coefficients)
-        # The BOS row of a gradient is a sum over the samples, and would loosen the target of the others.
-        mean_energy = (row_energies[1:].mean() or row_energies[0]) / self.shape[1]
         is_covered = np.ones(len(self.segment_row_counts), bool)
-        noise_variances = np.full(len(is_covered), relative_noise**2 * mean_energy)
-        scale_levels, matrix = self.scale_rows(coefficients, noise_variances, is_covered)
+        levels, matrix = self.scale_rows(coefficients, np.full(len(is_covered), noise_variance), is_covered)
         code = encode_matrix(matrix, random_generator, is_unbiased=is_unbiased, rotates_rows=rotates_rows)
-        return Payload([Layer(is_covered, scale_levels, code)])
+        return Payload([Layer(is_covered, levels, code)])
+
+
+def compute_mean_energy(coefficients: np.ndarray) -> float:
+    """Return the mean square without the BOS row, which in a gradient is a sum over the samples."""
+    row_energies = compute_row_energies(coefficients)
+    return (row_energies[1:].mean() or row_energies[0]) / coefficients.shape[1]
 
 
 def compute_row_energies(matrix: np.ndarray) -> np.ndarray:
