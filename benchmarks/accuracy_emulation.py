@@ -2,8 +2,8 @@
 
     python benchmarks/accuracy_emulation.py --data messages.jsonl --in-flight-tokens 32768
 
-Active phones take turns. A step's gradient is computed when it is admitted, and is aggregated after the steps
-that were in flight before it. `--in-flight-tokens 1` is synchronous training. The output is a JSON object.
+A step's gradient is computed when it is admitted, and is aggregated after the steps that were in flight
+before it. `--in-flight-tokens 1` is synchronous training. The output is a JSON object.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import json
 import random
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -45,9 +46,10 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--learning-rate", type=float, default=TrainingSettings().learning_rate)
     parser.add_argument("--round-tokens", type=int)
     parser.add_argument("--in-flight-tokens", type=int)
+    parser.add_argument("--schedule", choices=["round-robin", "shuffled"], default="round-robin")
     parser.add_argument("--pack", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--workers", type=int, default=1, help="steps computed at once")
     parser.add_argument("--device", default="cpu")
     return parser
 
@@ -76,6 +78,11 @@ def load_batches(
 
 def schedule_steps(phones: list[list[TokenBatch]], arguments: argparse.Namespace) -> Iterator[TokenBatch]:
     random_generator = random.Random(arguments.seed)
+    if arguments.schedule == "shuffled":
+        batches = list(itertools.chain.from_iterable(phones))
+        for _ in range(arguments.epochs):
+            yield from random_generator.sample(batches, len(batches))
+        return
     waiting = collections.deque(
         collections.deque(
             batch for _ in range(arguments.epochs) for batch in random_generator.sample(batches, len(batches))
@@ -108,23 +115,24 @@ def train_adapters(
     compute: ComputeSettings,
     settings: TrainingSettings,
     batches: Iterator[TokenBatch],
-    seed: int,
+    arguments: argparse.Namespace,
 ) -> tuple[np.ndarray, list[float]]:
     """Return the final weights and each round's gradient norm."""
     phone = PhoneModel(spec, compute)
     shard = ShardModel(spec, compute, head=phone.head)
-    weights = initialize_adapters(spec, seed).numpy()
+    weights = initialize_adapters(spec, arguments.seed).numpy()
     state = OptimizerState(
         first_moment=np.zeros_like(weights), second_moment=np.zeros_like(weights), step_count=0
     )
-    in_flight: collections.deque[tuple[np.ndarray, int]] = collections.deque()
+    in_flight: collections.deque[tuple[Future[np.ndarray], int]] = collections.deque()
     gradient_sum, round_token_count, applied_token_count = np.zeros_like(weights), 0, 0
     gradient_norms = []
+    executor = ThreadPoolExecutor(arguments.workers, initializer=torch.set_num_threads, initargs=(1,))
     for batch in itertools.chain(batches, [None]):
         free_token_count = settings.max_in_flight_token_count - batch.layout.token_count if batch else 0
         while in_flight and sum(token_count for _, token_count in in_flight) > free_token_count:
             gradient, token_count = in_flight.popleft()
-            gradient_sum += gradient
+            gradient_sum += gradient.result()
             round_token_count += token_count
             if round_token_count >= settings.resolved_round_token_count or not (batch or in_flight):
                 step = apply_adam(
@@ -135,12 +143,13 @@ def train_adapters(
                 applied_token_count += round_token_count
                 gradient_sum, round_token_count = np.zeros_like(weights), 0
         if batch:
-            in_flight.append((compute_gradient(phone, shard, weights, batch), batch.layout.token_count))
+            gradient = executor.submit(compute_gradient, phone, shard, weights, batch)
+            in_flight.append((gradient, batch.layout.token_count))
     return weights, gradient_norms
 
 
 def run_emulation(arguments: argparse.Namespace) -> dict[str, object]:
-    torch.set_num_threads(arguments.threads)
+    torch.set_num_threads(1)
     spec, compute = (
         inspect_model(ModelSettings(name=arguments.model)),
         ComputeSettings(device=arguments.device),
@@ -157,7 +166,7 @@ def run_emulation(arguments: argparse.Namespace) -> dict[str, object]:
     )
     start_time = time.perf_counter()
     weights, gradient_norms = train_adapters(
-        spec, compute, settings, schedule_steps(phones, arguments), arguments.seed
+        spec, compute, settings, schedule_steps(phones, arguments), arguments
     )
     return {
         "model": arguments.model,

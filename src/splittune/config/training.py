@@ -5,9 +5,11 @@ from dataclasses import dataclass
 from splittune.config.validation import require_range
 
 NOMINAL_STEP_TOKEN_COUNT = 1024
-PLANNED_ROUND_COUNT = 300
-MIN_ROUND_STEP_COUNT = 2
-IN_FLIGHT_ROUND_COUNT = 8
+MIN_SERIAL_STEP_COUNT = 100
+"""Planned tokens divided by tokens in flight. Accuracy falls quickly below this (journal/staleness.md)."""
+MIN_IN_FLIGHT_STEP_COUNT = 4
+IN_FLIGHT_ROUND_COUNT = 2
+MIN_ROUND_COUNT = 50
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,15 +26,15 @@ class TrainingSettings:
     It lowers the perplexity when all phones are active at once, and `simulate` then turns it on. Otherwise it
     is off, because phones that replace each other must finish before the run does (journal/pacing.md).
     """
-    learning_rate: float = 2e-3
+    learning_rate: float = 3e-3
     """Peak learning rate of Adam for a full round."""
     round_token_count: int | None = None
     """Tokens that close a round. By default it follows the plan and the fleet."""
     round_timeout_seconds: float = 60.0
     """A round that is not full closes this long after its first update, with a smaller learning rate."""
     in_flight_token_count: int | None = None
-    """Fleet-wide limit on tokens of admitted steps. By default it is a few rounds."""
-    max_gradient_norm: float = 1.0
+    """Fleet-wide limit on tokens of admitted steps. By default it is 1% of the plan."""
+    max_gradient_norm: float = 0.5
     """A round's mean gradient is clipped to this norm."""
     max_update_norm: float = 10.0
     """One update's mean gradient is clipped to this norm before it is acknowledged."""
@@ -45,18 +47,27 @@ class TrainingSettings:
 
     @property
     def resolved_round_token_count(self) -> int:
+        """By default a fixed share of what the fleet can have in flight, so that staleness is the same."""
         if self.round_token_count is not None:
             return self.round_token_count
-        if self.planned_token_count is None:
-            token_count = self.active_phone_limit * NOMINAL_STEP_TOKEN_COUNT // IN_FLIGHT_ROUND_COUNT
-        else:
-            token_count = self.planned_token_count // PLANNED_ROUND_COUNT
-        return max(token_count, MIN_ROUND_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT)
+        fleet_token_count = max(self.active_phone_limit, MIN_IN_FLIGHT_STEP_COUNT) * NOMINAL_STEP_TOKEN_COUNT
+        token_count = min(self.max_in_flight_token_count, fleet_token_count) // IN_FLIGHT_ROUND_COUNT
+        if self.planned_token_count is not None:
+            token_count = min(token_count, self.planned_token_count // MIN_ROUND_COUNT)
+        return max(token_count, NOMINAL_STEP_TOKEN_COUNT // 2)
 
     @property
     def max_in_flight_token_count(self) -> int:
         """Fleet-wide limit on tokens of admitted steps. It bounds the staleness of gradients."""
-        return self.in_flight_token_count or IN_FLIGHT_ROUND_COUNT * self.resolved_round_token_count
+        if self.in_flight_token_count is not None:
+            return self.in_flight_token_count
+        if self.round_token_count is not None:
+            token_count = IN_FLIGHT_ROUND_COUNT * self.round_token_count
+        elif self.planned_token_count is not None:
+            token_count = self.planned_token_count // MIN_SERIAL_STEP_COUNT
+        else:
+            token_count = self.active_phone_limit * NOMINAL_STEP_TOKEN_COUNT
+        return max(token_count, MIN_IN_FLIGHT_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT)
 
     @property
     def max_unclaimed_token_count(self) -> int:

@@ -8,10 +8,10 @@ import numpy as np
 from splittune.config.training import TrainingSettings
 from splittune.store.records import OptimizerState
 
-FIRST_MOMENT_DECAY = 0.9
+FIRST_MOMENT_DECAY = 0.7
 SECOND_MOMENT_DECAY = 0.99
 EPSILON = 1e-8
-WARM_UP_FRACTION = 0.03
+WARM_UP_FRACTION = 0.1
 UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
 
