@@ -40,8 +40,15 @@ class ComputeSettings:
     """`cpu`, `cuda` or `cuda:INDEX`."""
     precision: Precision = "auto"
     """Type of the matrix products. `auto` is bfloat16 where the device supports it natively, else float32."""
+    threads_per_step: int | None = None
+    """Threads of one step's matrix products. More lower the latency, and the throughput per core.
+
+    Default: 1 on a shard and in a fleet, and PyTorch's default on a phone. `simulate` uses more where the
+    limit on steps in flight would leave cores idle.
+    """
 
     def __post_init__(self) -> None:
+        require_range(self, "threads_per_step", minimum=1)
         if not re.fullmatch(r"cpu|cuda(:\d+)?", self.device):
             raise ConfigurationError(f"device is {self.device!r}; it must be cpu, cuda or cuda:INDEX")
         if self.precision not in typing.get_args(Precision):

@@ -8,9 +8,7 @@ from splittune.config.validation import require_range
 @dataclass(frozen=True, kw_only=True)
 class ShardSettings:
     worker_count: int | None = None
-    """Steps that are computed at once. Default: the usable cores divided by `threads_per_worker`."""
-    threads_per_worker: int = 1
-    """Threads of one step's matrix products. More threads lower the latency and the throughput per core."""
+    """Steps that are computed at once. Default: the usable cores divided by `compute.threads_per_step`."""
     max_in_flight_tokens_per_worker: int = 65_536
     """Limit on admitted tokens, most of which wait for their phones. It bounds the shard's memory."""
     graph_budget_bytes: int = 8 * 2**30
@@ -30,7 +28,6 @@ class ShardSettings:
         require_range(
             self,
             "worker_count",
-            "threads_per_worker",
             "max_in_flight_tokens_per_worker",
             "max_reference_age",
             "keyframe_bytes_per_second",

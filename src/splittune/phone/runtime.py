@@ -19,7 +19,8 @@ class PhoneRuntime:
         self.bundle = bundle
         self.settings = bundle.manifest.settings
         self.spec = bundle.inspect_model(model_name)
-        self.model = PhoneModel(self.spec, compute or ComputeSettings())
+        self.compute = compute or ComputeSettings()
+        self.model = PhoneModel(self.spec, self.compute)
         self.codec = bundle.create_codec(self.spec)
         self.ssl_context = create_client_context(bundle.authority_pem)
         self._tokenizer = load_tokenizer(self.spec)

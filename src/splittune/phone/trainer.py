@@ -179,8 +179,9 @@ class _Trainer:
         """Admit steps while earlier ones run. They commit in order, so a failure fails all later ones."""
         in_flight: deque[tuple[Step, Future[Receipt]]] = deque()
         depth = self._settings.pipeline_depth
+        thread_count = self._runner.runtime.compute.threads_per_step or torch.get_num_threads()
         with ThreadPoolExecutor(
-            depth, initializer=torch.set_num_threads, initargs=(torch.get_num_threads(),)
+            depth, initializer=torch.set_num_threads, initargs=(thread_count,)
         ) as executor:
             for step in steps:
                 while in_flight and (

@@ -2,15 +2,20 @@
 
 import math
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import torch
 
 from splittune.config.model import ComputeSettings
 from splittune.errors import DataError
+from splittune.model.backend import use_single_thread
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
+from splittune.processes import count_usable_cores
+
+MAX_THREAD_COUNT = 32
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,19 +40,10 @@ class Evaluator:
         token_count = sum(batch.layout.token_count for batch in batches)
         if token_count == 0:
             raise DataError("the evaluation data has no samples; add at least one message with text")
-        head = self._phone.head
-        loss_sum, top1_count, top3_count = 0.0, 0, 0
-        for batch in batches:
-            hidden = self._compute_final_hidden(weights, batch)
-            # Row 0 predicts the first token of every sample.
-            hidden = torch.cat([hidden[:1].expand(batch.layout.sample_count, -1), hidden[1:]])
-            labels = torch.cat([batch.first_labels, batch.labels])[:, None]
-            for rows in head.iterate_row_chunks(len(hidden)):
-                logits = head.compute_logits(hidden[rows])
-                loss_sum -= float(logits.log_softmax(1).gather(1, labels[rows]).sum(dtype=torch.float64))
-                matches = logits.topk(3).indices == labels[rows]
-                top1_count += int(matches[:, 0].sum())
-                top3_count += int(matches.sum())
+        # One thread for each batch: threads that share an operation stall each other on a busy machine.
+        with use_single_thread(), ThreadPoolExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
+            scores = list(executor.map(lambda batch: self._score_batch(weights, batch), batches))
+        loss_sum, top1_count, top3_count = map(sum, zip(*scores, strict=True))
         loss = loss_sum / token_count
         return Evaluation(
             perplexity=math.inf if loss > 700 else math.exp(loss),
@@ -57,6 +53,22 @@ class Evaluator:
             token_count=token_count,
         )
 
+    def _score_batch(self, weights: torch.Tensor | None, batch: TokenBatch) -> tuple[float, int, int]:
+        """Return the summed loss, and the counts of labels that are the best and among the best three."""
+        head, hidden = self._phone.head, self._compute_final_hidden(weights, batch)
+        # Row 0 predicts the first token of every sample.
+        hidden = torch.cat([hidden[:1].expand(batch.layout.sample_count, -1), hidden[1:]])
+        labels = torch.cat([batch.first_labels, batch.labels])[:, None]
+        loss_sum, top1_count, top3_count = 0.0, 0, 0
+        for rows in head.iterate_row_chunks(len(hidden)):
+            logits = head.compute_logits(hidden[rows])
+            loss_sum -= float(logits.log_softmax(1).gather(1, labels[rows]).sum(dtype=torch.float64))
+            matches = logits.topk(3).indices == labels[rows]
+            top1_count += int(matches[:, 0].sum())
+            top3_count += int(matches.sum())
+        return loss_sum, top1_count, top3_count
+
+    @use_single_thread()
     def suggest_tokens(self, weights: torch.Tensor | None, token_ids: Sequence[int], count: int) -> list[int]:
         """Return the `count` most likely tokens after `token_ids`, which starts with BOS, best first."""
         # A sample needs one input token after BOS and a label. By causality neither affects the result.

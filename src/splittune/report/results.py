@@ -11,7 +11,6 @@ from splittune.config.model import ComputeSettings
 from splittune.files import replace_file
 from splittune.model.spec import ModelSpec
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
-from splittune.processes import count_usable_cores
 from splittune.report.evaluation import Evaluator
 from splittune.report.held_out import Messages, build_evaluation_batches, build_suggestions, evaluate_versions
 from splittune.report.page import ReportData, render_page
@@ -27,8 +26,7 @@ REPORT_FILE_NAME = "report.html"
 
 
 def create_exact_evaluator(spec: ModelSpec, device: str = "cpu") -> Evaluator:
-    """Use float32, so that stock PEFT reproduces the figures, and every core."""
-    torch.set_num_threads(count_usable_cores())
+    """Use float32, so that stock PEFT reproduces the figures."""
     return Evaluator(spec, ComputeSettings(device=device, precision="float32"))
 
 

@@ -1,4 +1,4 @@
-"""A shard process: its parts put together, their limits, and its start and stop."""
+"""A shard process: its parts put together, and its start and stop."""
 
 import asyncio
 import contextlib
@@ -35,6 +35,7 @@ from splittune.server.group_commit import GroupCommitter
 from splittune.server.http_api import HttpApi
 from splittune.server.initialization import parse_shard_url
 from splittune.server.keyframe_budget import KeyframeBudget
+from splittune.server.limits import ShardLimits
 from splittune.server.membership_service import MembershipService
 from splittune.server.monitoring import (
     METRICS_FILE_NAME,
@@ -52,13 +53,8 @@ from splittune.server.step_service import StepService
 from splittune.server.store_client import StoreClient
 from splittune.server.update_clipping import UpdateClipper
 from splittune.server.worker_pool import WorkerPool
-from splittune.store.records import ShardLease
 
 MAX_ADMISSION_WAIT_SECONDS = 2.0
-QUEUED_STEPS_PER_WORKER = 3
-"""Steps that may be computed or queued per worker before the shard stops admitting."""
-ACTIVE_PHONE_HEADROOM = 2
-"""A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
 STOP_TIMEOUT_SECONDS = 5.0
 METRICS_INTERVAL_SECONDS = 1.0
 KEEP_ALIVE_SECONDS = 3600.0
@@ -114,8 +110,9 @@ class Shard:
         spec = bundle.inspect_model(options.model_name)
         signer, store = Signer(server.signing_key, bundle.run_id), StoreClient(run.open_ledger())
         references = ReferenceCache(options.directory / "references", settings.reference_budget_bytes)
-        tracker = RunTracker(store, self._build_lease, references.delete_phone)
-        worker_count = settings.worker_count or max(1, count_usable_cores() // settings.threads_per_worker)
+        tracker = RunTracker(store, lambda: self._limits.build_lease(), references.delete_phone)
+        thread_count = options.compute.threads_per_step or 1
+        worker_count = settings.worker_count or max(1, count_usable_cores() // thread_count)
         admission = AdmissionController(
             self._run_settings.training.active_phone_limit, MAX_ADMISSION_WAIT_SECONDS
         )
@@ -134,7 +131,7 @@ class Shard:
                 phone_value_count=spec.phone_layout.value_count,
                 free_graph_bytes=settings.graph_budget_bytes,
             ),
-            workers=WorkerPool(worker_count, settings.threads_per_worker),
+            workers=WorkerPool(worker_count, thread_count),
             references=references,
             committer=GroupCommitter(store.ledger, self._shard_id, lambda: tracker.shard_count),
             auditor=ErrorAuditor(
@@ -144,6 +141,7 @@ class Shard:
             pacer=Pacer(self._run_settings.training) if self._run_settings.training.pace_phones else None,
             observe_stage=options.observe_stage,
         )
+        self._limits: ShardLimits = ShardLimits(self._shard_id, options.url, self._steps)
         membership = MembershipService(
             manifest_digest=bundle.manifest_digest,
             signer=signer,
@@ -186,7 +184,7 @@ class Shard:
         coroutines = (
             steps.tracker.follow_ledger(),
             steps.committer.run(),
-            steps.attempts.enforce_deadlines(self._update_limits),
+            steps.attempts.enforce_deadlines(self._limits.update_limits),
             self._record_metrics(),
             self._wait_until_stopped(),
         )
@@ -216,40 +214,6 @@ class Shard:
             if self._stop_deadline is not None and time.monotonic() > self._stop_deadline:
                 return
             await asyncio.sleep(0.1)
-
-    def _build_lease(self) -> ShardLease:
-        steps = self._steps
-        load = steps.attempts.admission.active_phone_count / steps.workers.worker_count
-        return ShardLease(
-            shard_id=self._shard_id, url=self._options.url, load=load, is_draining=steps.is_draining
-        )
-
-    def _update_limits(self) -> None:
-        """Derive this shard's share of the fleet-wide limits, and admit less while the workers are behind."""
-        steps, training, settings = self._steps, self._run_settings.training, self._options.settings
-        if not steps.tracker.has_version:
-            return
-        admission, workers, shard_count = steps.attempts.admission, steps.workers, steps.tracker.shard_count
-        steps.is_draining |= any(
-            lease.is_draining for lease in steps.tracker.view.shards if lease.shard_id == self._shard_id
-        )
-        if steps.pacer is not None:
-            token_count = steps.tracker.view.claimed_token_count + steps.tracker.view.unclaimed_token_count
-            steps.pacer.observe_run(token_count, admission.in_flight_token_count > 0, time.monotonic())
-        queue_token_count = (
-            QUEUED_STEPS_PER_WORKER * workers.worker_count * self._run_settings.samples.batch_token_count
-        )
-        capacity = min(
-            training.max_in_flight_token_count // shard_count,
-            settings.max_in_flight_tokens_per_worker * workers.worker_count,
-            admission.in_flight_token_count + queue_token_count - workers.pending_token_count,
-        )
-        admission.set_capacity(max(1, capacity))
-        admission.max_active_phones = min(
-            training.active_phone_limit,
-            -(-ACTIVE_PHONE_HEADROOM * training.active_phone_limit // shard_count),
-        )
-        steps.attempts.keyframes.set_share(settings.keyframe_bytes_per_second / shard_count, time.monotonic())
 
     async def _record_metrics(self) -> NoReturn:
         path = self._options.directory / METRICS_FILE_NAME

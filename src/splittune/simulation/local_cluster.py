@@ -14,6 +14,8 @@ from splittune.errors import SplittuneError
 from splittune.processes import exit_with_parent
 
 LOOPBACK_HOST = "127.0.0.1"
+THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "GOMP_SPINCOUNT": "2000"}
+"""The processes share the cores, so an OpenMP thread that waits must soon sleep instead of spinning."""
 MAX_RESTARTS = 5
 STOP_TIMEOUT_SECONDS = 15.0
 
@@ -61,7 +63,7 @@ class LocalCluster:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=subprocess.STDOUT,
-                env=os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
+                env=os.environ | THREAD_ENVIRONMENT,
                 # Ctrl-C then reaches only the parent, which stops its children.
                 start_new_session=True,
                 preexec_fn=exit_with_parent,

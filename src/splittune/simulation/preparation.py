@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 import json
+import math
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -17,6 +18,8 @@ from splittune.server.run_directory import RunDirectory
 from splittune.simulation.population import Population
 
 SIMULATION_FORMAT_VERSION = 1
+MAX_THREADS_PER_STEP = 8
+SHARD_CORE_HEADROOM = 1.5
 MAX_COUNTED_LOAD_TEST_PHONES = 1000
 """The tokens of a larger load-test fleet are extrapolated from this many phones."""
 
@@ -51,6 +54,29 @@ def plan_training(settings: Settings, population: Population, spec: ModelSpec) -
         },
         settings,
     )
+
+
+def divide_cores(settings: Settings, core_count: int) -> dict[str, object]:
+    """Return the settings with which shards and phones share this machine's cores.
+
+    A step computes in one process at a time, so the steps in flight, not the processes, divide the cores.
+    """
+    training = settings.training
+    step_count = min(
+        training.max_in_flight_token_count / settings.samples.batch_token_count,
+        training.active_phone_limit * settings.phone.pipeline_depth,
+    )
+    thread_count = settings.compute.threads_per_step or min(
+        MAX_THREADS_PER_STEP, max(1, round(core_count / step_count))
+    )
+    slot_count = max(1, core_count // thread_count)
+    # Shards differ in load, so each may take more than an equal share.
+    worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
+    return {
+        "compute.threads_per_step": thread_count,
+        "shard.worker_count": settings.shard.worker_count or worker_count,
+        "fleet.compute_slots": settings.fleet.compute_slots or slot_count,
+    }
 
 
 def open_run(

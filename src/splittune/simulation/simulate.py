@@ -20,7 +20,7 @@ from splittune.report.summary import Summary
 from splittune.server.run_directory import RunDirectory
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, allocate_shard_urls
 from splittune.simulation.population import Population
-from splittune.simulation.preparation import open_run, plan_training
+from splittune.simulation.preparation import divide_cores, open_run, plan_training
 from splittune.simulation.progress import ProgressObserver, ProgressTracker
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
@@ -98,9 +98,10 @@ def _start_processes(
     messages: Mapping[str, list[str]],
     shard_urls: Sequence[str],
 ) -> None:
-    thread_count = len(shard_urls) * settings.shard.threads_per_worker
-    worker_count = settings.shard.worker_count or max(1, count_usable_cores() // thread_count)
-    overrides = {"shard.worker_count": worker_count, "data.user_column": "user", "data.text_column": "text"}
+    overrides = divide_cores(settings, count_usable_cores()) | {
+        "data.user_column": "user",
+        "data.text_column": "text",
+    }
     settings_path, fleet_directory = run.path / "settings.toml", run.path / "phones"
     replace_file(settings_path, format_settings(build_settings(overrides, settings)).encode())
     fleet_directory.mkdir(exist_ok=True)

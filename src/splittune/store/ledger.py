@@ -85,7 +85,9 @@ class Ledger(LedgerReader):
         insert = self._database.build_insert(shard_leases).values(
             run_id=self.run_id, expires_at=expires_at, **vars(lease)
         )
-        changes = {name: insert.excluded[name] for name in ("url", "load", "expires_at")}
+        changes = {
+            name: insert.excluded[name] for name in ("url", "load", "demand_token_count", "expires_at")
+        }
         changes["is_draining"] = shard_leases.c.is_draining | insert.excluded.is_draining
         with self._open_transaction(Access.WRITE) as transaction:
             transaction.connection.execute(

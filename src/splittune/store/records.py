@@ -65,6 +65,8 @@ class ShardLease:
     url: str
     load: float
     """Active phones divided by the shard's worker count."""
+    demand_token_count: int = 0
+    """Recent mean of the tokens that are in flight or wait for a slot."""
     is_draining: bool = False
 
 

@@ -75,6 +75,7 @@ shard_leases = _define_table(
     {"shard_id": sa.Text},
     url=sa.Text,
     load=sa.Double,
+    demand_token_count=sa.BigInteger,
     is_draining=sa.Boolean,
     expires_at=sa.Double,
 )

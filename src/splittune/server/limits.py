@@ -1,0 +1,76 @@
+"""A shard's share of the fleet-wide limits, and the lease that tells the other shards about its load."""
+
+import math
+import time
+from collections.abc import Sequence
+
+from splittune.server.step_service import StepService
+from splittune.store.records import ShardLease
+
+QUEUED_STEPS_PER_WORKER = 3
+"""Steps that may be computed or queued per worker before the shard stops admitting."""
+ACTIVE_PHONE_HEADROOM = 2
+"""A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
+DEMAND_TIME_CONSTANT_SECONDS = 2.0
+EQUAL_SHARE_WEIGHT = 0.25
+
+
+def compute_in_flight_share(shard_id: str, leases: Sequence[ShardLease]) -> float:
+    """Return a shard's fraction of the in-flight limit: mostly by demand, since phones differ in size."""
+    demands = {lease.shard_id: lease.demand_token_count + 1 for lease in leases}
+    demand = demands.setdefault(shard_id, 1)
+    return EQUAL_SHARE_WEIGHT / len(demands) + (1 - EQUAL_SHARE_WEIGHT) * demand / sum(demands.values())
+
+
+class ShardLimits:
+    def __init__(self, shard_id: str, url: str, steps: StepService) -> None:
+        self._shard_id = shard_id
+        self._url = url
+        self._steps = steps
+        self._demand_token_count = 0.0
+        self._update_time = time.monotonic()
+
+    def build_lease(self) -> ShardLease:
+        steps = self._steps
+        return ShardLease(
+            shard_id=self._shard_id,
+            url=self._url,
+            load=steps.attempts.admission.active_phone_count / steps.workers.worker_count,
+            demand_token_count=round(self._demand_token_count),
+            is_draining=steps.is_draining,
+        )
+
+    def update_limits(self) -> None:
+        """Apply the newest view of the run, and admit less while the workers are behind."""
+        steps, now = self._steps, time.monotonic()
+        if not steps.tracker.has_version:
+            return
+        view, shard_count, admission = steps.tracker.view, steps.tracker.shard_count, steps.attempts.admission
+        run_settings = steps.bundle.manifest.settings
+        training, batch_token_count = run_settings.training, run_settings.samples.batch_token_count
+        steps.is_draining |= any(
+            lease.is_draining for lease in view.shards if lease.shard_id == self._shard_id
+        )
+        if steps.pacer is not None:
+            token_count = view.claimed_token_count + view.unclaimed_token_count
+            steps.pacer.observe_run(token_count, admission.in_flight_token_count > 0, now)
+
+        queue_token_count = QUEUED_STEPS_PER_WORKER * steps.workers.worker_count * batch_token_count
+        local_capacity = min(
+            steps.settings.max_in_flight_tokens_per_worker * steps.workers.worker_count,
+            admission.in_flight_token_count + queue_token_count - steps.workers.pending_token_count,
+        )
+        demand = min(
+            local_capacity, admission.in_flight_token_count + admission.waiting_count * batch_token_count
+        )
+        weight = -math.expm1((self._update_time - now) / DEMAND_TIME_CONSTANT_SECONDS)
+        self._demand_token_count += weight * (max(demand, 0) - self._demand_token_count)
+        self._update_time = now
+
+        share = compute_in_flight_share(self._shard_id, view.shards)
+        admission.set_capacity(max(1, min(local_capacity, round(share * training.max_in_flight_token_count))))
+        admission.max_active_phones = min(
+            training.active_phone_limit,
+            math.ceil(ACTIVE_PHONE_HEADROOM * training.active_phone_limit / shard_count),
+        )
+        steps.attempts.keyframes.set_share(steps.settings.keyframe_bytes_per_second / shard_count, now)
