@@ -3,10 +3,10 @@
     python benchmarks/roofline.py --model EleutherAI/pythia-1b
 
 A shard step is forward, one `expect_rows` and backward. A phone step is forward, the head loss and backward.
-FLOPs are those that the result needs: two products with each frozen matrix, LoRA, and causal attention without
-padding. Batches differ in every step, and steps alternate with measurements of the matrix rate, so that both see
-the same load from other tenants. `fraction` compares medians; `fraction_of_peak` compares the median step with
-the fastest single product. The last line of output is a JSON object.
+FLOPs are those that the result needs: two products with each frozen matrix, LoRA, and causal attention
+without padding. Batches differ in every step, and steps alternate with measurements of the matrix rate, so
+that both see the same load from other tenants. `fraction` compares medians; `fraction_of_peak` compares the
+median step with the fastest single product. The last line of output is a JSON object.
 """
 
 import argparse

@@ -15,7 +15,7 @@ from tests.tiny_models import create_random_samples, create_tiny_model
 def test_chunked_head_matches_autograd_when_logits_share_a_large_offset(
     tmp_path, monkeypatch, precision, tolerance
 ):
-    monkeypatch.setattr(head_module, "_CHUNK_LOGIT_COUNT", 2000)
+    monkeypatch.setitem(head_module._CHUNK_LOGIT_BYTES, "cpu", 2000)
     tensors = load_file(create_tiny_model("gpt_neox", tmp_path) / "model.safetensors")
     weight = tensors["embed_out.weight"] = tensors["embed_out.weight"] - 3
     save_file(tensors, tmp_path / "offset.safetensors")

@@ -1,3 +1,5 @@
+import dataclasses
+import gc
 import os
 import subprocess
 import sys
@@ -5,9 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
+from safetensors.torch import load_file, save_file
 
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.errors import ConfigurationError, ModelError
+from splittune.model import parts
+from splittune.model.backend import select_backend
 from splittune.model.batch import build_token_batch
 from splittune.model.export import export_adapter
 from splittune.model.parts import PhoneModel, ShardModel
@@ -23,8 +28,11 @@ from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
 
 FLOAT32 = ComputeSettings(precision="float32")
 ROW_COUNTS = [(3, 1, 17, 9, 2, 40, 5, 1, 22), (127, 127), (1,), (30, 29, 20)]
+WIDE_HIDDEN_SIZE = 144
+"""Wide enough for attention to run in bfloat16."""
 VARIANTS = [
     *((family, {}) for family in FAMILIES),
+    *((family, {"hidden_size": WIDE_HIDDEN_SIZE}) for family in FAMILIES),
     ("gpt2", {"tie_word_embeddings": False, "activation_function": "gelu"}),
     ("gpt_neox", {"use_parallel_residual": False, "rotary_pct": 1.0, "rotary_emb_base": 50}),
     (
@@ -33,6 +41,13 @@ VARIANTS = [
     ),
     ("llama", {"tie_word_embeddings": False, "head_dim": 12, "rope_theta": 70, "num_key_value_heads": 4}),
 ]
+
+
+@pytest.fixture(autouse=True)
+def fill_uninitialized_tensors_with_nan():
+    torch.use_deterministic_algorithms(True)
+    yield
+    torch.use_deterministic_algorithms(False)
 
 
 def build_parts(family, directory, compute=FLOAT32, **config_overrides):
@@ -61,6 +76,71 @@ def test_split_step_matches_unsplit_peft(tmp_path, family, config_overrides, pre
                 layout.split_matrices(gradient), layout.split_matrices(expected_gradient), strict=True
             )
             assert max(compute_relative_error(actual, expected) for actual, expected in matrices) < tolerance
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("bfloat16", 0.04)])
+@pytest.mark.parametrize(
+    "changes", [{"packs_weights": False}, {"packs_weights": False, "uses_onednn": False}]
+)
+def test_matrix_back_ends_agree(tmp_path, monkeypatch, changes, precision, tolerance):
+    compute, samples = ComputeSettings(precision=precision), create_random_samples(ROW_COUNTS[0])
+    _, expected = run_split_step(*build_parts("gpt2", tmp_path / "default", compute), samples)
+    backend = dataclasses.replace(select_backend(compute), **changes)
+    monkeypatch.setattr(parts, "select_backend", lambda *_, **__: backend)
+    _, gradient = run_split_step(*build_parts("gpt2", tmp_path / "changed", compute), samples)
+    assert compute_relative_error(gradient, expected) < tolerance
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.04)])
+@pytest.mark.parametrize("family", FAMILIES)
+def test_cuda_matches_the_cpu(tmp_path, family, precision, tolerance):
+    torch.use_deterministic_algorithms(False)
+    phone, shard, weights = build_parts(family, tmp_path, hidden_size=WIDE_HIDDEN_SIZE)
+    compute = ComputeSettings(device="cuda", precision=precision)
+    cuda_phone, cuda_shard = PhoneModel(phone.spec, compute), ShardModel(phone.spec, compute)
+    for samples in map(create_random_samples, ROW_COUNTS):
+        expected_loss, expected_gradient = run_split_step(phone, shard, weights, samples)
+        loss, gradient = run_split_step(cuda_phone, cuda_shard, weights, samples)
+        assert loss == pytest.approx(expected_loss, rel=tolerance / 10)
+        assert compute_relative_error(gradient, expected_gradient) < tolerance
+
+
+def test_large_key_bias_keeps_bfloat16_accurate(tmp_path):
+    path = create_tiny_model("gpt2", tmp_path / "model", hidden_size=WIDE_HIDDEN_SIZE) / "model.safetensors"
+    tensors = {name: tensor.clone() for name, tensor in load_file(path).items()}
+    for index in range(4):
+        tensors[f"transformer.h.{index}.attn.c_attn.bias"][WIDE_HIDDEN_SIZE : 2 * WIDE_HIDDEN_SIZE] = 60
+    save_file(tensors, path)
+    spec, gradients = inspect_model(ModelSettings(name=str(path.parent))), []
+    for compute in (ComputeSettings(precision="bfloat16"), FLOAT32):
+        models = PhoneModel(spec, compute), ShardModel(spec, compute)
+        samples = create_random_samples(ROW_COUNTS[0])
+        gradients.append(run_split_step(*models, create_random_adapters(spec), samples)[1])
+    assert compute_relative_error(*gradients) < 0.02
+
+
+def measure_live_tensor_bytes():
+    tensors = [item for item in gc.get_objects() if type(item) is torch.Tensor and not item.is_mkldnn]
+    return sum(
+        {(storage := tensor.untyped_storage()).data_ptr(): storage.nbytes() for tensor in tensors}.values()
+    )
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("family", FAMILIES)
+def test_pass_holds_at_most_its_estimate(tmp_path, family, precision):
+    compute = ComputeSettings(precision=precision)
+    _, shard, weights = build_parts(family, tmp_path, compute, hidden_size=WIDE_HIDDEN_SIZE)
+    adapters = weights[shard.spec.phone_layout.value_count :]
+    for row_counts in [(127,) * 8, (3, 11, 40, 9, 8) * 14]:
+        layout = build_token_batch(create_random_samples(row_counts)).layout
+        cut_activation = torch.ones(layout.row_count, WIDE_HIDDEN_SIZE)
+        gc.collect()
+        initial_bytes = measure_live_tensor_bytes()
+        shard_pass = shard.forward(cut_activation, layout, adapters)
+        assert 0.7 < (measure_live_tensor_bytes() - initial_bytes) / shard.estimate_pass_bytes(layout) <= 1
+        del shard_pass
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -106,6 +186,7 @@ from splittune.model.spec import inspect_model
 
 spec = inspect_model(ModelSettings(name=sys.argv[1]))
 phone = PhoneModel(spec, ComputeSettings())
+phone.compile_kernels(256)
 adapters = initialize_adapters(spec, 0)[: spec.phone_layout.value_count]
 assert not {"transformers", "peft", "huggingface_hub"} & sys.modules.keys()
 if os.fork() == 0:
@@ -116,7 +197,8 @@ sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 """
 
 
-def test_child_forked_after_loading_can_use_several_threads(tmp_path):
-    directory = create_tiny_model("gpt2", tmp_path, hidden_size=256)
+@pytest.mark.parametrize("hidden_size", [128, 256])
+def test_child_forked_after_loading_can_use_several_threads(tmp_path, hidden_size):
+    directory = create_tiny_model("gpt2", tmp_path, hidden_size=hidden_size)
     environment = os.environ | {"OMP_NUM_THREADS": "2"}
     assert subprocess.run([sys.executable, "-c", FORK_SCRIPT, directory], env=environment).returncode == 0

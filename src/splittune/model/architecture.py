@@ -109,6 +109,16 @@ class Architecture:
         return _MODULE_NAMES[self.family]
 
     @property
+    def is_narrow(self) -> bool:
+        """Compiling a kernel for a new shape costs more than running it. See journal/kernel-cache.md."""
+        return self.hidden_size <= 128
+
+    @property
+    def row_multiple(self) -> int:
+        """Row counts are rounded up to a multiple of this, because every shape needs its own kernels."""
+        return 64 if self.is_narrow else 16
+
+    @property
     def attention_input_sizes(self) -> tuple[int, ...]:
         """Output size of each module in `names.attention_inputs`."""
         key_size = self.key_value_head_count * self.head_size

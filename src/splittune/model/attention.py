@@ -1,122 +1,131 @@
-"""Causal attention over unpadded rows that share one BOS row."""
+"""Causal self-attention with LoRA on its input projection."""
 
-from dataclasses import dataclass
+import dataclasses
+from collections.abc import Callable
 
-import numpy as np
 import torch
-from torch.nn import functional
 
-from splittune.errors import ModelError
 from splittune.model.architecture import Architecture
-from splittune.model.batch import BatchLayout
+from splittune.model.attention_plan import AttentionPlan
+from splittune.model.backend import Backend
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.layers import Backward, read_linear_modules
+from splittune.model.linear import FrozenLinear
+
+_MAX_BFLOAT16_BIAS = 16
+"""Larger query and key biases (up to 66 in the small Pythia models) give scores of 10^5, whose differences
+bfloat16 cannot resolve. Such a block's attention runs in float32. See journal/model-precision.md."""
 
 
-@dataclass(frozen=True, kw_only=True)
-class AttentionPlan:
-    """Samples packed into equally wide bins, each of which starts with a copy of the BOS row.
+def order_projection_outputs(architecture: Architecture) -> torch.Tensor:
+    """Return the checkpoint's output index for each output of the input projection as it is computed.
 
-    Bins are as wide as the longest sample, so one attention call serves any mix of lengths.
+    The computed order is [query|key|value, head, value], and each pair that rotates together is adjacent, so
+    that the rotation is one complex product. Permuting queries and keys alike leaves the scores unchanged.
     """
-
-    positions: torch.Tensor
-    """int64 [row_count]: the position of each row in its sample."""
-    slot_rows: torch.Tensor
-    """int64 [bin_count, bin_width]: the row in each slot. Unused slots repeat row 0."""
-    row_slots: torch.Tensor
-    """int64 [row_count]: the flat slot of each row."""
-    mask: torch.Tensor | None
-    """bool [bin_count, 1, bin_width, bin_width], or None if each bin holds one sample."""
-    rotation: tuple[torch.Tensor, torch.Tensor] | None
-    """Cosines and sines, each [row_count, 1, rotary_size / 2]."""
-
-
-def pack_samples(layout: BatchLayout) -> list[list[int]]:
-    """Return the sample indices of each bin, by first-fit decreasing."""
-    row_counts = layout.sample_row_counts
-    capacity = max(row_counts)
-    bins: list[list[int]] = []
-    free_counts: list[int] = []
-    for sample_index in sorted(range(len(row_counts)), key=row_counts.__getitem__, reverse=True):
-        row_count = row_counts[sample_index]
-        bin_index = next((index for index, free in enumerate(free_counts) if free >= row_count), len(bins))
-        if bin_index == len(bins):
-            bins.append([])
-            free_counts.append(capacity)
-        bins[bin_index].append(sample_index)
-        free_counts[bin_index] -= row_count
-    return bins
-
-
-def plan_attention(layout: BatchLayout, architecture: Architecture, device: torch.device) -> AttentionPlan:
-    row_counts = np.array(layout.sample_row_counts)
-    bin_width = 1 + int(row_counts.max())
-    if bin_width > architecture.max_position_count:
-        raise ModelError(
-            f"a sample has {bin_width} input tokens, but the model has {architecture.max_position_count} "
-            "positions; lower max_sample_tokens"
-        )
-    bins = pack_samples(layout)
-    sample_slots = np.empty_like(row_counts)
-    for bin_index, sample_indices in enumerate(bins):
-        slot = bin_index * bin_width
-        for sample_index in sample_indices:
-            sample_slots[sample_index] = slot
-            slot += layout.sample_row_counts[sample_index]
-    rows = np.arange(layout.row_count)
-    positions = rows - np.r_[0, np.repeat(np.cumsum(row_counts) - row_counts, row_counts)]
-    row_slots = positions + np.r_[0, np.repeat(sample_slots, row_counts)]
-    slot_rows = np.zeros((len(bins), bin_width), dtype=np.int64)
-    slot_rows.flat[row_slots] = rows
-
-    mask = None
-    if len(bins) < layout.sample_count:
-        columns = np.arange(bin_width)
-        sample_starts = (columns - positions[slot_rows])[:, None, :, None]
-        visible = (columns > sample_starts) & (columns <= columns[:, None]) | (columns == 0)
-        mask = torch.from_numpy(visible).to(device)
-    device_positions = torch.from_numpy(positions).to(device)
-    return AttentionPlan(
-        positions=device_positions,
-        slot_rows=torch.from_numpy(slot_rows).to(device),
-        row_slots=torch.from_numpy(row_slots).to(device),
-        mask=mask,
-        rotation=_compute_rotation(device_positions, architecture) if architecture.rotary_size else None,
-    )
-
-
-def compute_attention(
-    projected: torch.Tensor, plan: AttentionPlan, architecture: Architecture
-) -> torch.Tensor:
-    """Map the input projection [row_count, query + key + value size] to [row_count, query size]."""
-    head_count, key_head_count = architecture.head_count, architecture.key_value_head_count
-    heads = projected.unflatten(1, (-1, architecture.head_size))
+    heads = torch.arange(sum(architecture.attention_input_sizes)).view(-1, architecture.head_size)
     if architecture.has_interleaved_heads:
-        query, key, value = heads.unflatten(1, (head_count, 3)).unbind(2)
-    else:
-        query, key, value = heads.split([head_count, key_head_count, key_head_count], dim=1)
-    if plan.rotation:
-        query, key = _rotate_heads(query, *plan.rotation), _rotate_heads(key, *plan.rotation)
-    query, key, value = (
-        part.index_select(0, plan.slot_rows.flatten()).unflatten(0, plan.slot_rows.shape).transpose(1, 2)
-        for part in (query, key, value)
+        heads = heads.unflatten(0, (-1, 3)).transpose(0, 1).reshape(heads.shape)
+    rotated = heads[: -architecture.key_value_head_count, : architecture.rotary_size]
+    rotated.copy_(rotated.unflatten(1, (2, architecture.rotary_size // 2)).mT.flatten(1).clone())
+    return heads.flatten()
+
+
+class LoraAttention:
+    def __init__(self, checkpoint: Checkpoint, block_prefix: str, backend: Backend) -> None:
+        self._architecture, names = checkpoint.architecture, checkpoint.architecture.names
+        order = order_projection_outputs(self._architecture)
+        weight, bias = read_linear_modules(
+            checkpoint, [block_prefix + name for name in names.attention_inputs]
+        )
+        has_large_bias = bias is not None and bias.abs().max() > _MAX_BFLOAT16_BIAS
+        # The float32 products of attention and LoRA go to MKL, which compiles nothing for a new shape.
+        if has_large_bias or self._architecture.is_narrow:
+            backend = dataclasses.replace(backend, matrix_dtype=torch.float32)
+        self.dtype = backend.matrix_dtype
+        self._input = FrozenLinear(weight[order], None if bias is None else bias[order], backend)
+        self._output = FrozenLinear(
+            *read_linear_modules(checkpoint, [block_prefix + names.attention_output]), backend
+        )
+
+    def forward(
+        self, inputs: torch.Tensor, plan: AttentionPlan, lora: torch.Tensor
+    ) -> tuple[torch.Tensor, Callable[[torch.Tensor, torch.Tensor, bool], torch.Tensor | None]]:
+        """`lora` is one block of a `StackedAdapters` tensor.
+
+        The returned function takes the output's gradient, a tensor that receives the gradient of `lora`, and
+        whether the input's gradient is needed.
+        """
+        inputs = inputs.to(self.dtype)
+        down, up = (
+            matrix.to(self.dtype).contiguous() for matrix in lora.tensor_split([inputs.shape[1]], dim=1)
+        )
+        reduced = inputs @ down.T
+        projected = self._input.forward(inputs).addmm_(reduced, up)
+        attended, backpropagate_heads = _attend(projected, plan, self._architecture)
+
+        def backward(
+            gradient: torch.Tensor, lora_gradient: torch.Tensor, propagates: bool
+        ) -> torch.Tensor | None:
+            gradient = backpropagate_heads(self._output.backward(gradient.to(self.dtype)))
+            reduced_gradient = gradient @ up.T
+            torch.cat([reduced_gradient.T @ inputs, reduced.T @ gradient], dim=1, out=lora_gradient)
+            return self._input.backward(gradient).addmm_(reduced_gradient, down) if propagates else None
+
+        return self._output.forward(attended), backward
+
+
+def _attend(
+    projected: torch.Tensor, plan: AttentionPlan, architecture: Architecture
+) -> tuple[torch.Tensor, Backward]:
+    """Map [row, query|key|value head, value] to [row, head, value].
+
+    Scores are always float32. The query heads that share a key
+    head are stacked into one matrix.
+    """
+    head_size, dtype, scale = architecture.head_size, projected.dtype, architecture.head_size**-0.5
+    slot_count, matrix_count = (
+        plan.bin_count * plan.bin_width,
+        plan.bin_count * architecture.key_value_head_count,
     )
-    attended = functional.scaled_dot_product_attention(
-        query, key, value, plan.mask, is_causal=plan.mask is None, enable_gqa=key_head_count != head_count
-    )
-    return attended.transpose(1, 2).flatten(0, 1).flatten(1).index_select(0, plan.row_slots)
+    part_sizes = [slot_count * architecture.head_count, *[matrix_count * plan.bin_width] * 2]
 
+    def split_parts(heads: torch.Tensor) -> list[torch.Tensor]:
+        return [part.view(matrix_count, -1, head_size) for part in heads.split(part_sizes)]
 
-def _compute_rotation(
-    positions: torch.Tensor, architecture: Architecture
-) -> tuple[torch.Tensor, torch.Tensor]:
-    exponents = (
-        torch.arange(0, architecture.rotary_size, 2, device=positions.device) / architecture.rotary_size
-    )
-    angles = positions[:, None, None] / architecture.rotary_base**exponents
-    return angles.cos(), angles.sin()
+    def view_bins(part: torch.Tensor) -> torch.Tensor:
+        return part.view(plan.bin_count, -1, plan.bin_width, part.shape[2])
 
+    def rotate_pairs(part: torch.Tensor, rotation: torch.Tensor | None) -> torch.Tensor:
+        """Rotate `part` in place, and return its values in float32, before rounding."""
+        exact = part.float()
+        if rotation is not None:
+            view_bins(exact).view(torch.complex64)[..., : rotation.shape[3]].mul_(rotation)
+            part.copy_(exact)
+        return exact
 
-def _rotate_heads(heads: torch.Tensor, cosines: torch.Tensor, sines: torch.Tensor) -> torch.Tensor:
-    half_size = cosines.shape[2]
-    first, second, rest = heads.split([half_size, half_size, heads.shape[2] - 2 * half_size], dim=2)
-    return torch.cat([first * cosines - second * sines, second * cosines + first * sines, rest], dim=2)
+    heads = projected.view(-1, head_size).index_select(0, plan.input_indices)
+    queries, keys, values = split_parts(heads)
+    scores = torch.bmm(rotate_pairs(queries, plan.rotation), rotate_pairs(keys, plan.rotation).mT)
+    torch.add(plan.mask, view_bins(scores), alpha=scale, out=view_bins(scores))
+    weights = torch.softmax(scores, 2, out=scores).to(dtype)
+    attended = torch.bmm(weights, values).view(-1, head_size).index_select(0, plan.output_indices)
+
+    def backward(gradient: torch.Tensor) -> torch.Tensor:
+        gradient = gradient.view(-1, head_size).index_select(0, plan.output_gradient_indices).view_as(queries)
+        score_gradient = torch._softmax_backward_data(torch.bmm(gradient, values.mT), weights, 2, dtype)
+        head_gradient = torch.empty_like(heads)
+        query_gradient, key_gradient, value_gradient = parts = split_parts(head_gradient)
+        query_gradient.baddbmm_(score_gradient, keys, beta=0, alpha=scale)
+        key_gradient.baddbmm_(score_gradient.mT, queries, beta=0, alpha=scale)
+        torch.bmm(weights.mT, gradient, out=value_gradient)
+        if plan.rotation is not None:
+            inverse_rotation = plan.rotation.conj_physical()
+            rotate_pairs(query_gradient, inverse_rotation)
+            rotate_pairs(key_gradient, inverse_rotation)
+        gradient = head_gradient.index_select(0, plan.input_gradient_indices).view(plan.padded_row_count, -1)
+        gradient[0] = torch.cat([view_bins(part)[:, :, 0] for part in parts], dim=1).sum(0).flatten()
+        gradient[plan.row_count :] = 0
+        return gradient
+
+    return attended.view(plan.padded_row_count, -1), backward

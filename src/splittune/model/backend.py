@@ -1,6 +1,7 @@
 """The device, the precision and the floating-point mode of the computation."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -15,9 +16,13 @@ class Backend:
     device: torch.device
     matrix_dtype: torch.dtype
     """Type of the frozen matrices and of their operands. The residual stream is always float32."""
+    uses_onednn: bool
+    """Call oneDNN directly. PyTorch's default for float32 is MKL, which is 2.3x slower on AMD processors."""
+    packs_weights: bool
+    """Hold each matrix twice, in oneDNN's blocked layout for the forward and for the backward product."""
 
 
-def select_backend(settings: ComputeSettings) -> Backend:
+def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Backend:
     device = torch.device(settings.device)
     if device.type == "cuda":
         if (device.index or 0) >= torch.cuda.device_count():
@@ -30,7 +35,38 @@ def select_backend(settings: ComputeSettings) -> Backend:
         capabilities = torch.cpu.get_capabilities()
         has_native_bfloat16 = any(capabilities.get(name) for name in ("avx512_bf16", "amx_bf16"))
     uses_bfloat16 = has_native_bfloat16 if settings.precision == "auto" else settings.precision == "bfloat16"
-    return Backend(device, torch.bfloat16 if uses_bfloat16 else torch.float32)
+    uses_onednn = (
+        device.type == "cpu"
+        and torch.backends.mkldnn.is_available()
+        and torch.backends.cpu.get_cpu_capability() in ("AVX2", "AVX512")
+        and (has_native_bfloat16 or not uses_bfloat16)
+    )
+    matrix_dtype = torch.bfloat16 if uses_bfloat16 else torch.float32
+    return Backend(device, matrix_dtype, uses_onednn, packs_weights=uses_onednn and allows_packing)
+
+
+def upload_tensor(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
+    """Return a CPU tensor on `device`, without waiting for the device."""
+    return tensor if device.type == "cpu" else tensor.pin_memory().to(device, non_blocking=True)
+
+
+def download_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """Return `tensor` on the CPU. The thread sleeps meanwhile, whereas `Tensor.cpu` spins on a core."""
+    if tensor.is_cpu:
+        return tensor
+    downloaded, event = tensor.to("cpu", non_blocking=True), torch.cuda.Event(blocking=True)
+    event.record(torch.cuda.current_stream(tensor.device))
+    event.synchronize()
+    return downloaded
+
+
+def limit_kernel_cache(kernel_count: int) -> None:
+    """Bound oneDNN's cache, which takes 0.6 MB for each shape. Call it before the first product.
+
+    PyTorch's own cache of kernel descriptors, 1,024 for each thread by default, saves no measurable time.
+    """
+    os.environ["ONEDNN_PRIMITIVE_CACHE_CAPACITY"] = str(kernel_count)
+    os.environ["LRU_CACHE_CAPACITY"] = "1"
 
 
 @contextlib.contextmanager

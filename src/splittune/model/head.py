@@ -1,15 +1,31 @@
 """The frozen output head and its cross-entropy loss."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import torch
 
-from splittune.model.backend import Backend, flush_denormals
+from splittune.model.backend import Backend, download_tensor, flush_denormals
 from splittune.model.batch import TokenBatch
 from splittune.model.checkpoint import Checkpoint
+from splittune.model.linear import FrozenLinear, pad_rows, round_up
 
-_CHUNK_LOGIT_COUNT = 1 << 23
-_LOAD_ROW_COUNT = 4096
+_CHUNK_LOGIT_BYTES = {"cpu": 28 << 20, "cuda": 256 << 20}
+"""On the CPU, below the 32 MiB from which glibc maps every allocation anew."""
+_LOAD_ROW_COUNT = 1024
+
+
+class _Projection(torch.autograd.Function):
+    """Makes `compute_logits` differentiable."""
+
+    @staticmethod
+    def forward(context: Any, hidden: torch.Tensor, linear: FrozenLinear) -> torch.Tensor:
+        context.linear = linear
+        return linear.forward(hidden)
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor, None]:
+        return context.linear.backward(gradients[0].contiguous()), None
 
 
 class OutputHead:
@@ -21,56 +37,74 @@ class OutputHead:
 
     def __init__(self, checkpoint: Checkpoint, backend: Backend) -> None:
         stored = checkpoint.map_tensor(f"{checkpoint.get_head_module()}.weight")
-        stored_parts = stored.split(_LOAD_ROW_COUNT)
-        mean_row = torch.stack([part.float().sum(0) for part in stored_parts]).sum(0) / len(stored)
-        self._weight = torch.empty(stored.shape, dtype=backend.matrix_dtype, device=backend.device)
-        for part, stored_part in zip(self._weight.split(_LOAD_ROW_COUNT), stored_parts, strict=True):
-            part.copy_(stored_part - mean_row)
+        self._backend, self._vocabulary_size = backend, len(stored)
+        mean_row = sum(
+            (part.float().sum(0) for part in stored.split(_LOAD_ROW_COUNT)), torch.tensor(0.0)
+        ) / len(stored)
+        weight = torch.zeros(round_up(len(stored), 64), stored.shape[1], dtype=backend.matrix_dtype)
+        for start in range(0, len(stored), _LOAD_ROW_COUNT):
+            weight[: len(stored)][start : start + _LOAD_ROW_COUNT] = (
+                stored[start : start + _LOAD_ROW_COUNT] - mean_row
+            )
+        del stored
+        self._row_multiple = checkpoint.architecture.row_multiple
         self._mean_row = mean_row.to(backend.device)
+        chunk_row_count = _CHUNK_LOGIT_BYTES[backend.device.type] // weight[:, 0].nbytes
+        self._max_chunk_row_count = max(1, chunk_row_count // self._row_multiple) * self._row_multiple
+        self._linear = FrozenLinear(weight, None, backend)
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
-        return self._project_rows(hidden).cpu()
+        operand = hidden.to(self._backend.device, self._backend.matrix_dtype).contiguous()
+        return _Projection.apply(operand, self._linear)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
     def iterate_row_chunks(self, row_count: int) -> Iterator[slice]:
-        """Yield ranges of rows whose logits are small enough to hold."""
-        chunk_row_count = max(1, _CHUNK_LOGIT_COUNT // len(self._weight))
-        return (slice(start, start + chunk_row_count) for start in range(0, row_count, chunk_row_count))
+        """Yield similarly long ranges of rows whose logits are small enough to hold."""
+        chunk_count = max(1, -(-row_count // self._max_chunk_row_count))
+        chunk_row_count = round_up(max(1, -(-row_count // chunk_count)), self._row_multiple)
+        starts = range(0, row_count, chunk_row_count)
+        return (slice(start, min(start + chunk_row_count, row_count)) for start in starts)
 
+    @flush_denormals()
     def expect_rows(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return `softmax(hidden W^T) W`, [row_count, hidden_size]."""
-        return (self._compute_expectation(hidden)[0] + self._mean_row).cpu()
+        expected_rows = torch.empty(hidden.shape, device=self._backend.device)
+        for rows in self.iterate_row_chunks(len(hidden)):
+            expected_rows[rows] = self._linear.backward(self._compute_probabilities(hidden[rows]))[
+                : rows.stop - rows.start
+            ]
+        return download_tensor(expected_rows.add_(self._mean_row))
 
+    @flush_denormals()
     def compute_loss_gradient(
         self, final_hidden: torch.Tensor, batch: TokenBatch
     ) -> tuple[float, torch.Tensor]:
         """Return the cross-entropy summed over the batch's tokens, and its gradient at `final_hidden`."""
-        hidden = final_hidden.to(self._weight.device)
-        gradient, log_normalizers = self._compute_expectation(hidden)
-        gradient[0] *= batch.layout.sample_count
-        log_normalizers[0] *= batch.layout.sample_count
-        label_rows = torch.cat(
-            [
-                self._weight[batch.first_labels].float().sum(0, keepdim=True),
-                self._weight[batch.labels].float(),
-            ]
+        device, sample_count = self._backend.device, batch.layout.sample_count
+        labels = torch.cat([batch.first_labels, batch.labels]).to(device)
+        label_rows = (torch.arange(len(labels), device=device) - sample_count + 1).clamp_(min=0)
+        label_probabilities = torch.empty(len(labels), device=device)
+        gradient = torch.empty(final_hidden.shape, device=device)
+        for rows in self.iterate_row_chunks(len(final_hidden)):
+            probabilities = self._compute_probabilities(final_hidden[rows])
+            tokens = slice(rows.start and rows.start + sample_count - 1, rows.stop + sample_count - 1)
+            cells = (label_rows[tokens] - rows.start, labels[tokens])
+            label_probabilities[tokens] = probabilities[cells]
+            first_row = probabilities[0].float() * sample_count
+            probabilities[cells] -= 1
+            if rows.start == 0:
+                # Row 0 predicts the first token of every sample, and those may repeat.
+                probabilities[0] = first_row - labels[:sample_count].bincount(minlength=len(first_row))
+            gradient[rows] = self._linear.backward(probabilities)[: rows.stop - rows.start]
+            del probabilities
+        losses = -label_probabilities.clamp_(min=torch.finfo(torch.float32).tiny).log_()
+        return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
+
+    def _compute_probabilities(self, hidden: torch.Tensor) -> torch.Tensor:
+        """Both dimensions of the result are padded. Padding tokens have probability 0."""
+        backend = self._backend
+        logits = self._linear.forward(
+            pad_rows(hidden, round_up(len(hidden), self._row_multiple), backend.device, backend.matrix_dtype)
         )
-        losses = log_normalizers - (hidden * label_rows).sum(1)
-        return float(losses.sum(dtype=torch.float64)), gradient.sub_(label_rows).cpu()
-
-    def _project_rows(self, hidden: torch.Tensor) -> torch.Tensor:
-        return (hidden.to(self._weight) @ self._weight.T).float()
-
-    @flush_denormals()
-    def _compute_expectation(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-        """Return each row's expected centered weight row, and the log-sum-exp of its logits."""
-        expected_rows = torch.empty(hidden.shape, device=self._weight.device)
-        log_normalizers = torch.empty(len(hidden), device=self._weight.device)
-        for rows in self.iterate_row_chunks(len(hidden)):
-            logits = self._project_rows(hidden[rows])
-            maxima = logits.amax(1, keepdim=True)
-            exponentials = logits.sub_(maxima).exp_()
-            totals = exponentials.sum(1, keepdim=True)
-            expected_rows[rows] = (exponentials.to(self._weight.dtype) @ self._weight) / totals
-            log_normalizers[rows] = (maxima + totals.log())[:, 0]
-        return expected_rows, log_normalizers
+        logits[:, self._vocabulary_size :] = -torch.inf
+        return torch.softmax(logits, 1, out=logits)

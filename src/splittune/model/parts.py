@@ -4,64 +4,48 @@ Both are stateless and thread-safe, and take and return float32 CPU tensors. A p
 step; its `backward` runs once, on any thread.
 """
 
+from collections.abc import Callable
+from dataclasses import dataclass
+
 import torch
 
 from splittune.config.model import ComputeSettings
-from splittune.model.attention import AttentionPlan, pack_samples, plan_attention
-from splittune.model.backend import Backend, flush_denormals, select_backend, use_single_thread
-from splittune.model.batch import BatchLayout, TokenBatch
-from splittune.model.blocks import Block, FrozenNorm
+from splittune.model.attention_plan import AttentionPlan, count_padded_rows, pack_samples, plan_attention
+from splittune.model.backend import (
+    download_tensor,
+    flush_denormals,
+    limit_kernel_cache,
+    select_backend,
+    use_single_thread,
+)
+from splittune.model.batch import BatchLayout, TokenBatch, build_token_batch
+from splittune.model.blocks import BlockStack
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.head import OutputHead
-from splittune.model.spec import AdapterLayout, ModelSpec
+from splittune.model.layers import FrozenNorm
+from splittune.model.linear import pad_rows
+from splittune.model.spec import ModelSpec
+
+_MAX_PACKED_PHONE_WEIGHT_BYTES = 256 << 20
+"""A phone with a larger download holds its matrices once, and computes about a tenth slower."""
+_ONE_SHAPE_KERNEL_COUNT = 32
+_ALL_SHAPES_KERNEL_COUNT = 512
 
 
-class _Pass:
-    def __init__(self, output: torch.Tensor, inputs: tuple[torch.Tensor, ...]) -> None:
-        self.output = output.detach().cpu()
-        self._graph_output = output
-        self._inputs = inputs
-
-    @flush_denormals()
-    def _compute_gradients(self, gradient: torch.Tensor) -> tuple[torch.Tensor, ...]:
-        return torch.autograd.grad(self._graph_output, self._inputs, gradient.to(self._graph_output.device))
+@dataclass(frozen=True)
+class PhonePass:
+    output: torch.Tensor
+    """The cut activation."""
+    backward: Callable[[torch.Tensor], torch.Tensor]
+    """Maps the cut gradient to the gradient of the phone's adapters."""
 
 
-class PhonePass(_Pass):
-    """`output` is the cut activation."""
-
-    def backward(self, cut_gradient: torch.Tensor) -> torch.Tensor:
-        """Return the gradient of the phone's adapters."""
-        return self._compute_gradients(cut_gradient)[0]
-
-
-class ShardPass(_Pass):
-    """`output` is the final hidden state."""
-
-    def backward(self, head_gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-        """Return the cut gradient and the gradient of the shard's adapters."""
-        cut_gradient, adapter_gradient = self._compute_gradients(head_gradient)
-        return cut_gradient, adapter_gradient
-
-
-class _BlockStack:
-    def __init__(
-        self,
-        checkpoint: Checkpoint,
-        block_indices: range,
-        layout: AdapterLayout,
-        scale: float,
-        backend: Backend,
-    ) -> None:
-        self._blocks = [Block(checkpoint, index, scale, backend) for index in block_indices]
-        self._layout = layout
-
-    def __call__(self, hidden: torch.Tensor, plan: AttentionPlan, adapters: torch.Tensor) -> torch.Tensor:
-        matrices = self._layout.split_matrices(adapters.to(hidden.device))
-        matrix_count = len(matrices) // len(self._blocks)
-        for index, block in enumerate(self._blocks):
-            hidden = block(hidden, plan, matrices[index * matrix_count : (index + 1) * matrix_count])
-        return hidden
+@dataclass(frozen=True)
+class ShardPass:
+    output: torch.Tensor
+    """The final hidden state."""
+    backward: Callable[[torch.Tensor], tuple[torch.Tensor, torch.Tensor]]
+    """Maps the head gradient to the cut gradient and the gradient of the shard's adapters."""
 
 
 class PhoneModel:
@@ -69,8 +53,11 @@ class PhoneModel:
 
     @use_single_thread()
     def __init__(self, spec: ModelSpec, compute: ComputeSettings) -> None:
+        limit_kernel_cache(
+            _ALL_SHAPES_KERNEL_COUNT if spec.architecture.is_narrow else _ONE_SHAPE_KERNEL_COUNT
+        )
         self.spec = spec
-        self.backend = select_backend(compute)
+        self.backend = select_backend(compute, spec.phone_weight_bytes <= _MAX_PACKED_PHONE_WEIGHT_BYTES)
         checkpoint, names = Checkpoint(spec.directory, spec.architecture), spec.architecture.names
         self.head = OutputHead(checkpoint, self.backend)
         # The embeddings stay memory-mapped, so only the rows that a phone uses become resident.
@@ -78,74 +65,115 @@ class PhoneModel:
         self._position_embedding = (
             checkpoint.map_tensor(f"{names.position_embedding}.weight") if names.position_embedding else None
         )
-        block_indices = range(spec.settings.cut_block)
-        self._blocks = _BlockStack(
-            checkpoint, block_indices, spec.phone_layout, spec.lora_scale, self.backend
+        self._blocks = BlockStack(
+            spec, checkpoint, range(spec.settings.cut_block), spec.phone_layout, self.backend
         )
 
-    @torch.enable_grad()
-    def forward(self, batch: TokenBatch, adapters: torch.Tensor) -> PhonePass:
-        adapters = adapters.detach().clone().requires_grad_()
-        return PhonePass(self._run_blocks(batch, adapters), (adapters,))
+    @use_single_thread()
+    def compile_kernels(self, max_token_count: int) -> None:
+        """Compile a narrow model's kernels for every batch size, for processes forked later to share."""
+        if not self.spec.architecture.is_narrow:
+            return
+        row_multiple = self.spec.architecture.row_multiple
+        adapters = torch.zeros(self.spec.phone_layout.value_count)
+        for row_count in range(row_multiple, max_token_count + 2 * row_multiple, row_multiple):
+            batch = build_token_batch([[0] * 4] * (row_count // 2 - 1))
+            phone_pass = self.forward(batch, adapters)
+            phone_pass.backward(self.head.compute_loss_gradient(phone_pass.output, batch)[1])
 
-    @torch.no_grad()
+    def forward(self, batch: TokenBatch, adapters: torch.Tensor) -> PhonePass:
+        return self._run_blocks(batch, adapters, keeps_state=True)
+
     def compute_output(self, batch: TokenBatch, adapters: torch.Tensor) -> torch.Tensor:
         """Return the cut activation, keeping nothing for a backward pass."""
-        return self._run_blocks(batch, adapters).cpu()
+        return self._run_blocks(batch, adapters, keeps_state=False).output
 
     @flush_denormals()
-    def _run_blocks(self, batch: TokenBatch, adapters: torch.Tensor) -> torch.Tensor:
+    def _run_blocks(self, batch: TokenBatch, adapters: torch.Tensor, keeps_state: bool) -> PhonePass:
         plan = plan_attention(batch.layout, self.spec.architecture, self.backend.device)
-        hidden = self._token_embedding[batch.input_ids].float()
+        embedded = self._token_embedding.index_select(0, batch.input_ids).float()
         if self._position_embedding is not None:
-            hidden += self._position_embedding[plan.positions.cpu()]
-        return self._blocks(hidden.to(self.backend.device), plan, adapters)
+            embedded += self._position_embedding.index_select(0, torch.from_numpy(plan.positions))
+        hidden, backpropagate_blocks = self._blocks.forward(
+            _pad_input(embedded, plan), plan, adapters, keeps_state
+        )
+
+        @flush_denormals()
+        def backward(cut_gradient: torch.Tensor) -> torch.Tensor:
+            return download_tensor(backpropagate_blocks(_pad_input(cut_gradient, plan)))
+
+        return PhonePass(download_tensor(hidden[: plan.row_count]), backward)
 
 
 class ShardModel:
     """The blocks after the cut, the final norm, and the head. Pass `head` to share a PhoneModel's copy."""
 
     @use_single_thread()
-    def __init__(self, spec: ModelSpec, compute: ComputeSettings, head: OutputHead | None = None) -> None:
+    def __init__(
+        self,
+        spec: ModelSpec,
+        compute: ComputeSettings,
+        head: OutputHead | None = None,
+        is_forward_only: bool = False,
+    ) -> None:
+        limit_kernel_cache(_ALL_SHAPES_KERNEL_COUNT)
         self.spec = spec
-        self.backend = select_backend(compute)
+        # A second copy of the matrices pays for itself in backward passes, which an evaluation does not run.
+        self.backend = select_backend(compute, allows_packing=not is_forward_only)
         checkpoint = Checkpoint(spec.directory, spec.architecture)
         self.head = head or OutputHead(checkpoint, self.backend)
         block_indices = range(spec.settings.cut_block, spec.block_count)
-        self._blocks = _BlockStack(
-            checkpoint, block_indices, spec.shard_layout, spec.lora_scale, self.backend
-        )
+        self._blocks = BlockStack(spec, checkpoint, block_indices, spec.shard_layout, self.backend)
         self._final_norm = FrozenNorm(checkpoint, spec.architecture.names.final_norm, self.backend)
 
-    @torch.enable_grad()
     def forward(self, cut_activation: torch.Tensor, layout: BatchLayout, adapters: torch.Tensor) -> ShardPass:
-        cut_activation = cut_activation.detach().requires_grad_()
-        adapters = adapters.detach().clone().requires_grad_()
-        return ShardPass(self._run_blocks(cut_activation, layout, adapters), (cut_activation, adapters))
+        return self._run_blocks(cut_activation, layout, adapters, keeps_state=True)
 
-    @torch.no_grad()
     def compute_output(
         self, cut_activation: torch.Tensor, layout: BatchLayout, adapters: torch.Tensor
     ) -> torch.Tensor:
         """Return the final hidden state, keeping nothing for a backward pass."""
-        return self._run_blocks(cut_activation, layout, adapters).cpu()
+        return self._run_blocks(cut_activation, layout, adapters, keeps_state=False).output
 
     def estimate_pass_bytes(self, layout: BatchLayout) -> int:
         """Return an upper estimate of the memory that a pass holds between forward and backward."""
-        architecture = self.spec.architecture
-        bin_width = 1 + max(layout.sample_row_counts)
-        slot_count = len(pack_samples(layout)) * bin_width
+        architecture, hidden_size = self.spec.architecture, self.spec.hidden_size
+        _, bin_count, bin_width = pack_samples(layout)
+        row_count, slot_count = count_padded_rows(layout, architecture), bin_count * bin_width
+        projection_size = sum(architecture.attention_input_sizes)
+        lora_size = self.spec.settings.lora_rank * len(architecture.names.lora_targets)
         mlp_size = architecture.intermediate_size * (2 * len(architecture.names.mlp_inputs) - 1)
-        row_size = 4 * architecture.hidden_size + mlp_size + 4 * self.spec.settings.lora_rank
-        slot_size = sum(architecture.attention_input_sizes) + architecture.hidden_size + bin_width
-        block_value_count = layout.row_count * row_size + slot_count * slot_size
-        block_count = self.spec.block_count - self.spec.settings.cut_block
-        other_value_count = (
-            3 * layout.row_count * architecture.hidden_size + self.spec.shard_layout.value_count
+        operand_count = (
+            row_count * (hidden_size + mlp_size + lora_size)
+            + slot_count * (projection_size + architecture.head_count * bin_width)
+            + 3 * lora_size * (hidden_size + projection_size)
         )
-        return 4 * (block_count * block_value_count + other_value_count)
+        norm_input_count = 1 if architecture.has_parallel_residual else 2
+        block_bytes = self._blocks.max_operand_bytes * operand_count
+        block_bytes += 4 * row_count * (norm_input_count * hidden_size + 4)
+        plan_bytes = slot_count * (4 * (bin_width + architecture.rotary_size) + 64 * architecture.head_count)
+        block_count = self.spec.block_count - self.spec.settings.cut_block
+        return block_count * block_bytes + plan_bytes + 12 * row_count * hidden_size
 
     @flush_denormals()
-    def _run_blocks(self, hidden: torch.Tensor, layout: BatchLayout, adapters: torch.Tensor) -> torch.Tensor:
+    def _run_blocks(
+        self, cut_activation: torch.Tensor, layout: BatchLayout, adapters: torch.Tensor, keeps_state: bool
+    ) -> ShardPass:
         plan = plan_attention(layout, self.spec.architecture, self.backend.device)
-        return self._final_norm(self._blocks(hidden.to(self.backend.device), plan, adapters))
+        hidden, backpropagate_blocks = self._blocks.forward(
+            _pad_input(cut_activation, plan), plan, adapters, keeps_state
+        )
+        hidden, backpropagate_norm = self._final_norm.forward(hidden)
+
+        @flush_denormals()
+        def backward(head_gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+            gradient = backpropagate_norm(_pad_input(head_gradient, plan))
+            adapter_gradient = backpropagate_blocks(gradient)
+            return download_tensor(gradient[: plan.row_count]), download_tensor(adapter_gradient)
+
+        return ShardPass(download_tensor(hidden[: plan.row_count]), backward)
+
+
+def _pad_input(rows: torch.Tensor, plan: AttentionPlan) -> torch.Tensor:
+    assert len(rows) == plan.row_count, f"the tensor has {len(rows)} rows, and the layout {plan.row_count}"
+    return pad_rows(rows.detach(), plan.padded_row_count, plan.mask.device, torch.float32)

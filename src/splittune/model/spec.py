@@ -32,10 +32,13 @@ class AdapterLayout:
     def value_count(self) -> int:
         return sum(math.prod(shape) for shape in self.shapes)
 
-    def split_matrices(self, values: torch.Tensor) -> list[torch.Tensor]:
-        """Return a view of each matrix in the flat vector `values`."""
+    def check_shape(self, values: torch.Tensor) -> None:
         if values.shape != (self.value_count,):
             raise ModelError(f"the adapters have shape {tuple(values.shape)}; expected ({self.value_count},)")
+
+    def split_matrices(self, values: torch.Tensor) -> list[torch.Tensor]:
+        """Return a view of each matrix in the flat vector `values`."""
+        self.check_shape(values)
         parts = values.split([math.prod(shape) for shape in self.shapes])
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
 

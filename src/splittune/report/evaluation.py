@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import torch
 
@@ -29,12 +29,17 @@ class Evaluation:
 
 
 class Evaluator:
-    """`weights` is the phone's adapter values followed by the shard's, or None for the base model."""
+    """`weights` is the phone's adapter values followed by the shard's, or None for the base model.
+
+    Precision `auto` is float32 here, because bfloat16 moves the perplexity of some models by 0.7%.
+    """
 
     def __init__(self, spec: ModelSpec, compute: ComputeSettings) -> None:
+        if compute.precision == "auto":
+            compute = replace(compute, precision="float32")
         self._spec = spec
         self._phone = PhoneModel(spec, compute)
-        self._shard = ShardModel(spec, compute, head=self._phone.head)
+        self._shard = ShardModel(spec, compute, head=self._phone.head, is_forward_only=True)
 
     def evaluate(self, weights: torch.Tensor | None, batches: Sequence[TokenBatch]) -> Evaluation:
         token_count = sum(batch.layout.token_count for batch in batches)

@@ -1,0 +1,46 @@
+"""Products with a frozen matrix and with its transpose."""
+
+import torch
+from torch.nn import functional
+
+from splittune.model.backend import Backend, upload_tensor
+
+_TYPICAL_ROW_COUNT = 1024
+
+
+def round_up(count: int, multiple: int) -> int:
+    return -(-count // multiple) * multiple
+
+
+def pad_rows(rows: torch.Tensor, row_count: int, device: torch.device, dtype: torch.dtype) -> torch.Tensor:
+    """Return a copy of `rows` that is extended to `row_count` rows with zeros."""
+    padded = torch.empty(row_count, rows.shape[1], device=device, dtype=dtype)
+    padded[: len(rows)] = upload_tensor(rows, device)
+    padded[len(rows) :] = 0
+    return padded
+
+
+class FrozenLinear:
+    """Takes and returns contiguous matrices of the backend's `matrix_dtype`."""
+
+    def __init__(self, weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend) -> None:
+        """`weight` is [output_size, input_size], and may be retained. `bias` is float32."""
+        self._uses_onednn = backend.uses_onednn
+        weight = weight.to(backend.device, backend.matrix_dtype).contiguous()
+        self._weight, self._transposed_weight = weight, weight.T
+        if backend.packs_weights:
+            self._weight = torch.ops.mkldnn._reorder_linear_weight(weight, _TYPICAL_ROW_COUNT)
+            self._transposed_weight = torch.ops.mkldnn._reorder_linear_weight(weight.T, _TYPICAL_ROW_COUNT)
+        bias_dtype = torch.float32 if backend.uses_onednn else backend.matrix_dtype
+        self._bias = None if bias is None else bias.to(backend.device, bias_dtype)
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        return self._multiply(inputs, self._weight, self._bias)
+
+    def backward(self, output_gradient: torch.Tensor) -> torch.Tensor:
+        return self._multiply(output_gradient, self._transposed_weight, None)
+
+    def _multiply(self, rows: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+        if self._uses_onednn:
+            return torch.ops.mkldnn._linear_pointwise.default(rows, weight, bias, "none", [], "")
+        return functional.linear(rows, weight, bias)
