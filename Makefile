@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8
 
-.PHONY: install demo test test-replicated-store lint
+.PHONY: install demo test test-replicated-store test-wheel lint docs
 
 install: .venv/installed
 
@@ -19,6 +19,12 @@ test: install
 
 test-replicated-store: install
 	PATH="$(CURDIR)/$(BIN):$$PATH" $(PYTEST) --maxprocesses 3 -m replicated_store
+
+test-wheel: install
+	bash .ci/check-wheel
+
+docs: install
+	$(BIN)/python scripts/generate_settings_reference.py
 
 lint: install
 	$(BIN)/ruff check .

@@ -189,3 +189,16 @@ def test_errors_name_their_cause(simulation, run_cli, tmp_path):
     assert str(tmp_path) in run_cli("status", tmp_path, expected_status=2)
     (tmp_path / "file").touch()
     assert "file" in run_cli("export", simulation.path, "--output-dir", tmp_path / "file", expected_status=2)
+
+
+def test_set_store_accepts_only_a_store_that_holds_the_run(operator_directory, run_cli, tmp_path):
+    configuration = (operator_directory / "server" / "server.json").read_text()
+    url = f"sqlite:///{tmp_path}/store.sqlite"
+    run_cli("admin", operator_directory, "set-store", url, expected_status=2)
+    assert (operator_directory / "server" / "server.json").read_text() == configuration
+
+    for path in operator_directory.glob("store.sqlite*"):
+        path.rename(tmp_path / path.name)
+    run_cli("admin", operator_directory, "set-store", url)
+
+    assert json.loads(run_cli("status", operator_directory, "--json"))["state"] == "sealed"

@@ -24,6 +24,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             subparser.add_argument("target", metavar=target_name)
     subparser = subparsers.add_parser("renew-certificate", help="issue a new certificate for the shards")
     subparser.add_argument("hosts", nargs="+", metavar="HOST", help="every host that runs a shard")
+    subparser = subparsers.add_parser("set-store", help="use another store, to which the ledger was restored")
+    subparser.add_argument("url", metavar="URL")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -38,6 +40,10 @@ def run_command(arguments: argparse.Namespace) -> None:
 
         renew_certificate(run, run.bundle.authority_pem, arguments.hosts)
         print(f"Copy {run.certificate_path.parent} to the shards, and restart them one at a time")
+        return
+    if arguments.action == "set-store":
+        run.replace_store_url(arguments.url)
+        print(f"Copy {run.server_configuration_path.parent} to the shards and aggregators, and start them")
         return
     send_admin_request(
         [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,

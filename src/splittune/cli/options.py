@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from splittune.config.loading import Settings
 
 _SETTING_PREFIX = "setting:"
-_SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
+SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
     "--model": ("model.name", {"help": "hub name or directory of the base model", "metavar": "NAME"}),
     "--epochs": ("training.epochs", {"type": int, "help": "passes over each phone's samples"}),
     "--codec": ("codec.name", {"choices": CODEC_NAMES, "help": "compression of the tensors"}),
@@ -60,7 +60,7 @@ COLUMN_OPTIONS = ("--user-column", "--text-column")
 def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:
     """Add `--config`, and the named options, each of which overrides one setting of that file."""
     for flag in flags:
-        setting_name, keywords = _SETTING_OPTIONS[flag]
+        setting_name, keywords = SETTING_OPTIONS[flag]
         metavar: dict[str, Any] = {"metavar": "N"} if "type" in keywords else {}
         parser.add_argument(
             flag, dest=_SETTING_PREFIX + setting_name, default=argparse.SUPPRESS, **metavar, **keywords

@@ -35,7 +35,7 @@ def describe_training(progress: TrainingProgress) -> dict[str, str]:
     if progress.tokens_per_second:
         rows["Tokens"] += f" at {progress.tokens_per_second:,.0f}/s"
     if progress.loss is not None:
-        rows["Loss"] = f"{progress.loss:.3f}"
+        rows["Loss"] = f"{progress.loss:.3f}" + ("" if progress.is_loss_current else " when last measured")
     if progress.body_bytes and progress.uncompressed_bytes:
         saving = format_saving(progress.body_bytes, progress.uncompressed_bytes)
         rows["Traffic"] = (

@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from splittune import example
 from splittune.cli import options
 from splittune.cli.output import print_rows
 
@@ -27,9 +28,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
+    if arguments.data is None and arguments.config is None:
+        arguments.config = example.SETTINGS_PATH
     settings = options.read_settings(arguments)
 
-    from splittune import example
     from splittune.cli.progress import describe_summary, open_progress_display
     from splittune.report.results import REPORT_FILE_NAME
     from splittune.simulation.simulate import ADAPTER_DIRECTORY_NAME, simulate

@@ -42,7 +42,9 @@ def run_command(arguments: argparse.Namespace) -> None:
         "Phones": f"{status.phone_count:,} enrolled",
         "Steps": f"{status.update_count:,} acknowledged, with {status.sample_count:,} samples",
         "Tokens": f"{tokens}; {status.unclaimed_token_count:,} await a round",
-        "Loss": "not reported yet" if status.recent_loss is None else f"{status.recent_loss:.3f}",
+        "Loss": "not measured in the latest rounds"
+        if status.recent_loss is None
+        else f"{status.recent_loss:.3f}",
         "Version": f"{status.version_number}; retained: {' '.join(map(str, retained_versions))}",
         "Shards": f"{len(status.shards)} running",
     }

@@ -7,8 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import msgspec
-
 from splittune.codec.factory import build_profile
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
@@ -118,8 +116,6 @@ def initialize_run(
         store=store,
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
-    replace_file(
-        run.server_configuration_path, msgspec.json.format(msgspec.json.encode(configuration)) + b"\n"
-    )
+    run.write_server_configuration(configuration)
     write_phone_bundle(bundle, run.phone_path)
     return run

@@ -9,6 +9,7 @@ import msgspec
 
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
+from splittune.files import replace_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 from splittune.store.ledger import Ledger
 
@@ -80,6 +81,17 @@ class RunDirectory:
             return settings
         path = self.path.resolve() / settings.url.removeprefix(SQLITE_PREFIX)
         return dataclasses.replace(settings, url=f"{SQLITE_PREFIX}{path}")
+
+    def write_server_configuration(self, configuration: ServerConfiguration) -> None:
+        content = msgspec.json.format(msgspec.json.encode(configuration)) + b"\n"
+        replace_file(self.server_configuration_path, content)
+
+    def replace_store_url(self, url: str) -> None:
+        """Raise, and change nothing, unless the store at `url` holds this run."""
+        store = dataclasses.replace(self.server_configuration.store, url=url)
+        with Ledger(self.resolve_store(store), self.bundle.run_id) as ledger:
+            ledger.read_manifest()
+        self.write_server_configuration(msgspec.structs.replace(self.server_configuration, store=store))
 
     def open_ledger(self) -> Ledger:
         return Ledger(self.resolve_store(self.server_configuration.store), self.bundle.run_id)

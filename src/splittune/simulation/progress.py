@@ -27,7 +27,8 @@ class TrainingProgress:
     token_count: int
     planned_token_count: int
     loss: float | None
-    """Mean training loss of the latest rounds, in nats per token."""
+    """In nats per token, of the latest rounds with a loss. The default codec has one on first visits only."""
+    is_loss_current: bool
     body_bytes: int
     """Of all requests and replies, without headers."""
     uncompressed_bytes: int
@@ -69,10 +70,13 @@ class ProgressTracker:
         self._logs: dict[Path, MetricsLog] = {}
         self._active_phone_counts: dict[str, float] = {}
         self._counters = Counter[str]()
+        self._loss: float | None = None
         self._token_counts: deque[tuple[float, int]] = deque()
 
     def measure_progress(self, status: RunStatus) -> TrainingProgress:
         self._read_metrics()
+        if status.recent_loss is not None:
+            self._loss = status.recent_loss
         counters, rate = self._counters, self._measure_rate(status.token_count)
         uncompressed = count_uncompressed_payloads(
             self._spec, counters["acknowledged_rows_total"], counters["acknowledged_steps_total"]
@@ -85,7 +89,8 @@ class ProgressTracker:
             round_count=status.version_number,
             token_count=status.token_count,
             planned_token_count=self._planned_token_count,
-            loss=status.recent_loss,
+            loss=self._loss,
+            is_loss_current=status.recent_loss is not None,
             body_bytes=counters["uplink_body_bytes_total"] + counters["downlink_body_bytes_total"],
             uncompressed_bytes=sum(uncompressed.values()),
             refusal_counts=select_refusal_counts(counters),

@@ -76,8 +76,8 @@ def simulate(
         with run.open_ledger() as ledger:
             if ledger.read_status().state is not RunState.SEALED:
                 with LocalCluster(output_directory / "logs") as cluster:
-                    _start_processes(cluster, run, settings, messages, shard_urls)
-                    _supervise_training(cluster, ledger, tracker, observer)
+                    fleet_arguments = _start_servers(cluster, run, settings, messages, shard_urls)
+                    _supervise_training(cluster, ledger, fleet_arguments, shard_urls, tracker, observer)
             weights = torch.tensor(ledger.read_version().weights)
         export_adapter(spec, weights, output_directory / ADAPTER_DIRECTORY_NAME)
         return write_report(
@@ -91,13 +91,14 @@ def simulate(
         )
 
 
-def _start_processes(
+def _start_servers(
     cluster: LocalCluster,
     run: RunDirectory,
     settings: Settings,
     messages: Mapping[str, list[str]],
     shard_urls: Sequence[str],
-) -> None:
+) -> list[object]:
+    """Start the shards and aggregators, and return the arguments of the fleet's process."""
     overrides = divide_cores(settings, count_usable_cores()) | {
         "data.user_column": "user",
         "data.text_column": "text",
@@ -114,11 +115,16 @@ def _start_processes(
     for index in range(settings.cluster.aggregators):
         cluster.start_process(f"aggregator-{index}", ["aggregator", run.path])
     options = ["--data", fleet_directory / "messages.jsonl", "--config", settings_path]
-    cluster.start_process("fleet", ["fleet", run.phone_path, "--state-dir", fleet_directory, *options])
+    return ["fleet", run.phone_path, "--state-dir", fleet_directory, *options]
 
 
 def _supervise_training(
-    cluster: LocalCluster, ledger: Ledger, tracker: ProgressTracker, observer: ProgressObserver
+    cluster: LocalCluster,
+    ledger: Ledger,
+    fleet_arguments: Sequence[object],
+    shard_urls: Sequence[str],
+    tracker: ProgressTracker,
+    observer: ProgressObserver,
 ) -> None:
     """Return once the fleet has finished and the run is sealed."""
     while True:
@@ -128,7 +134,11 @@ def _supervise_training(
             observer.report_training(tracker.measure_progress(status))
             if status.state is RunState.HALTED:
                 raise LedgerRollbackError(f"ledger_rollback: {status.halt_reason}")
-            if cluster.processes["fleet"].poll() == 0:
+            if "fleet" not in cluster.processes:
+                # Phones that start before the shards are refused, which would distort the run's figures.
+                if {shard.url for shard in status.shards}.issuperset(shard_urls):
+                    cluster.start_process("fleet", fleet_arguments)
+            elif cluster.processes["fleet"].poll() == 0:
                 if status.state is RunState.SEALED:
                     return
                 if status.state is not RunState.DRAINING:

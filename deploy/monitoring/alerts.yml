@@ -1,0 +1,55 @@
+# The alerts table of docs/operations.md says what to do about each.
+groups:
+  - name: splittune
+    rules:
+      - alert: SplittuneRunHalted
+        expr: max(splittune_shard_run_halted) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The store lost acknowledged data, and the run is halted."}
+      - alert: SplittuneStoreUnreachable
+        expr: splittune_shard_store_contact == 0 or splittune_aggregator_store_contact == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot commit to the store."}
+      - alert: SplittuneAggregationBacklog
+        expr: sum(rate(splittune_shard_refusals_total{code="aggregation_backlog"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Shards refuse steps because no aggregator keeps up."}
+      - alert: SplittuneErrorBoundViolated
+        expr: increase(splittune_shard_audit_violations_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} audited an activation beyond the error bound."}
+      - alert: SplittuneProcessDown
+        expr: up{job=~"splittune-.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."}
+      - alert: SplittuneOverloaded
+        expr: >-
+          sum(rate(splittune_shard_refusals_total{code=~"overloaded|keyframe_budget"}[5m]))
+          > sum(rate(splittune_shard_acknowledged_steps_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Shards refuse more steps than they acknowledge."}
+      - alert: SplittuneSlowSteps
+        expr: histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[5m]))) > 60
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "More than 1% of admitted steps take over a minute."}
+      - alert: SplittuneReferencesMissed
+        expr: >-
+          rate(splittune_shard_reference_mismatches_total[15m])
+          > 0.2 * rate(splittune_shard_acknowledged_steps_total[15m])
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks the reference of over a fifth of its steps."}
+      - alert: SplittuneReferenceWritesFail
+        expr: rate(splittune_shard_reference_failed_writes_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write references."}
+      - alert: SplittuneCertificateExpires
+        expr: min(splittune_shard_certificate_expiry_time_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A shard's certificate expires within 30 days."}
