@@ -34,7 +34,9 @@ def test_formatted_settings_load_unchanged(tmp_path):
         (b"[Model]\nLoRA_Rank = 2", "did you mean model.lora_rank?"),
         (b"[training]\nepochs = 'many'", "training.epochs is 'many'"),
         (b"[training]\nepochs = 0", "epochs is 0"),
-        (b"[fleet]\nlink = '5g'", "fleet.link is '5g'"),
+        (b"[fleet]\nlink = '5g'", "fleet.link is '5g': it must be one of none, wifi"),
+        (b"codec = 'svd'", "did you mean codec.name?"),
+        ("seed =\xa01\n".encode(), r"'seed =\xa01'"),
         (b"[training\n", "line 1"),
         ("seed = 1".encode("utf-16"), "not UTF-8"),
     ],
@@ -44,3 +46,9 @@ def test_error_names_the_file_and_the_cause(tmp_path, content, expected):
         load_text(tmp_path, content)
     assert expected in str(caught.value)
     assert "settings.toml" in str(caught.value)
+
+
+def test_syntax_error_does_not_quote_a_password(tmp_path):
+    with pytest.raises(ConfigurationError, match="line 2") as caught:
+        load_text(tmp_path, b"[store]\nurl = postgresql://user:hunter2@host/name\n")
+    assert "hunter2" not in str(caught.value)

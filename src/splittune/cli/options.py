@@ -3,13 +3,11 @@
 import argparse
 import typing
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from splittune.config.codec import CODEC_NAMES
+from splittune.config.loading import Settings, flatten_settings, load_settings
 from splittune.config.simulation import LinkName
-
-if TYPE_CHECKING:
-    from splittune.config.loading import Settings
 
 _SETTING_PREFIX = "setting:"
 SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
@@ -59,18 +57,17 @@ COLUMN_OPTIONS = ("--user-column", "--text-column")
 
 def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:
     """Add `--config`, and the named options, each of which overrides one setting of that file."""
+    group, defaults = parser.add_argument_group("settings"), flatten_settings(Settings())
     for flag in flags:
         setting_name, keywords = SETTING_OPTIONS[flag]
-        metavar: dict[str, Any] = {"metavar": "N"} if "type" in keywords else {}
-        parser.add_argument(
-            flag, dest=_SETTING_PREFIX + setting_name, default=argparse.SUPPRESS, **metavar, **keywords
-        )
-    parser.add_argument("--config", type=Path, metavar="FILE", help="TOML file with any other settings")
+        keywords = ({"metavar": "N"} if "type" in keywords else {}) | keywords
+        if "default" not in keywords["help"] and defaults[setting_name] not in (None, False):
+            keywords["help"] += f" (default: {defaults[setting_name]})"
+        group.add_argument(flag, dest=_SETTING_PREFIX + setting_name, default=argparse.SUPPRESS, **keywords)
+    group.add_argument("--config", type=Path, metavar="FILE", help="TOML file with any other settings")
 
 
-def read_settings(arguments: argparse.Namespace) -> "Settings":
-    from splittune.config.loading import load_settings
-
+def read_settings(arguments: argparse.Namespace) -> Settings:
     overrides = {
         name.removeprefix(_SETTING_PREFIX): value
         for name, value in vars(arguments).items()

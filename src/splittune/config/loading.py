@@ -2,9 +2,10 @@
 
 import dataclasses
 import difflib
+import re
 import tomllib
 import typing
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -66,15 +67,18 @@ def _nest_values(values: Mapping[str, Any]) -> dict[str, Any]:
     return root
 
 
-def _list_setting_names(settings_class: Any, prefix: str = "") -> Iterator[str]:
+def _list_setting_types(settings_class: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
     for name, field_type in typing.get_type_hints(settings_class).items():
         if dataclasses.is_dataclass(field_type):
-            yield from _list_setting_names(field_type, f"{prefix}{name}.")
+            yield from _list_setting_types(field_type, f"{prefix}{name}.")
         else:
-            yield prefix + name
+            yield prefix + name, field_type
 
 
-def _find_nearest_name(name: str, valid_names: list[str]) -> str:
+def _find_nearest_name(name: str, valid_names: Collection[str]) -> str:
+    if f"{name}.name" in valid_names:
+        return f"{name}.name"
+
     def compute_similarity(valid_name: str) -> float:
         pairs = ((name, valid_name), (name.rpartition(".")[2], valid_name.rpartition(".")[2]))
         return sum(difflib.SequenceMatcher(None, left.lower(), right).ratio() for left, right in pairs)
@@ -85,11 +89,11 @@ def _find_nearest_name(name: str, valid_names: list[str]) -> str:
 def build_settings(values: Mapping[str, Any], base: Settings | None = None) -> Settings:
     """Return `base`, or the defaults, with `values` applied. Their names are dotted, or nested."""
     values = flatten_table(values)
-    valid_names = list(_list_setting_names(Settings))
+    types = dict(_list_setting_types(Settings))
     for name in values:
-        if name not in valid_names:
+        if name not in types:
             raise ConfigurationError(
-                f"unknown setting {name}; did you mean {_find_nearest_name(name, valid_names)}?"
+                f"unknown setting {name}; did you mean {_find_nearest_name(name, types)}?"
             )
     merged = (flatten_settings(base) if base else {}) | dict(values)
     try:
@@ -97,8 +101,17 @@ def build_settings(values: Mapping[str, Any], base: Settings | None = None) -> S
     except msgspec.ValidationError as error:
         problem, _, location = str(error).partition(" - at `$.")
         name = location.rstrip("`")
+        if typing.get_origin(types.get(name)) is typing.Literal:
+            problem = f"it must be one of {', '.join(typing.get_args(types[name]))}"
         subject = f"{name} is {merged[name]!r}" if name in merged else f"in [{name}]"
         raise ConfigurationError(f"{subject}: {problem}" if name else problem) from None
+
+
+def _quote_line(text: str, error: tomllib.TOMLDecodeError) -> str:
+    """Show the line with non-ASCII characters escaped, unless it has a URL, which may hold a password."""
+    location = re.search(r"at line (\d+)", str(error))
+    line = text.split("\n")[int(location[1]) - 1] if location else ""
+    return f": {line[:120]!a}" if line and "://" not in line else ""
 
 
 def load_settings(path: str | Path | None, overrides: Mapping[str, Any] | None = None) -> Settings:
@@ -109,7 +122,9 @@ def load_settings(path: str | Path | None, overrides: Mapping[str, Any] | None =
     text = read_text_file(Path(path))
     try:
         settings = build_settings(tomllib.loads(text))
-    except (tomllib.TOMLDecodeError, ConfigurationError) as error:
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigurationError(f"{path} is not valid TOML: {error}{_quote_line(text, error)}") from None
+    except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from None
     return build_settings(overrides, settings)
 

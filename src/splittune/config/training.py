@@ -40,7 +40,8 @@ class TrainingSettings:
     """One update's mean gradient is clipped to this norm before it is acknowledged."""
 
     def __post_init__(self) -> None:
-        require_range(self, "epochs", "planned_token_count", "active_phone_limit", minimum=1)
+        require_range(self, "epochs", minimum=1, maximum=1000)
+        require_range(self, "planned_token_count", "active_phone_limit", minimum=1)
         require_range(self, "round_token_count", "in_flight_token_count", minimum=1)
         require_range(self, "learning_rate", minimum=1e-9, maximum=1)
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)

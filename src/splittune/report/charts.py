@@ -19,7 +19,7 @@ from splittune.report.units import format_bytes, format_duration, format_saving
 COLORS = ("#4f46e5", "#0d9488", "#f59e0b", "#db2777", "#0ea5e9", "#84cc16", "#64748b")
 TEXT_COLOR, MUTED_COLOR, GRID_COLOR, LIMIT_COLOR = "#475569", "#cbd5e1", "#eef1f6", "#dc2626"
 MAX_LOSS_POINT_COUNT = 200
-MAX_LABELLED_EPOCH_COUNT = 6
+MAX_LABELLED_EPOCH_COUNT = 12
 HISTOGRAM_BIN_COUNT = 40
 STYLE: dict[Any, Any] = {
     "svg.fonttype": "none",
@@ -96,8 +96,9 @@ def draw_epoch_bytes(axes: Axes, payloads: Mapping[str, list[int]], uncompressed
     for epoch, total, limit in zip(epochs, totals, uncompressed, strict=True):
         if limit and len(epochs) <= MAX_LABELLED_EPOCH_COUNT:
             offset: dict[str, Any] = {"xytext": (0, 3), "textcoords": "offset points"}
-            axes.annotate(format_saving(total, limit), (epoch, total), ha="center", weight="bold", **offset)
-    axes.set(xlabel="Epoch", ylim=(0, totals.max() * 1.15))
+            label = format_saving(total, limit).replace(" ", "\n" if len(epochs) > 6 else " ")
+            axes.annotate(label, (epoch, total), ha="center", weight="bold", **offset)
+    axes.set(xlabel="Epoch", ylim=(0, totals.max() * 1.25))
     axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
     axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: format_bytes(value)))
 

@@ -55,6 +55,8 @@ def simulate(
     spec = inspect_model(settings.model)
     settings = plan_training(settings, population, spec)
 
+    # For the calibration of the codec.
+    torch.set_num_threads(count_usable_cores())
     with lock_directory(output_directory):
         shard_urls = allocate_shard_urls(settings.cluster.shards)
         run = open_run(
