@@ -8,6 +8,8 @@ import time
 
 import sqlalchemy
 
+from splittune.store.postgresql import parse_url
+
 QUERY_TIMEOUT_SECONDS = 3.0
 
 
@@ -27,7 +29,9 @@ class CommitLoad:
 
     def __init__(self, url, writer_count=4, row_bytes=4096, interval_seconds=0.02):
         self.confirmation_times = {}
-        self._engine = sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool)
+        self._engine = sqlalchemy.create_engine(
+            "postgresql+psycopg://", connect_args=parse_url(url), poolclass=sqlalchemy.NullPool
+        )
         self._payload = random.Random(0).randbytes(row_bytes)
         self._interval_seconds = interval_seconds
         self._writer_count = writer_count

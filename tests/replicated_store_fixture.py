@@ -7,6 +7,7 @@ import pytest
 import sqlalchemy
 
 from splittune.simulation.replicated_store import ReplicatedStore
+from splittune.store.postgresql import parse_url
 
 
 @pytest.fixture(scope="module")
@@ -20,7 +21,9 @@ def running_store():
 def replicated_store(running_store):
     """Three healthy members with no tables, whatever faults the previous test left."""
     running_store.restore_members()
-    engine = sqlalchemy.create_engine(running_store.url, poolclass=sqlalchemy.NullPool)
+    engine = sqlalchemy.create_engine(
+        "postgresql+psycopg://", connect_args=parse_url(running_store.url), poolclass=sqlalchemy.NullPool
+    )
     with engine.begin() as connection:
         connection.exec_driver_sql("DROP SCHEMA public CASCADE")
         connection.exec_driver_sql("CREATE SCHEMA public")

@@ -1,7 +1,7 @@
 import pytest
-import sqlalchemy
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from psycopg.conninfo import conninfo_to_dict
 
 from splittune.config.replicated_store import MemberSettings, parse_address
 from splittune.errors import ConfigurationError
@@ -22,10 +22,10 @@ def create_settings(directory, address="a", peers=("b", "c"), secret=SECRET):
 
 def test_url_names_all_members_in_any_order_and_hides_the_secret():
     members = [parse_address(text) for text in ("C", " a:6000", "10.0.0.2")]
-    url = sqlalchemy.make_url(build_store_url(members, SECRET))
+    parameters = conninfo_to_dict(build_store_url(members, SECRET))
     assert build_store_url(members, SECRET) == build_store_url(members[::-1], SECRET)
-    assert url.query["host"] == ("10.0.0.2:5440", "a:6000", "c:5440")
-    assert url.query["target_session_attrs"] == "read-write"
+    assert (parameters["host"], parameters["port"]) == ("10.0.0.2,a,c", "5440,6000,5440")
+    assert parameters["target_session_attrs"] == "read-write"
     assert SECRET not in build_store_url(members, SECRET)
 
 

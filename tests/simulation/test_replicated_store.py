@@ -5,7 +5,6 @@ import time
 
 import psycopg
 import pytest
-import sqlalchemy
 import urllib3
 
 from splittune.replication import fence
@@ -164,15 +163,11 @@ def test_fence_holds_while_the_other_standby_follows_the_primary(store):
 
 
 @pytest.mark.parametrize(
-    "change", [{"password": "incorrect"}, {"query": {"sslmode": "disable", "channel_binding": "disable"}}]
+    "change", [{"password": "incorrect"}, {"sslmode": "disable", "channel_binding": "disable"}]
 )
 def test_postgres_requires_the_password_and_tls(store, change):
-    url = sqlalchemy.make_url(store.url)
-    url = url.set(password=change.get("password")).update_query_dict(change.get("query", {}))
-    with pytest.raises(
-        sqlalchemy.exc.OperationalError, match=r"password authentication failed|no encryption"
-    ):
-        sqlalchemy.create_engine(url).connect()
+    with pytest.raises(psycopg.OperationalError, match=r"password authentication failed|no encryption"):
+        psycopg.connect(store.url, **change)
 
 
 @pytest.mark.parametrize("url_name", ["patroni_url", "etcd_client_url", "etcd_peer_url", "disk_state_url"])

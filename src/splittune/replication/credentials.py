@@ -55,11 +55,11 @@ def derive_password(secret: str, purpose: str) -> str:
 
 
 def build_store_url(members: Sequence[MemberAddress], secret: str) -> str:
-    """Return the SQLAlchemy URL that connects to whichever member is the primary."""
+    """Return the libpq URL that connects to whichever member is the primary."""
     options = {"target_session_attrs": "read-write", **TLS_OPTIONS, **_TIMEOUT_OPTIONS}
-    query = urlencode([*(("host", str(member)) for member in sorted(members)), *options.items()], safe=":")
+    hosts = ",".join(map(str, sorted(members)))
     password = derive_password(secret, CLIENT_ROLE)
-    return f"postgresql+psycopg://{CLIENT_ROLE}:{password}@/{CLIENT_DATABASE}?{query}"
+    return f"postgresql://{CLIENT_ROLE}:{password}@{hosts}/{CLIENT_DATABASE}?{urlencode(options)}"
 
 
 def write_tls_files(settings: MemberSettings) -> TlsFiles:
