@@ -7,6 +7,7 @@ smaller than a real model's, so that the files fit in 4 GB; the index does not d
 """
 
 import argparse
+import gc
 import json
 import multiprocessing
 import random
@@ -183,6 +184,7 @@ def main() -> None:
     parser.add_argument("--phones", type=int, default=5000)
     arguments = parser.parse_args()
     random.seed(0)
+    gc.freeze()  # A full collection over the objects of torch would count as the slowest operation.
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         measure_hit_rate(Path(directory) / "hit_rate")
         measure_scale(Path(directory) / "scale", arguments.phones)
