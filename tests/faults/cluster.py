@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import re
 import sqlite3
 import time
 
@@ -20,7 +21,6 @@ from tests.tiny_models import create_tiny_model
 TIMEOUT_SECONDS = 240
 MESSAGE_COUNT = 16
 SETTINGS = {
-    "codec.name": "calibrated",
     "samples.batch_token_count": 128,
     "training.epochs": 4,
     "training.round_token_count": 256,
@@ -231,9 +231,9 @@ class FaultCluster(contextlib.ExitStack):
     def _route_run(self, name):
         url = self.settings.store.url
         if self.store:
-            for member, proxy in zip(self.store.members, self.get_store_proxies(name), strict=True):
-                assert f"={member.address}&" in url
-                url = url.replace(f"={member.address}&", f"={LOOPBACK_HOST}:{proxy.port}&")
+            hosts = ",".join(f"{LOOPBACK_HOST}:{proxy.port}" for proxy in self.get_store_proxies(name))
+            url, replacement_count = re.subn("@[^/]+/", f"@{hosts}/", url)
+            assert replacement_count == 1
         return processes.RoutedRun(self.run.path, dataclasses.replace(self.settings.store, url=url))
 
     def _start_process(self, name, *arguments, **keywords):

@@ -28,6 +28,7 @@ HINTED_CODES = frozenset(
         RefusalCode.OVERLOADED,
         RefusalCode.TOO_MANY_PHONES,
         RefusalCode.KEYFRAME_BUDGET,
+        RefusalCode.AHEAD_OF_RUN,
         RefusalCode.AGGREGATION_BACKLOG,
         RefusalCode.STORE_UNAVAILABLE,
         RefusalCode.RUN_PAUSED,
