@@ -86,12 +86,26 @@ def test_returning_phone_is_queued_when_a_new_request_is_refused():
 def test_hints_are_spaced_at_the_measured_completion_rate():
     controller = create_controller(capacity=1000)
     request_step(controller, "measured")
-    controller.release("measured", 3.0, completed=True)
-    request_step(controller, "in flight", now=3.0)
+    controller.release("measured", 1.5, completed=True)
+    request_step(controller, "in flight", now=1.5)
     hints = [
-        get_refusal(controller, index, now=3.0, may_wait=False).retry_after_seconds for index in range(5)
+        get_refusal(controller, index, now=1.5, may_wait=False).retry_after_seconds for index in range(5)
     ]
-    assert hints == pytest.approx([3, 6, 9, 12, 15])
+    assert hints == pytest.approx([1.5, 3, 4.5, 6, 7.5])
+
+
+def test_hints_lengthen_only_as_an_overload_lasts():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "in flight")
+
+    def get_longest_hint(now):
+        refusals = [get_refusal(controller, (now, index), now=now, may_wait=False) for index in range(200)]
+        return max(refusal.retry_after_seconds for refusal in refusals)
+
+    longest_hints = [get_longest_hint(now) for now in range(0, 101, 4)]
+    assert longest_hints[0] <= 8
+    assert 90 < longest_hints[-1] <= 100
+    assert get_longest_hint(1000) <= 8
 
 
 def test_early_retries_do_not_lengthen_the_hints_of_other_phones():

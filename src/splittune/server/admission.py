@@ -16,6 +16,8 @@ _NEW_WAIT_FRACTION = 0.25
 _RETURNING_WAIT_FRACTION = 0.75
 _INITIAL_STEP_SECONDS = 1.0
 _AVERAGED_STEP_COUNT = 64
+# The handshakes of a wave of phones slow its first steps, so the first hints are up to 10 times too long.
+_INITIAL_MAX_HINT_SECONDS = 8.0
 # A gap between completions of this many mean step durations is an outage, and is excluded from the mean.
 _OUTAGE_DURATION_RATIO = 4.0
 # Phones over the cap return at this multiple of `max_active_phones` per mean age of the active phones.
@@ -56,7 +58,7 @@ class AdmissionController:
         self._waiting: collections.OrderedDict[Hashable, _Step] = collections.OrderedDict()
         self._waiting_token_count = 0
         self._phones: dict[Hashable, _ActivePhone] = {}
-        self._refused_steps = VirtualQueue()
+        self._refused_steps = VirtualQueue(_INITIAL_MAX_HINT_SECONDS)
         self._refused_phones = VirtualQueue()
         self._mean_step_seconds = _INITIAL_STEP_SECONDS
         self._completed_step_count = 0

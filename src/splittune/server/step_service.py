@@ -1,6 +1,7 @@
 """The shard's side of a step: admit, forward, backward, commit."""
 
 import asyncio
+import functools
 import math
 import time
 import zlib
@@ -35,6 +36,7 @@ from splittune.server.worker_pool import WorkerPool
 from splittune.store.records import RunState, StoredReceipt, Update
 
 MAX_LOSS_PER_TOKEN = 100.0
+SYNC_FRAME_CACHE_SIZE = 32
 COUNTER_NAMES = (
     "acknowledged_steps_total",
     "acknowledged_tokens_total",
@@ -70,6 +72,12 @@ class StepService:
     """Of acknowledged attempts, from `admit` to the receipt."""
     is_draining: bool = False
 
+    def __post_init__(self) -> None:
+        # Phones hold one of a few recent versions, so most of them need the same few frames.
+        self._encode_sync = functools.lru_cache(SYNC_FRAME_CACHE_SIZE)(
+            self.resources.codec.adapters.encode_sync
+        )
+
     async def admit(self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]) -> Grant:
         """Take a slot, agree on the reference and bring the phone's adapters up to date."""
         layout = self._parse_layout(request)
@@ -97,8 +105,9 @@ class StepService:
             held_canonical = self.tracker.get_canonical(request.held_version_number)
             sync_frame = None
             if request.held_version_number != version.number:
-                encode_sync = self.resources.codec.adapters.encode_sync
-                sync_frame = await asyncio.to_thread(encode_sync, version.phone_canonical, held_canonical)
+                sync_frame = await asyncio.to_thread(
+                    self._encode_sync, version.phone_canonical, held_canonical
+                )
             context = StepContext(
                 layout=layout,
                 reference=reference,
