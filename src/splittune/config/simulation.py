@@ -24,6 +24,8 @@ class FleetSettings:
     """Share of phones that are killed once in the middle of a step, and queue to start again."""
     abandon_fraction: float = 0.0
     """Share of the killed phones that never return."""
+    start_time: float | None = None
+    """Unix time before which no phone sends a request, so that the first phones arrive in one second."""
     compute_slots: int | None = None
     """Phones that compute at once. Default: the usable cores."""
 

@@ -6,18 +6,24 @@ import logging
 import os
 import random
 import signal
+import time
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
+import numpy as np
 import torch
 
+from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.config.phone import PhoneSettings
 from splittune.config.simulation import FleetSettings
 from splittune.errors import SplittuneError
+from splittune.files import lock_directory
+from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.step import PhoneHooks
+from splittune.phone.storage import open_snapshot
 from splittune.phone.trainer import train_phone
 from splittune.processes import count_usable_cores, exit_with_parent, release_free_memory
 from splittune.protocol.messages import StepStage
@@ -27,6 +33,7 @@ from splittune.simulation.population import Population
 
 MAX_CRASHES_PER_PHONE = 8
 MAX_DROPOUT_STAGE_COUNT = 12
+WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call you later.", "Thanks!")
 
 logger = logging.getLogger(__name__)
 
@@ -88,9 +95,18 @@ class Fleet:
 
     def _prepare_fork(self) -> None:
         """Do once what every phone would otherwise do in private memory."""
-        # The first backward pass imports this module, and sympy with it.
-        import torch.fx.experimental.symbolic_shapes  # noqa: F401
-
+        runtime, random_generator = self._runtime, np.random.default_rng(0)
+        samples = runtime.settings.samples
+        runtime.model.compile_kernels(samples.batch_token_count + samples.max_sample_tokens)
+        # A first step imports modules and builds the libraries' tables.
+        batch = build_token_batch(runtime.build_batches(WARM_UP_MESSAGES)[0])
+        forward_pass = runtime.model.forward(batch, torch.ones(runtime.spec.phone_layout.value_count) / 100)
+        context = StepContext(
+            layout=batch.layout, reference=Reference(), epoch_index=0, random_generator=random_generator
+        )
+        runtime.codec.open_step(context).encode(TensorKind.CUT_ACTIVATION, forward_pass.output)
+        _, gradient = runtime.model.head.compute_loss_gradient(forward_pass.output, batch)
+        runtime.codec.adapters.encode_gradient(forward_pass.backward(gradient), random_generator)
         gc.collect()
         gc.freeze()
         release_free_memory()
@@ -113,9 +129,11 @@ class Fleet:
     def _run_phone(self, phone_index: int) -> PhoneExit:
         directory = get_phone_directory(self._directory, phone_index)
         random_source = random.Random(f"{self._runtime.settings.seed} {phone_index}")
+        messages = self._population.get_messages(phone_index)
+        self._wait_for_start(directory, messages)
         result = train_phone(
             self._runtime,
-            self._population.get_messages(phone_index),
+            messages,
             directory,
             self._phone_settings,
             max_epochs=self._settings.epochs_per_launch,
@@ -126,6 +144,15 @@ class Fleet:
             link=create_link(self._settings.link, random_source),
         )
         return PhoneExit.FINISHED if result.is_finished else PhoneExit.SUSPENDED
+
+    def _wait_for_start(self, directory: Path, messages: Sequence[str]) -> None:
+        """Sleep until `start_time`. Tokenizing comes first, since it would spread the phones' arrivals."""
+        runtime, start_time = self._runtime, self._settings.start_time
+        if start_time is None or time.time() >= start_time:
+            return
+        with lock_directory(directory), self._slots.hold_slot():
+            open_snapshot(directory, runtime.bundle.run_id, lambda: runtime.build_batches(messages))
+        time.sleep(max(0.0, start_time - time.time()))
 
     def _plan_dropout(self, directory: Path, random_source: random.Random) -> Callable[[StepStage], None]:
         """Return a stage observer that ends the process in the middle of a step, if this phone drops out."""
