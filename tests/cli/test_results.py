@@ -187,6 +187,8 @@ def test_report_counts_each_history_of_this_run_once(simulation, operator_direct
 def test_errors_name_their_cause(simulation, run_cli, tmp_path):
     assert "retains [0," in run_cli("evaluate", simulation.path, "--version", 9999, expected_status=2)
     assert str(tmp_path) in run_cli("status", tmp_path, expected_status=2)
+    merge_arguments = ["--merged", "--output-dir", simulation.path / "adapter"]
+    assert "separate directories" in run_cli("export", simulation.path, *merge_arguments, expected_status=2)
     (tmp_path / "file").touch()
     assert "file" in run_cli("export", simulation.path, "--output-dir", tmp_path / "file", expected_status=2)
 

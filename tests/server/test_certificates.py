@@ -104,3 +104,12 @@ def test_expired_certificate_is_refused(paths, monkeypatch):
     paths[0].write_text(issue_server_certificate(*AUTHORITY, HOST_NAMES)[0])
     with pytest.raises(ConfigurationError, match="is valid only from"):
         create_server_context(*paths)
+
+
+def test_a_certificate_that_phones_would_reject_is_refused(paths):
+    context = create_server_context(*paths)
+    certificates.require_accepted_certificate(context, AUTHORITY[0], "shard.example")
+    with pytest.raises(ConfigurationError, match="Hostname mismatch"):
+        certificates.require_accepted_certificate(context, AUTHORITY[0], "other.example")
+    with pytest.raises(ConfigurationError, match="phones would reject"):
+        certificates.require_accepted_certificate(context, create_authority()[0], "shard.example")

@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from splittune.cli import options
+from splittune.errors import ConfigurationError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,6 +16,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
+    # transformers would apply an adapter once more to a merged model in the same directory.
+    conflicting_name = "adapter_config.json" if arguments.merged else "config.json"
+    if (arguments.output_dir / conflicting_name).exists():
+        raise ConfigurationError(
+            f"--output-dir {arguments.output_dir} holds {conflicting_name}; "
+            "an adapter and a whole model need separate directories"
+        )
+
     import torch
 
     from splittune.model.export import export_adapter, export_merged_model

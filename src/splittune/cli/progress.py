@@ -100,7 +100,9 @@ def open_progress_display() -> Iterator[ProgressObserver]:
         yield LogObserver()
         return
     with Live(console=console, refresh_per_second=8, transient=True, redirect_stdout=False) as live:
-        yield LiveObserver(live)
+        observer = LiveObserver(live)
+        observer.report_task("Loading", 0.0)
+        yield observer
 
 
 def describe_summary(summary: Summary) -> dict[str, str]:

@@ -1,5 +1,6 @@
 """The run's certificate authority and the shards' TLS contexts. Certificates and keys are PEM strings."""
 
+import contextlib
 import datetime
 import ipaddress
 import ssl
@@ -95,6 +96,26 @@ def create_server_context(certificate_path: str | Path, key_path: str | Path) ->
     except OSError as error:
         raise ConfigurationError(f"cannot read the TLS key {key_path}: {error.strerror}") from error
     return context
+
+
+def require_accepted_certificate(server_context: ssl.SSLContext, authority_pem: str, host_name: str) -> None:
+    """Raise unless a phone that connects to `host_name` would accept the certificate."""
+    client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    client_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    uplink, downlink = ssl.MemoryBIO(), ssl.MemoryBIO()
+    try:
+        client_context.load_verify_locations(cadata=authority_pem)
+        client = client_context.wrap_bio(downlink, uplink, server_hostname=host_name)
+        server = server_context.wrap_bio(uplink, downlink, server_side=True)
+        for side in (client, server, client):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                side.do_handshake()
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        cause = getattr(error, "verify_message", error)
+        raise ConfigurationError(
+            f"phones would reject the certificate for {host_name} ({cause}); issue one that names "
+            "every shard's host, for example with `splittune admin RUN renew-certificate`"
+        ) from error
 
 
 def _check_certificate_file(path: Path) -> None:

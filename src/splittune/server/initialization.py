@@ -16,7 +16,12 @@ from splittune.model.adapters import initialize_adapters
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
 from splittune.protocol.manifest import PhoneBundle, RunManifest, encode_manifest, write_phone_bundle
-from splittune.server.certificates import create_authority, create_server_context, issue_server_certificate
+from splittune.server.certificates import (
+    create_authority,
+    create_server_context,
+    issue_server_certificate,
+    require_accepted_certificate,
+)
 from splittune.server.credentials import hash_secret
 from splittune.server.run_directory import RunDirectory, ServerConfiguration
 from splittune.store.ledger import create_run
@@ -55,10 +60,13 @@ def _install_certificates(
 ) -> str:
     """Write the shards' certificate and key, and return the certificate that phones trust."""
     if supplied is not None:
-        create_server_context(supplied.certificate_path, supplied.key_path)
+        context = create_server_context(supplied.certificate_path, supplied.key_path)
+        authority_pem = read_text_file(supplied.authority_path)
+        for host_name in host_names:
+            require_accepted_certificate(context, authority_pem, host_name)
         replace_file(run.certificate_path, supplied.certificate_path.read_bytes())
         replace_file(run.certificate_key_path, supplied.key_path.read_bytes())
-        return read_text_file(supplied.authority_path)
+        return authority_pem
     authority_pem, authority_key_pem = create_authority()
     replace_file(run.authority_key_path, authority_key_pem.encode())
     renew_certificate(run, authority_pem, host_names)

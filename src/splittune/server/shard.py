@@ -28,7 +28,7 @@ from splittune.protocol.messages import StepStage
 from splittune.references.cache import ReferenceCache
 from splittune.server.admission import AdmissionController
 from splittune.server.attempts import AttemptTable
-from splittune.server.certificates import create_server_context
+from splittune.server.certificates import create_server_context, require_accepted_certificate
 from splittune.server.credentials import Signer
 from splittune.server.error_audit import ErrorAuditor
 from splittune.server.group_commit import GroupCommitter
@@ -102,6 +102,7 @@ class Shard:
         self._port = options.listen_port or parse_shard_url(options.url)[1]
         self._shard_id = options.shard_id or hashlib.sha256(options.url.encode()).hexdigest()[:8]
         self._ssl_context = create_server_context(run.certificate_path, run.certificate_key_path)
+        require_accepted_certificate(self._ssl_context, bundle.authority_pem, parse_shard_url(options.url)[0])
         certificate = x509.load_pem_x509_certificate(run.certificate_path.read_bytes())
         self._certificate_expiry_time = certificate.not_valid_after_utc.timestamp()
         self._run_settings = bundle.manifest.settings
