@@ -129,7 +129,9 @@ def check_final_weights(directory, ledger, settings, initial_checkpoint, history
             acknowledged_ids.remove(update.attempt_id.hex())
             gradient_sum += _load_arrays(gradient_paths[update.attempt_id.hex()][0])["gradient"]
             token_count += update.token_count
-        step = apply_adam(settings, weights, state, gradient_sum, token_count, applied_token_count)
+        step = apply_adam(
+            settings, weights, state, gradient_sum, token_count, applied_token_count, record.mean_staleness
+        )
         weights, state, applied_token_count = step.weights, step.state, applied_token_count + token_count
     assert not acknowledged_ids, "acknowledged attempts are in no round"
     change = np.linalg.norm(weights - initial_checkpoint.version.weights)

@@ -39,7 +39,6 @@ from tests.replicated_store_fixture import replicated_store, running_store  # no
         ("postgresql://user@store.example/name", False),
         ("postgresql://user@localhost/name?hostaddr=192.0.2.1", False),
         ("postgresql://user@127.0.0.1:5432,127.0.0.1:5433/name", False),
-        ("postgresql+psycopg://user@/name?host=127.0.0.1:5432&host=127.0.0.1:5433", False),
     ],
 )
 def test_only_one_local_server_may_lack_a_standby(url, expected, monkeypatch):

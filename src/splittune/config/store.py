@@ -6,8 +6,7 @@ from splittune.config.validation import require_range
 from splittune.errors import ConfigurationError
 
 SQLITE_PREFIX = "sqlite:///"
-SQLALCHEMY_POSTGRESQL_PREFIX = "postgresql+psycopg://"
-POSTGRESQL_PREFIXES = ("postgresql://", "postgres://", SQLALCHEMY_POSTGRESQL_PREFIX)
+POSTGRESQL_PREFIXES = ("postgresql://", "postgres://")
 
 
 @dataclass(frozen=True, kw_only=True)

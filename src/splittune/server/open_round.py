@@ -59,6 +59,11 @@ class OpenRound:
 
     def build_proposal(self, quantize: Quantize) -> RoundProposal:
         version, applied_token_count = self.parent.version, self.parent.total_token_count
+        groups = tuple(self.groups.values())
+        mean_version = sum(group.version_sum for group in groups) / sum(
+            group.update_count for group in groups
+        )
+        staleness = version.number - mean_version
         step = apply_adam(
             self._settings,
             version.weights,
@@ -66,6 +71,7 @@ class OpenRound:
             self._gradient_sum,
             self._token_count,
             applied_token_count,
+            staleness,
         )
         phone_canonical = quantize(step.weights, version.phone_canonical)
         return RoundProposal(
@@ -75,8 +81,9 @@ class OpenRound:
                 optimizer=step.state,
                 total_token_count=applied_token_count + self._token_count,
             ),
-            groups=tuple(self.groups.values()),
+            groups=groups,
             gradient_sum=self._gradient_sum,
             learning_rate=step.learning_rate,
             gradient_norm=step.gradient_norm,
+            mean_staleness=staleness,
         )

@@ -9,11 +9,13 @@ from splittune.config.training import TrainingSettings
 from splittune.store.records import OptimizerState
 
 FIRST_MOMENT_DECAY = 0.7
-SECOND_MOMENT_DECAY = 0.99
+SECOND_MOMENT_DECAY = 0.9
 EPSILON = 1e-8
 WARM_UP_FRACTION = 0.1
 UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
+MAX_UNDAMPED_STALENESS = 2.5
+"""In rounds. Past it the learning rate falls in proportion, or Adam would diverge (journal/staleness.md)."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,7 +36,9 @@ def clip_gradient(gradient: np.ndarray, max_norm: float) -> np.ndarray:
     return gradient * (max_norm / norm) if max_norm < norm < math.inf else gradient
 
 
-def compute_learning_rate(settings: TrainingSettings, applied_token_count: int, token_count: int) -> float:
+def compute_learning_rate(
+    settings: TrainingSettings, applied_token_count: int, token_count: int, staleness: float
+) -> float:
     """Return the learning rate of a round of `token_count` tokens that follows `applied_token_count` tokens.
 
     The rate rises linearly, then falls linearly to a floor, where it stays if the plan is exceeded.
@@ -47,8 +51,9 @@ def compute_learning_rate(settings: TrainingSettings, applied_token_count: int, 
         decay = max(1 - applied_token_count / settings.planned_token_count, MIN_LEARNING_RATE_FRACTION)
     warm_up = min((applied_token_count + token_count) / warm_up_token_count, 1.0)
     fullness = token_count / round_token_count
+    damping = MAX_UNDAMPED_STALENESS / max(staleness, MAX_UNDAMPED_STALENESS)
     # Many small rounds move as far as one full round. An oversized round gains only by its lower noise.
-    return settings.learning_rate * warm_up * decay * min(fullness, math.sqrt(fullness))
+    return settings.learning_rate * warm_up * decay * damping * min(fullness, math.sqrt(fullness))
 
 
 def apply_adam(
@@ -58,9 +63,11 @@ def apply_adam(
     gradient_sum: np.ndarray,
     token_count: int,
     applied_token_count: int,
+    staleness: float = 0.0,
 ) -> OptimizerStep:
     """Apply the mean gradient of `token_count` tokens. The arguments are not modified.
 
+    `staleness` is the mean number of rounds since the version on which the gradients were computed.
     The moments decay per token, not per round, so a round of a few tokens has little influence on them.
     """
     mean_gradient = (gradient_sum / token_count).astype(np.float32)
@@ -71,7 +78,7 @@ def apply_adam(
     second_moment = state.second_moment + (1 - SECOND_MOMENT_DECAY**fullness) * (
         gradient**2 - state.second_moment
     )
-    learning_rate = compute_learning_rate(settings, applied_token_count, token_count)
+    learning_rate = compute_learning_rate(settings, applied_token_count, token_count, staleness)
     denominator = np.sqrt(second_moment / (1 - SECOND_MOMENT_DECAY**step_count)) + EPSILON
     return OptimizerStep(
         weights=weights - learning_rate / (1 - FIRST_MOMENT_DECAY**step_count) * first_moment / denominator,

@@ -13,7 +13,7 @@ import psycopg
 import sqlalchemy as sa
 from sqlalchemy.dialects import postgresql
 
-from splittune.config.store import SQLALCHEMY_POSTGRESQL_PREFIX, StoreSettings
+from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.store.database import POOL_SIZE, Access, Database
 
@@ -62,13 +62,10 @@ class _SocketDeadline(contextlib.ExitStack):
 
 
 def parse_url(url: str) -> dict[str, Any]:
-    """Return the libpq connection parameters of a libpq or SQLAlchemy URL."""
+    """Return the libpq connection parameters of a URL."""
     try:
-        if url.startswith(SQLALCHEMY_POSTGRESQL_PREFIX):
-            parsed_url = sa.make_url(url)
-            return dict(parsed_url.get_dialect()().create_connect_args(parsed_url)[1])
         return psycopg.conninfo.conninfo_to_dict(url)
-    except (psycopg.ProgrammingError, sa.exc.ArgumentError, ValueError):
+    except psycopg.ProgrammingError:
         # The parser's message may quote the password.
         raise ConfigurationError("the store url is not a valid PostgreSQL connection URL") from None
 

@@ -155,6 +155,7 @@ class RoundProposal:
     gradient_sum: np.ndarray
     learning_rate: float
     gradient_norm: float
+    mean_staleness: float
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -74,8 +74,7 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         else None,
         learning_rate=proposal.learning_rate,
         gradient_norm=proposal.gradient_norm,
-        mean_staleness=parent.number
-        - sum(group.version_sum for group in proposal.groups) / counts["update_count"],
+        mean_staleness=proposal.mean_staleness,
         sketch=compute_sketch(proposal.gradient_sum, transaction.run_id),
         group_ids=group_ids,
         **counts,

@@ -1,0 +1,29 @@
+import pytest
+
+from splittune.config.training import MIN_SERIAL_STEP_COUNT, NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.server.optimizer import MAX_UNDAMPED_STALENESS
+
+
+@pytest.mark.parametrize("active_phone_limit", [1, 8, 200, 5000])
+@pytest.mark.parametrize("planned_token_count", [10**6, 10**7, 10**9])
+def test_default_rounds_are_many_and_fit_the_limits(planned_token_count, active_phone_limit):
+    settings = TrainingSettings(
+        planned_token_count=planned_token_count, active_phone_limit=active_phone_limit
+    )
+    round_token_count = settings.resolved_round_token_count
+    in_flight_token_count = min(
+        settings.max_in_flight_token_count, active_phone_limit * NOMINAL_STEP_TOKEN_COUNT
+    )
+    assert planned_token_count / round_token_count >= MIN_SERIAL_STEP_COUNT
+    assert in_flight_token_count / round_token_count <= MAX_UNDAMPED_STALENESS
+    # Otherwise shards would stop admitting before a round could fill.
+    assert settings.max_unclaimed_token_count > round_token_count + settings.max_in_flight_token_count
+
+
+def test_target_fleet_has_a_step_in_flight_on_every_active_phone():
+    settings = TrainingSettings(planned_token_count=20_000_000 * 14 * 3, active_phone_limit=5000)
+    assert settings.max_in_flight_token_count >= 5000 * NOMINAL_STEP_TOKEN_COUNT
+
+
+def test_tiny_plan_has_a_round_for_each_step():
+    assert TrainingSettings(planned_token_count=10_000).resolved_round_token_count < NOMINAL_STEP_TOKEN_COUNT
