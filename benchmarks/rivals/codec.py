@@ -4,8 +4,7 @@ Rivals get splittune's framing, shared BOS row and compressed adapters, so that 
 """
 
 import io
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import torch
 
@@ -22,8 +21,6 @@ class Rival:
     family: str
     schemes: tuple[Scheme, Scheme, Scheme, Scheme]
     """In `TensorKind` order."""
-    adapter_arguments: Mapping[str, float] = field(default_factory=dict)
-    """For `LatticeAdapterCodec`."""
 
 
 class RivalStepCoder(FourTensorCoder):
@@ -70,5 +67,5 @@ class RivalCodec:
 
 def create_rival_codec(rival: Rival, settings: object, spec: ModelSpec, *unused: object) -> RivalCodec:
     """After `rival`, the arguments are those of `factory.create_codec`."""
-    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, **rival.adapter_arguments)
+    adapters = LatticeAdapterCodec(spec.phone_layout.shapes)
     return RivalCodec(rival, spec.hidden_size, adapters)

@@ -65,13 +65,3 @@ RIVALS = {
     "frozen-16": _build_frozen(16, 16, 16),
     "frozen-6-9-3": _build_frozen(6, 9, 3),
 }
-
-ADAPTER_ABLATIONS = {
-    f"adapters-{noise_ratio}-{weight_error}": Rival(
-        "adapters only",
-        (PerToken(16),) * 4,
-        {"gradient_noise_ratio": noise_ratio, "weight_error": weight_error},
-    )
-    for noise_ratio, weight_error in [(0.15, 0.1), (0.5, 0.01), (2, 0.01), (0.01, 0.2), (0.01, 0.4)]
-}
-"""16-bit tensors with compressed adapters."""

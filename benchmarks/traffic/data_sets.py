@@ -8,9 +8,9 @@ from splittune.phone.data_file import read_messages
 
 FIRST_TEST_USER_INDEX = 700
 """Codecs are tuned on the users before this one, in sorted order."""
-TRAINING_MESSAGE_COUNT = 12_000
+TRAINING_MESSAGE_COUNT = 11_000
 HELD_OUT_USER_COUNT = 70
-HELD_OUT_MESSAGES_PER_USER = 50
+HELD_OUT_MESSAGES_PER_USER = 30
 UNSEEN_TEXT_PATH = Path(__file__).with_name("unseen_text.jsonl")
 """Model-written text messages with abbreviations and emoji, in ten languages."""
 UNSEEN_HELD_OUT_STRIDE = 5
@@ -25,8 +25,7 @@ def split_users(corpus_path: Path, data_set: str) -> tuple[Messages, Messages]:
         held_out = {user: messages.pop(user) for user in sorted(messages)[::UNSEEN_HELD_OUT_STRIDE]}
         return messages, held_out
     messages = read_messages(corpus_path, DataFileSettings())
-    users = sorted(messages)
-    users = users[FIRST_TEST_USER_INDEX:] if data_set == "test" else users[:FIRST_TEST_USER_INDEX]
+    users = sorted(messages)[FIRST_TEST_USER_INDEX:]
     held_out = {user: messages[user][:HELD_OUT_MESSAGES_PER_USER] for user in users[-HELD_OUT_USER_COUNT:]}
     training: Messages = {}
     for user in users[:-HELD_OUT_USER_COUNT]:

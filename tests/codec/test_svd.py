@@ -29,6 +29,7 @@ class Batch:
             CodecSettings(name="svd", error_bound=error_bound, svd=svd), hidden_size, LORA_RANK, 1
         )
         self.layout, self.error_bound, self.reference = layout, error_bound, Reference()
+        self.random_generator = np.random.default_rng(0)
 
     def open_step(self, reference=None):
         return self.codec.open_step(
@@ -36,7 +37,7 @@ class Batch:
                 layout=self.layout,
                 reference=reference or self.reference,
                 epoch_index=0,
-                random_generator=np.random.default_rng(0),
+                random_generator=self.random_generator,
             )
         )
 
@@ -146,3 +147,15 @@ def test_stale_reference_and_corrupted_payloads_are_refused():
 def test_invalid_settings_are_refused(arguments):
     with pytest.raises(ConfigurationError):
         CodecSettings(**arguments)
+
+
+@pytest.mark.parametrize("kind", [TensorKind.HEAD_GRADIENT, TensorKind.CUT_GRADIENT])
+def test_gradient_is_unbiased_although_its_change_is_within_the_bound(kind):
+    random_generator = np.random.default_rng(0)
+    batch = Batch(BatchLayout((4, 12)), 32, error_bound=0.3)
+    tensor = draw_normal(random_generator, 17, 32)
+    batch.visit(tensor)
+    tensor += 0.1 * draw_normal(random_generator, 17, 32)
+    frames = [batch.open_step().encode(kind, tensor) for _ in range(200)]
+    errors = torch.stack([batch.open_step().decode(kind, frame) - tensor for frame in frames])
+    assert errors.mean(dim=0).square().sum() < 1.3 * errors.square().sum(dim=(1, 2)).mean() / len(frames)

@@ -4,8 +4,8 @@ import functools
 import os
 
 from benchmarks.rivals.codec import create_rival_codec
-from benchmarks.rivals.configurations import ADAPTER_ABLATIONS, RIVALS
+from benchmarks.rivals.configurations import RIVALS
 from splittune.codec import factory
 
-rival = (RIVALS | ADAPTER_ABLATIONS)[os.environ["BENCHMARK_RIVAL"]]
+rival = RIVALS[os.environ["BENCHMARK_RIVAL"]]
 factory.create_codec = functools.partial(create_rival_codec, rival)

@@ -15,12 +15,12 @@ MIN_ERROR_BOUND = 0.001
 class SvdSettings:
     """Largest relative error of a sample in each tensor under the `svd` codec."""
 
-    activation_error_bound: float = 0.05
+    activation_error_bound: float = 0.03
     """For the cut activation. `CodecSettings.error_bound` applies instead where it is smaller."""
-    hidden_error_bound: float = 0.004
+    hidden_error_bound: float = 0.01
     """For the final hidden state. A few huge dimensions dominate its norm, so the bound must be tight."""
-    gradient_error_bound: float = 0.1
-    """For the head gradient and the cut gradient. Truncation biases them, which training does not average."""
+    gradient_error_bound: float = 0.3
+    """For the head gradient and the cut gradient. Their error is unbiased, so it can be large."""
 
     def __post_init__(self) -> None:
         names = ("activation_error_bound", "hidden_error_bound", "gradient_error_bound")
