@@ -3,29 +3,12 @@
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
-from benchmarks.rivals.configurations import ADAPTER_ABLATIONS, RIVALS
+from benchmarks.rivals.configurations import RIVALS
 
 MODELS = {"distilgpt2": "distilbert/distilgpt2", "smollm2": "HuggingFaceTB/SmolLM2-135M"}
 SAMPLE_FORMS = ("packed", "single")
 SEEDS = (0, 1, 2)
 EPOCH_COUNT = 5
-SVD_ABLATIONS = {
-    f"svd-{activation}-{hidden}-{gradient}": {
-        "codec.name": "svd",
-        "codec.svd.activation_error_bound": activation,
-        "codec.svd.hidden_error_bound": hidden,
-        "codec.svd.gradient_error_bound": gradient,
-    }
-    for activation, hidden, gradient in [
-        (0.05, 0.01, 0.1),
-        (0.05, 0.01, 0.2),
-        (0.05, 0.01, 0.4),
-        (0.02, 0.01, 0.2),
-        (0.02, 0.004, 0.2),
-        (0.02, 0.004, 0.4),
-        (0.01, 0.004, 0.1),
-    ]
-}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,7 +28,7 @@ class Run:
 
     @property
     def is_rival(self) -> bool:
-        return self.codec in RIVALS | ADAPTER_ABLATIONS
+        return self.codec in RIVALS
 
     @property
     def settings(self) -> dict[str, object]:
@@ -55,10 +38,9 @@ class Run:
             "model.name": MODELS[self.model],
             "samples.pack": self.samples == "packed",
             "seed": self.seed,
+            "compute.threads_per_step": 1,
             "training.epochs": EPOCH_COUNT,
-            **(
-                rival_settings if self.is_rival else SVD_ABLATIONS.get(self.codec, {"codec.name": self.codec})
-            ),
+            **(rival_settings if self.is_rival else {"codec.name": self.codec}),
             **self.overrides,
         }
 
@@ -81,5 +63,3 @@ def list_runs() -> Iterator[Run]:
                     yield Run(
                         scenario=f"epochs-{epoch_count}", codec=codec, overrides=overrides, **distilgpt2
                     )
-            for codec in ("none", *ADAPTER_ABLATIONS, *SVD_ABLATIONS):
-                yield Run(scenario="tuning", codec=codec, data_set="tuning", **distilgpt2)
