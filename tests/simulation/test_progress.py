@@ -55,9 +55,9 @@ def test_progress_sums_counters_across_a_restart_and_ignores_the_start_up_time(t
 
     assert [report.remaining_seconds for report in reports] == [None, None, 90]
     console = Console(file=io.StringIO(), width=100)
-    live = Live(console=console)
+    live = Live(console=console, auto_refresh=False)
     LiveObserver(live).report_training(reports[-1])
-    console.print(live.renderable)
+    live.stop()
     rows = [" ".join(line.split()) for line in console.file.getvalue().splitlines()]
     assert rows[1:] == [
         "Tokens 100 of 1,000 at 10/s",

@@ -91,6 +91,8 @@ class LiveObserver(ProgressObserver):
         display.add_row(heading)
         display.add_row(rows)
         self._live.update(display)
+        # Not earlier, because the download of a model draws progress bars of its own.
+        self._live.start()
 
 
 @contextlib.contextmanager
@@ -99,10 +101,11 @@ def open_progress_display() -> Iterator[ProgressObserver]:
     if not console.is_interactive:
         yield LogObserver()
         return
-    with Live(console=console, refresh_per_second=8, transient=True, redirect_stdout=False) as live:
-        observer = LiveObserver(live)
-        observer.report_task("Loading", 0.0)
-        yield observer
+    live = Live(console=console, refresh_per_second=8, transient=True, redirect_stdout=False)
+    try:
+        yield LiveObserver(live)
+    finally:
+        live.stop()
 
 
 def describe_summary(summary: Summary) -> dict[str, str]:

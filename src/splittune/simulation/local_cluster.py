@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from splittune.errors import SplittuneError
@@ -20,13 +20,28 @@ MAX_RESTARTS = 5
 STOP_TIMEOUT_SECONDS = 15.0
 
 
+@contextlib.contextmanager
+def reserve_shard_urls(shard_count: int) -> Iterator[list[str]]:
+    """Yield loopback URLs on free ports, which Linux assigns to no other socket until the context ends.
+
+    A socket that is bound but does not listen reserves its port, and still lets the shard listen on it.
+    """
+    with contextlib.ExitStack() as stack:
+        urls = []
+        for _ in range(shard_count):
+            reservation = stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((LOOPBACK_HOST, 0))
+            urls.append(f"https://{LOOPBACK_HOST}:{reservation.getsockname()[1]}")
+        if sys.platform != "linux":
+            stack.close()
+        yield urls
+
+
 def allocate_shard_urls(shard_count: int) -> list[str]:
     """Return loopback URLs on ports that are free now."""
-    with contextlib.ExitStack() as stack:
-        listeners = [
-            stack.enter_context(socket.create_server((LOOPBACK_HOST, 0))) for _ in range(shard_count)
-        ]
-        return [f"https://{LOOPBACK_HOST}:{listener.getsockname()[1]}" for listener in listeners]
+    with reserve_shard_urls(shard_count) as urls:
+        return urls
 
 
 class LocalCluster:

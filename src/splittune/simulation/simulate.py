@@ -18,7 +18,7 @@ from splittune.report.held_out import HELD_OUT_FILE_NAME, write_messages
 from splittune.report.results import write_report
 from splittune.report.summary import Summary
 from splittune.server.run_directory import RunDirectory
-from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, allocate_shard_urls
+from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
 from splittune.simulation.preparation import divide_cores, open_run, plan_training
 from splittune.simulation.progress import ProgressObserver, ProgressTracker
@@ -57,8 +57,7 @@ def simulate(
 
     # For the calibration of the codec.
     torch.set_num_threads(count_usable_cores())
-    with lock_directory(output_directory):
-        shard_urls = allocate_shard_urls(settings.cluster.shards)
+    with lock_directory(output_directory), reserve_shard_urls(settings.cluster.shards) as shard_urls:
         run = open_run(
             output_directory,
             settings,
