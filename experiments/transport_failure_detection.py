@@ -15,11 +15,12 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 
 from splittune.errors import ShardUnreachableError
-from splittune.phone import transport
+from splittune.phone import client, transport
 from splittune.server.certificates import create_authority, create_server_context, issue_server_certificate
 
 PHONE_ADDRESS, SHARD_ADDRESS = "10.0.0.1", "10.0.0.2"
@@ -86,18 +87,33 @@ def run_trial(context, seed, body_bytes, delay_seconds, loss, partition_seconds)
     start_thread(relay_packets, phone_device, shard_device, 0.75, loss, partitioned, Random(f"up{seed}"))
     start_thread(relay_packets, shard_device, phone_device, 1.6, loss, partitioned, Random(f"down{seed}"))
     client_context = transport.create_client_context(AUTHORITY[0])
-    connection = transport.Connection(f"https://{SHARD_ADDRESS}", client_context, transport.Link(), 10)
+    link = transport.Link()
+
+    def post(delay_seconds, body_bytes, timeout_seconds, is_alive=None):
+        url = f"https://{SHARD_ADDRESS}"
+        with closing(
+            transport.Connection(url, client_context, link, client.CONNECT_TIMEOUT_SECONDS)
+        ) as connection:
+            connection.post(
+                f"/{delay_seconds}",
+                bytes(body_bytes),
+                authorization="",
+                timeout_seconds=timeout_seconds,
+                max_reply_bytes=10**7,
+                is_alive=is_alive,
+            )
+
+    def probe_shard():
+        with suppress(ShardUnreachableError):
+            post(0, 0, client.PROBE_TIMEOUT_SECONDS)
+            return True
+        return False
+
     if partition_seconds:
         threading.Timer(partition_seconds, partitioned.set).start()
     start = time.monotonic() + partition_seconds
     try:
-        connection.post(
-            f"/{delay_seconds}",
-            bytes(body_bytes),
-            authorization="",
-            timeout_seconds=45,
-            max_reply_bytes=10**7,
-        )
+        post(delay_seconds, body_bytes, 60, probe_shard)
     except ShardUnreachableError:
         return True, time.monotonic() - start
     return False, time.monotonic() - start
@@ -115,6 +131,8 @@ def main():
         "reply after 30 s, 2% loss": (1000, 30, 0.02, 0),
         "reply after 30 s, 5% loss": (1000, 30, 0.05, 0),
         "1 MB each way, no loss": (1_000_000, 0, 0.0, 0),
+        "600 kB each way, no loss": (600_000, 0, 0.0, 0),
+        "250 kB each way, no loss": (250_000, 0, 0.0, 0),
         "250 kB each way, 2% loss": (250_000, 0, 0.02, 0),
         "250 kB each way, 5% loss": (250_000, 0, 0.05, 0),
     }

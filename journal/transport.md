@@ -57,6 +57,17 @@ Wrong guess: that `TCP_USER_TIMEOUT` gives 5 s in every state. During an upload 
 that the timer starts at the first retransmission, which the full buffer delays; that was not confirmed. Three lost
 probes in a row are a false alarm: at 5% loss each way, about 1% of 30 s waits (calculated), at the cost of one repeated step.
 
+That table predates the probe in the script. With `is_alive` as the phone uses it, failures in the 70 trials without a
+partition (the rows above, and 250 and 600 kB without loss):
+
+| Silence before a probe, and its timeout | BBR | CUBIC | Partition during an upload is detected after |
+| --- | --- | --- | --- |
+| 3 s and 4 s | 1 | 1 | 5.7 to 6.1 s |
+| 2 s and 3 s | 5 | 1 | 4.7 to 5.2 s |
+
+Wrong guess: that the phone's own upload would fill the 2 s buffer and make every probe fail. With 3 s and 4 s, false
+alarms came only at 5% loss. A false alarm moves the phone to another shard and costs it its references.
+
 ## Link throttle
 The throttle sleeps in the client, so it needs no privileges and gives each of thousands of phones its own link. It models
 neither loss nor slow start, and the shard sees its reply accepted at once by the phone's socket buffer. The round trip
