@@ -115,8 +115,7 @@ class HistoryWriter:
 
     def __init__(self, path: Path, link: Link) -> None:
         self._file = path.open("ab", buffering=0)
-        # Terminates a line that a crash left incomplete.
-        self._file.write(b"\n")
+        self._is_line_complete = False
         self._link = link
         self._recorded_bytes = (link.uplink_bytes, link.downlink_bytes)
         self._lock = threading.Lock()
@@ -129,7 +128,13 @@ class HistoryWriter:
             event.uplink_bytes = total_bytes[0] - self._recorded_bytes[0]
             event.downlink_bytes = total_bytes[1] - self._recorded_bytes[1]
             self._recorded_bytes = total_bytes
-            self._file.write(msgspec.json.encode(event) + b"\n")
+            # The first newline terminates a line that a crash or a failed write left incomplete.
+            line = (b"" if self._is_line_complete else b"\n") + msgspec.json.encode(event) + b"\n"
+            try:
+                self._is_line_complete = self._file.write(line) == len(line)
+            except OSError:
+                # Full storage must not stop training. The event is lost.
+                self._is_line_complete = False
 
     def close(self) -> None:
         self._file.close()
