@@ -3,9 +3,9 @@
     python benchmarks/in_process.py --data train.jsonl --eval-data held_out.jsonl --pack --workers 8 \\
         --set codec.name=calibrated --set training.epochs=5
 
-Each user is a phone, and active phones take turns. A step sees the adapters of the moment of its admission
-and is aggregated in admission order, so the result does not depend on `--workers`. HTTP, TLS and audits are
-not counted. The output is a JSON object.
+Each user is a phone. Phones are paced if all are active, and otherwise take turns. A step sees the adapters
+of the moment of its admission and is aggregated in admission order, so the result does not depend on
+`--workers`. HTTP, TLS and audits are not counted. The output is a JSON object.
 """
 
 import argparse
@@ -56,7 +56,8 @@ class Step:
 @dataclass(frozen=True)
 class StepResult:
     gradient: np.ndarray
-    reference: Reference
+    references: tuple[Reference, ...]
+    """The phone's and the shard's."""
     byte_counts: dict[str, int]
     activation_error: float
     codec_seconds: float
@@ -64,7 +65,7 @@ class StepResult:
 
 
 class StepRunner:
-    """Both sides of a step. They share one reference; the phone ignores its `derived` part."""
+    """Both sides of a step."""
 
     def __init__(self, spec: ModelSpec, codec: Codec) -> None:
         self.codec = codec
@@ -74,14 +75,14 @@ class StepRunner:
     def run_step(
         self,
         batch: TokenBatch,
-        context: StepContext,
+        contexts: list[StepContext],
         canonical: bytes,
         held_canonical: bytes | None,
         shard_adapters: np.ndarray,
     ) -> StepResult:
         start_time, byte_counts, codec_seconds = time.process_time(), {}, 0.0
         adapters, head = self.codec.adapters, self.phone.head
-        phone_coder, shard_coder = self.codec.open_step(context), self.codec.open_step(context)
+        phone_coder, shard_coder = coders = [self.codec.open_step(context) for context in contexts]
 
         def call_timed(function: Callable, *arguments: Any, sign: int = 1) -> Any:
             nonlocal codec_seconds
@@ -116,13 +117,15 @@ class StepRunner:
         cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
         frame = encode_frame(shard_coder, TensorKind.CUT_GRADIENT, cut_gradient)
         phone_gradient = phone_pass.backward(call_timed(phone_coder.decode, TensorKind.CUT_GRADIENT, frame))
-        frame = call_timed(adapters.encode_gradient, phone_gradient, context.random_generator)
+        frame = call_timed(adapters.encode_gradient, phone_gradient, contexts[0].random_generator)
         byte_counts["adapter_gradient"] = len(frame)
         gradient = torch.cat([call_timed(adapters.decode_gradient, frame), shard_gradient]).numpy()
-        link = shard_coder.build_link()
-        reference = context.reference if link is None else extend_reference(context.reference, *link)
+        references = tuple(
+            extend_reference(context.reference, *link) if (link := coder.build_link()) else context.reference
+            for context, coder in zip(contexts, coders, strict=True)
+        )
         total_seconds, error = time.process_time() - start_time, phone_coder.max_activation_error
-        return StepResult(gradient, reference, byte_counts, error, codec_seconds, total_seconds)
+        return StepResult(gradient, references, byte_counts, error, codec_seconds, total_seconds)
 
 
 _runner: StepRunner
@@ -157,6 +160,16 @@ def schedule_steps(phones: list[list[TokenBatch]], training: TrainingSettings, s
         )
         for phone_index, batches in random_generator.sample(list(enumerate(phones)), len(phones))
     )
+    if len(waiting) == training.active_phone_limit:
+        # As under `pace_phones`, each phone's steps are spread evenly over the run.
+        offsets = [random_generator.random() for _ in waiting]
+        positions = {
+            step: (index + offset) / len(steps)
+            for steps, offset in zip(waiting, offsets, strict=True)
+            for index, step in enumerate(steps)
+        }
+        yield from sorted(positions, key=positions.__getitem__)
+        return
     active = collections.deque(waiting.popleft() for _ in range(training.active_phone_limit))
     while active:
         steps = active.popleft()
@@ -175,7 +188,7 @@ def train_adapters(
     state = OptimizerState(first_moment=0 * weights, second_moment=0 * weights, step_count=0)
     canonical = adapters.quantize(torch.from_numpy(weights[:phone_value_count]), None)
     held_canonicals: dict[int, bytes] = {}
-    references: dict[tuple[int, int], Reference] = collections.defaultdict(Reference)
+    references: dict[tuple[int, int], tuple[Reference, ...]] = {}
     in_flight: dict[tuple[int, int], tuple[Step, int, Future[StepResult]]] = {}
     gradient_sum, round_token_count, applied_token_count = 0 * weights, 0, 0
     byte_counts: dict[str, list[int]] = collections.defaultdict(lambda: [0] * training.epochs)
@@ -191,7 +204,7 @@ def train_adapters(
             oldest_key = next(iter(in_flight))
             oldest_step, token_count, future = in_flight.pop(oldest_key)
             result = future.result()
-            references[oldest_key] = result.reference
+            references[oldest_key] = result.references
             for name, byte_count in result.byte_counts.items():
                 byte_counts[name][oldest_step.epoch_index] += byte_count
             totals["max_activation_error"] = max(totals["max_activation_error"], result.activation_error)
@@ -208,15 +221,18 @@ def train_adapters(
                 applied_token_count += round_token_count
                 gradient_sum, round_token_count = 0 * weights, 0
         if step and key and batch:
-            context = StepContext(
-                layout=batch.layout,
-                reference=references[key],
-                epoch_index=step.epoch_index,
-                random_generator=np.random.default_rng([seed, step_index]),
-            )
+            contexts = [
+                StepContext(
+                    layout=batch.layout,
+                    reference=reference,
+                    epoch_index=step.epoch_index,
+                    random_generator=np.random.default_rng([seed, step_index, side]),
+                )
+                for side, reference in enumerate(references.get(key, (Reference(), Reference())))
+            ]
             held_canonical = held_canonicals.get(step.phone_index)
             future = pool.submit(
-                _run_step, batch, context, canonical, held_canonical, weights[phone_value_count:]
+                _run_step, batch, contexts, canonical, held_canonical, weights[phone_value_count:]
             )
             in_flight[key] = step, batch.layout.token_count, future
             held_canonicals[step.phone_index] = canonical
@@ -226,7 +242,9 @@ def train_adapters(
         "total_bytes": sum(map(sum, byte_counts.values())),
         "bytes_by_epoch": dict(byte_counts),
         "values_per_tensor": value_count,
-        "reference_bytes": sum(sum(map(len, item.links)) + len(item.derived) for item in references.values()),
+        "shard_reference_bytes": sum(
+            sum(map(len, reference.links)) + len(reference.derived) for _, reference in references.values()
+        ),
     }
 
 

@@ -4,28 +4,32 @@ import numpy as np
 import torch
 
 from splittune.codec.calibrated.matrix_code import encode_matrix
-from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, Payload, add_layer
-from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_row_energies
+from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum, Payload
+from splittune.codec.calibrated.row_rotations import rotate_rows
+from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_mean_energy, compute_row_energies
 from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
 
+UB = True
 BOUND_MARGIN = 0.995
 """Leaves room for a decoder whose processor rounds differently."""
 _MIN_RELATIVE_ERROR = 1e-5
 """An allowed error below this fraction of the largest row is within the rounding error of float32."""
-_FIRST_LAYER_BOUND_FRACTION = 0.8
-"""Share of a sample's allowed squared error at which the first layer aims, so that few samples need more."""
 _CORRECTION_FRACTION = 0.88
-_MAX_RANK = 48
-_MIN_COMPONENT_ENERGY_RATIO = 1.6
+"""Share of a sample's allowed squared error at which the first correcting layer aims."""
+_MAX_RANK = 32
+_MIN_COMPONENT_ENERGY_RATIO = 3.0
 """A component is kept if its energy is this many times the largest that white noise would have."""
-_SCALAR_STEP_VARIANCE = 12
-_MIN_DENSE_NOISE_RATIO = 1.1
+_SCALAR_STEP_VARIANCE = 16
+"""The squared step of the low-rank factors, over the noise target."""
+_MIN_LOW_RANK_NOISE_RATIO = 1.0
+_MIN_DENSE_NOISE_RATIO = 1.2
 """A dense layer that would remove less noise than this ratio is not worth its side information."""
-_MAX_RESIDUAL_ENERGY_RATIO = 0.7
+_MAX_REMAINDER_ENERGY_RATIO = 0.5
+"""A keyframe replaces a residual whose dense part holds more than this share of the tensor's energy."""
 
 
 class ActivationEncoder:
-    """Encodes one visit. `coefficients` is always what the decoder will hold."""
+    """Encodes one visit. `_sum` is always what the decoder will hold."""
 
     def __init__(
         self,
@@ -38,7 +42,7 @@ class ActivationEncoder:
         self._tensor = tensor
         self._random_generator = random_generator
         self._target = coder.basis.analyze(tensor)
-        self._coefficients = np.zeros_like(self._target)
+        self._sum = coder.sum_layers([])
         self._layers: list[Layer] = []
         self._value_counts = coder.segment_row_counts * coder.shape[1]
 
@@ -51,25 +55,30 @@ class ActivationEncoder:
 
     def encode_keyframe(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
         """Return the payload and the tensor that it decodes to."""
-        self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
+        self._sum, self._layers = self._coder.sum_layers([]), []
+        self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded, is_unbiased=UB)
         return self._enforce_bound()
 
-    def accept_reference(self, coefficients: np.ndarray) -> bool:
-        """Continue from a reference's `coefficients`, unless a keyframe would be cheaper."""
-        residual_energy = compute_row_energies(self._target - coefficients).sum()
-        if not residual_energy < _MAX_RESIDUAL_ENERGY_RATIO * compute_row_energies(self._target).sum():
-            return False
-        self._coefficients = coefficients
-        return True
-
-    def encode_residual(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
-        """Like `encode_keyframe`, after `accept_reference`. A close reference needs no layer."""
+    def encode_residual(self, reference: LayerSum, noise_variance: float) -> tuple[Payload, torch.Tensor] | None:
+        """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer."""
+        self._sum, self._layers = reference, []
         noise_variances = self._limit_noise(noise_variance)
-        if self._measure_noise_ratio(noise_variances) > 1:
+        if self._measure_noise_ratio(noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
             if self._measure_noise_ratio(noise_variances) > _MIN_DENSE_NOISE_RATIO:
+                remainder_energy = compute_mean_energy(self._target - self._sum.coefficients)
+                if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * compute_mean_energy(self._target):
+                    return None
                 self._add_dense_layer(noise_variances, self._is_coded)
         return self._enforce_bound()
+
+    def get_error(self) -> np.ndarray:
+        """Return the coefficients' error after an `encode_` method."""
+        return self._target - self._sum.coefficients
+
+    def tolerate_error(self, error: np.ndarray) -> None:
+        """Leave `error` out of the noise target. It still counts towards the error bound."""
+        self._target -= error
 
     def _sum_segments(self, row_values: np.ndarray) -> np.ndarray:
         row_counts = self._coder.segment_row_counts
@@ -79,11 +88,11 @@ class ActivationEncoder:
         """Return each segment's target: `noise_variance`, or less if white noise would break the bound."""
         row_error_per_variance = self._coder.basis.axis_energy
         allowed = self._allowed_errors / (self._coder.segment_row_counts * row_error_per_variance)
-        return np.minimum(noise_variance, _FIRST_LAYER_BOUND_FRACTION * allowed)
+        return np.minimum(noise_variance, allowed)
 
     def _measure_noise_variances(self) -> np.ndarray:
         return (
-            self._sum_segments(compute_row_energies(self._target - self._coefficients)) / self._value_counts
+            self._sum_segments(compute_row_energies(self._target - self._sum.coefficients)) / self._value_counts
         )
 
     def _measure_noise_ratio(self, noise_variances: np.ndarray) -> float:
@@ -92,20 +101,27 @@ class ActivationEncoder:
 
     def _append_layer(self, layer: Layer) -> None:
         self._layers.append(layer)
-        add_layer(self._coefficients, layer, self._coder.segment_row_counts)
+        self._sum.add(layer)
 
-    def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray) -> None:
-        levels, matrix = self._coder.scale_rows(
-            self._target - self._coefficients, noise_variances, is_covered
-        )
-        code = encode_matrix(matrix, self._random_generator, is_unbiased=False, rotates_rows=True)
-        self._append_layer(Layer(is_covered, levels, code))
+    def _prepare_residual(
+        self, noise_variances: np.ndarray, is_covered: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray, bool]:
+        """Return the scale levels, the matrix to code, and whether it is in the keyframe's rotated rows."""
+        residual = self._target - self._sum.coefficients
+        levels, matrix = self._coder.scale_rows(residual, noise_variances, is_covered)
+        if self._sum.rotations is None or not is_covered.all():
+            return levels, matrix, False
+        rotate_rows(matrix, self._sum.rotations, False)
+        return levels, matrix, True
+
+    def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray, is_unbiased: bool = False) -> None:
+        levels, matrix, is_rotated = self._prepare_residual(noise_variances, is_covered)
+        code = encode_matrix(matrix, self._random_generator, is_unbiased=is_unbiased, rotates_rows=True)
+        self._append_layer(Layer(is_covered, levels, code, is_rotated))
 
     def _add_low_rank_layer(self, noise_variances: np.ndarray) -> None:
         """Add the truncated SVD of the stacked residual, with the components that stand out of its noise."""
-        levels, matrix = self._coder.scale_rows(
-            self._target - self._coefficients, _SCALAR_STEP_VARIANCE * noise_variances, self._is_coded
-        )
+        levels, matrix, is_rotated = self._prepare_residual(_SCALAR_STEP_VARIANCE * noise_variances, self._is_coded)
         residual = torch.from_numpy(matrix)
         svd = compute_truncated_svd(residual, min(_MAX_RANK, min(matrix.shape) // 8 + 1))
         energies = svd.singular_values.double().square()
@@ -113,12 +129,12 @@ class ActivationEncoder:
         noise_edge = max(bulk_variance, 1 / _SCALAR_STEP_VARIANCE) * np.sqrt(matrix.shape).sum() ** 2
         rank = int((energies > _MIN_COMPONENT_ENERGY_RATIO * noise_edge).sum())
         if rank:
-            self._append_layer(Layer(self._is_coded, levels, quantize_factors(residual, svd, rank)))
+            self._append_layer(Layer(self._is_coded, levels, quantize_factors(residual, svd, rank), is_rotated))
 
     def _enforce_bound(self) -> tuple[Payload, torch.Tensor]:
         fraction = 1.0
         while True:
-            decoded = self._coder.basis.synthesize(self._coefficients)
+            decoded = self._coder.basis.synthesize(self._sum.coefficients)
             errors = self._sum_segments(compute_row_energies(decoded - self._tensor))
             is_violated = self._is_coded & ~(errors <= self._allowed_errors)
             if not is_violated.any() or len(self._layers) == MAX_LAYER_COUNT:

@@ -10,10 +10,10 @@ from splittune.codec.interface import TensorKind
 
 _ACTIVATION_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN)
 _WEIGHT_FLOORS = {
-    TensorKind.CUT_ACTIVATION: 1.0,
+    TensorKind.CUT_ACTIVATION: 4.0,
     TensorKind.FINAL_HIDDEN: 0.2,
-    TensorKind.HEAD_GRADIENT: 0.5,
-    TensorKind.CUT_GRADIENT: 0.5,
+    TensorKind.HEAD_GRADIENT: 2.0,
+    TensorKind.CUT_GRADIENT: 8.0,
 }
 """Added to the sensitivity of every direction, in medians. Training and users' text move the directions, and
 the cut activation's error bound weights all of them equally."""

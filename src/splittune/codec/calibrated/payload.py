@@ -14,6 +14,7 @@ from splittune.codec.calibrated.matrix_code import (
     read_matrix_code,
     write_matrix_code,
 )
+from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.low_rank import LowRankFactors, read_factors, write_factors
@@ -33,6 +34,8 @@ class Layer:
     scale_levels: np.ndarray
     """int32 [covered segments]."""
     code: MatrixCode | LowRankFactors
+    reuses_rotations: bool = False
+    """Whether the matrix is in the rotated rows of the keyframe. Only for a layer that covers all segments."""
 
 
 @dataclass(frozen=True)
@@ -48,14 +51,29 @@ def count_segment_rows(layout: BatchLayout) -> np.ndarray:
     return np.array([1, *layout.sample_row_counts])
 
 
-def add_layer(coefficients: np.ndarray, layer: Layer, segment_row_counts: np.ndarray) -> None:
-    code = layer.code
-    matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.multiply().numpy()
-    matrix *= expand_row_scales(layer.scale_levels, segment_row_counts[layer.is_covered])
-    if layer.is_covered.all():
-        coefficients += matrix
-    else:
-        coefficients[np.repeat(layer.is_covered, segment_row_counts)] += matrix
+class LayerSum:
+    """The coefficients after a keyframe's layers and those of the residuals that follow it."""
+
+    def __init__(self, segment_row_counts: np.ndarray, hidden_size: int) -> None:
+        self._segment_row_counts = segment_row_counts
+        self.coefficients = np.zeros((segment_row_counts.sum(), hidden_size), np.float32)
+        self.rotations: np.ndarray | None = None
+        """Those of the first `MatrixCode` that covers all segments."""
+
+    def add(self, layer: Layer) -> None:
+        code, covers_all = layer.code, layer.is_covered.all()
+        matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.multiply().numpy()
+        if layer.reuses_rotations:
+            if self.rotations is None or not covers_all:
+                raise FrameError("a layer reuses row rotations, but none apply to its rows")
+            rotate_rows(matrix, self.rotations, True)
+        if self.rotations is None and covers_all and isinstance(code, MatrixCode):
+            self.rotations = code.rotations
+        matrix *= expand_row_scales(layer.scale_levels, self._segment_row_counts[layer.is_covered])
+        if covers_all:
+            self.coefficients += matrix
+        else:
+            self.coefficients[np.repeat(layer.is_covered, self._segment_row_counts)] += matrix
 
 
 def expand_row_scales(scale_levels: np.ndarray, row_counts: np.ndarray) -> np.ndarray:
@@ -69,7 +87,7 @@ def serialize_payload(payload: Payload) -> bytes:
     for layer in payload.layers:
         writer.write(~layer.is_covered * 1)
         writer.write(np.diff(layer.scale_levels, prepend=0))
-        writer.write_uniform(isinstance(layer.code, LowRankFactors), 2)
+        writer.write_uniform(np.array([isinstance(layer.code, LowRankFactors), layer.reuses_rotations]), 2)
         if isinstance(layer.code, LowRankFactors):
             write_factors(writer, layer.code)
         else:
@@ -104,6 +122,6 @@ def _read_layer(reader: SymbolReader, segment_row_counts: np.ndarray, hidden_siz
     if np.abs(scale_levels).max() > MAX_SCALE_LEVEL:
         raise FrameError(f"a scale level is outside {-MAX_SCALE_LEVEL} to {MAX_SCALE_LEVEL}")
     shape = (int(segment_row_counts @ is_covered), hidden_size)
-    is_low_rank = reader.read_uniform(1, 2)[0]
+    is_low_rank, reuses_rotations = reader.read_uniform(2, 2)
     code = read_factors(reader, *shape) if is_low_rank else read_matrix_code(reader, *shape)
-    return Layer(is_covered, scale_levels, code)
+    return Layer(is_covered, scale_levels, code, bool(reuses_rotations))

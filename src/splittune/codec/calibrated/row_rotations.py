@@ -18,7 +18,7 @@ _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
 _MAX_ROTATIONS_PER_ROW = 4
 _MAX_GROUP_ROW_COUNT = 1536
 """Rows are paired within groups, so that time and memory stay linear in the batch size."""
-_MIN_SAVED_BITS = 28
+_MIN_SAVED_BITS = 24
 
 
 def select_rotations(matrix: np.ndarray, noise_variance: float) -> np.ndarray:

@@ -7,6 +7,7 @@ import numpy as np
 import torch
 
 from splittune.codec.calibrated.activation_encoder import ActivationEncoder
+from splittune.codec.calibrated.expected_rows import pack_expected_rows, unpack_expected_rows
 from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
@@ -21,6 +22,7 @@ _UNPREDICTED_HIDDEN_NOISE = 0.02
 """Replaces `final_hidden_noise` if the shard cannot cancel the error of the final hidden state."""
 _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the expected rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
+EF = 0.05
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
@@ -99,14 +101,19 @@ class CalibratedStepCoder:
     def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
-        if self._context.reference.version and encoder.accept_reference(
-            coder.sum_layers(self._parse_activation_chain())
-        ):
-            noise_variance = settings.calibrated.residual_noise_nats / coder.basis.sensitivity
-            return *encoder.encode_residual(noise_variance), False
-        return *encoder.encode_keyframe(
-            settings.calibrated.keyframe_noise_nats / coder.basis.sensitivity
-        ), True
+        targets, sensitivity = settings.calibrated, coder.basis.sensitivity
+        if self._context.reference.version:
+            reference = coder.sum_layers(self._parse_activation_chain())
+            if self._derived:
+                encoder.tolerate_error(coder.sum_layers([coder.parse(self._derived)]).coefficients)
+            if residual := encoder.encode_residual(reference, targets.residual_noise_nats / sensitivity):
+                return *residual, False
+            encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
+        keyframe = encoder.encode_keyframe(targets.keyframe_noise_nats / sensitivity)
+        if EF:
+            error = encoder.get_error()
+            self._derived = serialize_payload(coder.encode_keyframe(error, EF * compute_mean_energy(error), self._context.random_generator, is_unbiased=False, rotates_rows=False))
+        return *keyframe, True
 
     def _encode_unbounded(self, kind: TensorKind, tensor: np.ndarray) -> Payload:
         settings, is_predicted = self._settings.calibrated, self._profile.predicts_head_gradient
@@ -148,16 +155,10 @@ class CalibratedStepCoder:
         """Return `expect_rows` of the hidden state that the phone received. `derived` saves that product."""
         coder = self._coders[TensorKind.HEAD_GRADIENT]
         if self._derived:
-            return coder.decode([coder.parse(self._derived)])
-        expected_rows = expect_rows(self._decode_first_visit(TensorKind.FINAL_HIDDEN))
-        with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
-            relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
-            payload = coder.encode_keyframe(
-                coder.basis.analyze(expected_rows.numpy()),
-                relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy())),
-                self._context.random_generator,
-                is_unbiased=True,
-                rotates_rows=True,
-            )
-            self._derived = serialize_payload(payload)
-        return expected_rows
+            return unpack_expected_rows(coder, self._derived)
+        rows = expect_rows(self._decode_first_visit(TensorKind.FINAL_HIDDEN))
+        relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
+        with np.errstate(all="ignore"):
+            noise_variance = relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy()))
+            self._derived = pack_expected_rows(coder, rows, noise_variance, self._context.random_generator)
+        return rows

@@ -10,7 +10,7 @@ from splittune.codec.calibrated.payload import (
     MAX_SCALE_LEVEL,
     Layer,
     Payload,
-    add_layer,
+    LayerSum,
     count_segment_rows,
     expand_row_scales,
     parse_payload,
@@ -34,16 +34,15 @@ class TensorCoder:
     def parse(self, stream: bytes) -> Payload:
         return parse_payload(stream, self.segment_row_counts, self.shape[1])
 
-    def sum_layers(self, payloads: list[Payload]) -> np.ndarray:
-        """Return the coefficients after a keyframe and the residuals that follow it."""
-        coefficients = np.zeros(self.shape, np.float32)
+    def sum_layers(self, payloads: list[Payload]) -> LayerSum:
+        layer_sum = LayerSum(self.segment_row_counts, self.shape[1])
         for payload in payloads:
             for layer in payload.layers:
-                add_layer(coefficients, layer, self.segment_row_counts)
-        return coefficients
+                layer_sum.add(layer)
+        return layer_sum
 
     def decode(self, payloads: list[Payload]) -> torch.Tensor:
-        tensor = self.apply_verbatim_rows(self.basis.synthesize(self.sum_layers(payloads)), payloads[-1])
+        tensor = self.apply_verbatim_rows(self.basis.synthesize(self.sum_layers(payloads).coefficients), payloads[-1])
         require_finite(tensor, "the decoded tensor")
         return tensor
 
