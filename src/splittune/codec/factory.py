@@ -32,7 +32,11 @@ def create_codec(
         from splittune.codec.calibrated.codec import CalibratedCodec
 
         return CalibratedCodec(
-            settings, spec.hidden_size, profile, LatticeAdapterCodec(spec.phone_layout.shapes)
+            settings,
+            spec.hidden_size,
+            profile,
+            training.epochs,
+            LatticeAdapterCodec(spec.phone_layout.shapes),
         )
     if settings.name == "svd":
         return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)

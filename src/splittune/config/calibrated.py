@@ -9,13 +9,13 @@ from splittune.config.validation import require_range
 class CalibratedSettings:
     """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless."""
 
-    keyframe_noise_nats: float = 0.02
-    """Estimated rise of the loss, per token, that the error of a cut activation's keyframe may cause."""
-    residual_noise_nats: float = 0.03
-    """The same on a later visit of a batch. Nothing is sent while the reference meets it."""
+    activation_noise_nats: float = 0.01
+    """Estimated rise of the loss, per token, that the error of the cut activation may cause."""
+    first_epoch_noise_nats: float = 0.02
+    """Replaces it in the first of several epochs, where precision is soon lost to the adapters' change."""
     final_hidden_noise: float = 0.5
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""
-    head_gradient_noise: float = 0.2
+    head_gradient_noise: float = 0.25
     """Relative weighted noise of the head gradient. One draw serves all visits of a batch."""
     cut_gradient_noise: float = 1.5
     """Relative weighted noise of the cut gradient. It is drawn afresh in every step."""
@@ -23,6 +23,6 @@ class CalibratedSettings:
     """Public UTF-8 text, one message a line. By default the base model generates the calibration text."""
 
     def __post_init__(self) -> None:
-        require_range(self, "keyframe_noise_nats", "residual_noise_nats", minimum=1e-6, maximum=1)
+        require_range(self, "activation_noise_nats", "first_epoch_noise_nats", minimum=1e-6, maximum=1)
         require_range(self, "final_hidden_noise", minimum=0.001, maximum=0.7)
         require_range(self, "head_gradient_noise", "cut_gradient_noise", minimum=0.01, maximum=10)

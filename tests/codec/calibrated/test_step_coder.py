@@ -29,6 +29,9 @@ BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))
 class Visits:
     """Both sides of one batch's visits."""
 
+    epoch_index = 0
+    epoch_count = 1
+
     def __init__(self, profile, layout, error_bound=0.2, predicts_head_gradient=True, **targets):
         self.profile = dataclasses.replace(
             parse_profile(profile, 64), predicts_head_gradient=predicts_head_gradient
@@ -42,10 +45,10 @@ class Visits:
         context = StepContext(
             layout=self.layout,
             reference=reference or self.reference,
-            epoch_index=0,
+            epoch_index=self.epoch_index,
             random_generator=self.random_generator,
         )
-        return CalibratedStepCoder(context, self.profile, self.settings)
+        return CalibratedStepCoder(context, self.profile, self.settings, self.epoch_count)
 
     def visit_tensor(self, tensor):
         """Send `tensor` as every kind, check the bound, and return the activation's frame."""
@@ -135,6 +138,17 @@ def test_later_visits_cost_what_changed(profile, activation):
     unrelated = activation.std() * draw_normal(2, *activation.shape)
     assert read_frame_header(visits.visit_tensor(unrelated)).is_keyframe
     assert len(visits.visit_tensor(unrelated)) < 32
+
+
+@pytest.mark.parametrize(
+    ("epoch_index", "epoch_count", "is_coarse"), [(0, 3, True), (1, 3, False), (0, 1, False)]
+)
+def test_only_the_first_of_several_epochs_is_coarse(profile, activation, epoch_index, epoch_count, is_coarse):
+    visits = Visits(profile, BATCH.layout, activation_noise_nats=1e-6, first_epoch_noise_nats=1)
+    visits.epoch_index, visits.epoch_count = epoch_index, epoch_count
+    coder = visits.open_step()
+    coder.encode(ACTIVATION, activation)
+    assert (coder.max_activation_error > 0.1) == is_coarse
 
 
 def test_error_does_not_accumulate_over_visits(profile, activation):

@@ -9,7 +9,6 @@ from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_mean_energy, compute_row_energies
 from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
 
-UB = True
 BOUND_MARGIN = 0.995
 """Leaves room for a decoder whose processor rounds differently."""
 _MIN_RELATIVE_ERROR = 1e-5
@@ -21,7 +20,8 @@ _MIN_COMPONENT_ENERGY_RATIO = 3.0
 """A component is kept if its energy is this many times the largest that white noise would have."""
 _SCALAR_STEP_VARIANCE = 16
 """The squared step of the low-rank factors, over the noise target."""
-_MIN_LOW_RANK_NOISE_RATIO = 1.0
+_MIN_LOW_RANK_NOISE_RATIO = 1.05
+"""A layer misses its target by a few percent, which must not make the next visit add another."""
 _MIN_DENSE_NOISE_RATIO = 1.2
 """A dense layer that would remove less noise than this ratio is not worth its side information."""
 _MAX_REMAINDER_ENERGY_RATIO = 0.5
@@ -56,10 +56,12 @@ class ActivationEncoder:
     def encode_keyframe(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
         """Return the payload and the tensor that it decodes to."""
         self._sum, self._layers = self._coder.sum_layers([]), []
-        self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded, is_unbiased=UB)
+        self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
         return self._enforce_bound()
 
-    def encode_residual(self, reference: LayerSum, noise_variance: float) -> tuple[Payload, torch.Tensor] | None:
+    def encode_residual(
+        self, reference: LayerSum, noise_variance: float
+    ) -> tuple[Payload, torch.Tensor] | None:
         """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer."""
         self._sum, self._layers = reference, []
         noise_variances = self._limit_noise(noise_variance)
@@ -71,14 +73,6 @@ class ActivationEncoder:
                     return None
                 self._add_dense_layer(noise_variances, self._is_coded)
         return self._enforce_bound()
-
-    def get_error(self) -> np.ndarray:
-        """Return the coefficients' error after an `encode_` method."""
-        return self._target - self._sum.coefficients
-
-    def tolerate_error(self, error: np.ndarray) -> None:
-        """Leave `error` out of the noise target. It still counts towards the error bound."""
-        self._target -= error
 
     def _sum_segments(self, row_values: np.ndarray) -> np.ndarray:
         row_counts = self._coder.segment_row_counts
@@ -92,7 +86,8 @@ class ActivationEncoder:
 
     def _measure_noise_variances(self) -> np.ndarray:
         return (
-            self._sum_segments(compute_row_energies(self._target - self._sum.coefficients)) / self._value_counts
+            self._sum_segments(compute_row_energies(self._target - self._sum.coefficients))
+            / self._value_counts
         )
 
     def _measure_noise_ratio(self, noise_variances: np.ndarray) -> float:
@@ -114,14 +109,16 @@ class ActivationEncoder:
         rotate_rows(matrix, self._sum.rotations, False)
         return levels, matrix, True
 
-    def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray, is_unbiased: bool = False) -> None:
+    def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray) -> None:
         levels, matrix, is_rotated = self._prepare_residual(noise_variances, is_covered)
-        code = encode_matrix(matrix, self._random_generator, is_unbiased=is_unbiased, rotates_rows=True)
+        code = encode_matrix(matrix, self._random_generator, is_unbiased=False, rotates_rows=True)
         self._append_layer(Layer(is_covered, levels, code, is_rotated))
 
     def _add_low_rank_layer(self, noise_variances: np.ndarray) -> None:
         """Add the truncated SVD of the stacked residual, with the components that stand out of its noise."""
-        levels, matrix, is_rotated = self._prepare_residual(_SCALAR_STEP_VARIANCE * noise_variances, self._is_coded)
+        levels, matrix, is_rotated = self._prepare_residual(
+            _SCALAR_STEP_VARIANCE * noise_variances, self._is_coded
+        )
         residual = torch.from_numpy(matrix)
         svd = compute_truncated_svd(residual, min(_MAX_RANK, min(matrix.shape) // 8 + 1))
         energies = svd.singular_values.double().square()
@@ -129,7 +126,9 @@ class ActivationEncoder:
         noise_edge = max(bulk_variance, 1 / _SCALAR_STEP_VARIANCE) * np.sqrt(matrix.shape).sum() ** 2
         rank = int((energies > _MIN_COMPONENT_ENERGY_RATIO * noise_edge).sum())
         if rank:
-            self._append_layer(Layer(self._is_coded, levels, quantize_factors(residual, svd, rank), is_rotated))
+            self._append_layer(
+                Layer(self._is_coded, levels, quantize_factors(residual, svd, rank), is_rotated)
+            )
 
     def _enforce_bound(self) -> tuple[Payload, torch.Tensor]:
         fraction = 1.0

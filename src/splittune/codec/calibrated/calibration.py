@@ -27,7 +27,7 @@ from splittune.model.spec import ModelSpec
 ProgressCallback = Callable[[str, float], None]
 
 MAX_PROFILE_WEIGHT_FRACTION = 0.02
-_CALIBRATION_VERSION = 1
+_CALIBRATION_VERSION = 2
 """Part of the cache key. It changes whenever the same inputs would give another profile."""
 _TOKENS_PER_DIMENSION = 32
 _TOKEN_COUNT_RANGE = (3072, 40960)

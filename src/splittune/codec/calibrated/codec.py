@@ -14,15 +14,21 @@ class CalibratedCodec:
     keeps_references = True
 
     def __init__(
-        self, settings: CodecSettings, hidden_size: int, profile: bytes, adapters: AdapterCodec
+        self,
+        settings: CodecSettings,
+        hidden_size: int,
+        profile: bytes,
+        epoch_count: int,
+        adapters: AdapterCodec,
     ) -> None:
         self._settings = settings
         self._profile = parse_profile(profile, hidden_size)
+        self._epoch_count = epoch_count
         self.adapters = adapters
         _compile_kernels()
 
     def open_step(self, context: StepContext) -> CalibratedStepCoder:
-        return CalibratedStepCoder(context, self._profile, self._settings)
+        return CalibratedStepCoder(context, self._profile, self._settings, self._epoch_count)
 
 
 @use_single_thread()

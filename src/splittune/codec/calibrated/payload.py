@@ -35,7 +35,7 @@ class Layer:
     """int32 [covered segments]."""
     code: MatrixCode | LowRankFactors
     reuses_rotations: bool = False
-    """Whether the matrix is in the rotated rows of the keyframe. Only for a layer that covers all segments."""
+    """Whether the matrix is in the rotated rows of the keyframe. It must then cover all segments."""
 
 
 @dataclass(frozen=True)

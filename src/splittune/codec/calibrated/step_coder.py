@@ -22,14 +22,16 @@ _UNPREDICTED_HIDDEN_NOISE = 0.02
 """Replaces `final_hidden_noise` if the shard cannot cancel the error of the final hidden state."""
 _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the expected rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
-EF = 0.05
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
 class CalibratedStepCoder:
     """A link holds the cut activation's frame. The first also holds those of the two head tensors."""
 
-    def __init__(self, context: StepContext, profile: Profile, settings: CodecSettings) -> None:
+    def __init__(
+        self, context: StepContext, profile: Profile, settings: CodecSettings, epoch_count: int
+    ) -> None:
+        self._epoch_count = epoch_count
         self._context = context
         self._profile = profile
         self._settings = settings
@@ -101,19 +103,15 @@ class CalibratedStepCoder:
     def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
-        targets, sensitivity = settings.calibrated, coder.basis.sensitivity
+        targets = settings.calibrated
+        is_refined_later = self._context.epoch_index == 0 and self._epoch_count > 1
+        noise_nats = targets.first_epoch_noise_nats if is_refined_later else targets.activation_noise_nats
+        noise_variance = noise_nats / coder.basis.sensitivity
         if self._context.reference.version:
             reference = coder.sum_layers(self._parse_activation_chain())
-            if self._derived:
-                encoder.tolerate_error(coder.sum_layers([coder.parse(self._derived)]).coefficients)
-            if residual := encoder.encode_residual(reference, targets.residual_noise_nats / sensitivity):
+            if residual := encoder.encode_residual(reference, noise_variance):
                 return *residual, False
-            encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
-        keyframe = encoder.encode_keyframe(targets.keyframe_noise_nats / sensitivity)
-        if EF:
-            error = encoder.get_error()
-            self._derived = serialize_payload(coder.encode_keyframe(error, EF * compute_mean_energy(error), self._context.random_generator, is_unbiased=False, rotates_rows=False))
-        return *keyframe, True
+        return *encoder.encode_keyframe(noise_variance), True
 
     def _encode_unbounded(self, kind: TensorKind, tensor: np.ndarray) -> Payload:
         settings, is_predicted = self._settings.calibrated, self._profile.predicts_head_gradient

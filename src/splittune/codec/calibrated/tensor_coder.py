@@ -9,8 +9,8 @@ from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix
 from splittune.codec.calibrated.payload import (
     MAX_SCALE_LEVEL,
     Layer,
-    Payload,
     LayerSum,
+    Payload,
     count_segment_rows,
     expand_row_scales,
     parse_payload,
@@ -42,7 +42,9 @@ class TensorCoder:
         return layer_sum
 
     def decode(self, payloads: list[Payload]) -> torch.Tensor:
-        tensor = self.apply_verbatim_rows(self.basis.synthesize(self.sum_layers(payloads).coefficients), payloads[-1])
+        tensor = self.apply_verbatim_rows(
+            self.basis.synthesize(self.sum_layers(payloads).coefficients), payloads[-1]
+        )
         require_finite(tensor, "the decoded tensor")
         return tensor
 
