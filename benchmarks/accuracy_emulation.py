@@ -12,7 +12,7 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -116,6 +116,7 @@ def train_adapters(
     settings: TrainingSettings,
     batches: Iterator[TokenBatch],
     arguments: argparse.Namespace,
+    serve_weights: Callable[[np.ndarray], np.ndarray],
 ) -> tuple[np.ndarray, list[float]]:
     """Return the final weights and each round's gradient norm."""
     phone = PhoneModel(spec, compute)
@@ -124,31 +125,36 @@ def train_adapters(
     state = OptimizerState(
         first_moment=np.zeros_like(weights), second_moment=np.zeros_like(weights), step_count=0
     )
-    in_flight: collections.deque[tuple[Future[np.ndarray], int]] = collections.deque()
+    in_flight: collections.deque[tuple[Future[np.ndarray], int, int]] = collections.deque()
     gradient_sum, round_token_count, applied_token_count = np.zeros_like(weights), 0, 0
-    gradient_norms = []
+    gradient_norms: list[float] = []
+    stalenesses = []
     executor = ThreadPoolExecutor(arguments.workers, initializer=torch.set_num_threads, initargs=(1,))
     for batch in itertools.chain(batches, [None]):
         free_token_count = settings.max_in_flight_token_count - batch.layout.token_count if batch else 0
-        while in_flight and sum(token_count for _, token_count in in_flight) > free_token_count:
-            gradient, token_count = in_flight.popleft()
+        while in_flight and sum(token_count for _, token_count, _ in in_flight) > free_token_count:
+            gradient, token_count, version_number = in_flight.popleft()
+            stalenesses.append(len(gradient_norms) - version_number)
             gradient_sum += gradient.result()
             round_token_count += token_count
             if round_token_count >= settings.resolved_round_token_count or not (batch or in_flight):
+                staleness, stalenesses = float(np.mean(stalenesses)), []
                 step = apply_adam(
-                    settings, weights, state, gradient_sum, round_token_count, applied_token_count
+                    settings, weights, state, gradient_sum, round_token_count, applied_token_count, staleness
                 )
                 weights, state = step.weights, step.state
                 gradient_norms.append(step.gradient_norm)
                 applied_token_count += round_token_count
                 gradient_sum, round_token_count = np.zeros_like(weights), 0
         if batch:
-            gradient = executor.submit(compute_gradient, phone, shard, weights, batch)
-            in_flight.append((gradient, batch.layout.token_count))
+            gradient = executor.submit(compute_gradient, phone, shard, serve_weights(weights), batch)
+            in_flight.append((gradient, batch.layout.token_count, len(gradient_norms)))
     return weights, gradient_norms
 
 
-def run_emulation(arguments: argparse.Namespace) -> dict[str, object]:
+def run_emulation(
+    arguments: argparse.Namespace, serve_weights: Callable[[np.ndarray], np.ndarray] = np.asarray
+) -> dict[str, object]:
     torch.set_num_threads(1)
     spec, compute = (
         inspect_model(ModelSettings(name=arguments.model)),
@@ -166,7 +172,7 @@ def run_emulation(arguments: argparse.Namespace) -> dict[str, object]:
     )
     start_time = time.perf_counter()
     weights, gradient_norms = train_adapters(
-        spec, compute, settings, schedule_steps(phones, arguments), arguments
+        spec, compute, settings, schedule_steps(phones, arguments), arguments, serve_weights
     )
     return {
         "model": arguments.model,
