@@ -33,6 +33,7 @@ from splittune.simulation.population import Population
 
 MAX_CRASHES_PER_PHONE = 8
 MAX_DROPOUT_STAGE_COUNT = 12
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call you later.", "Thanks!")
 
 logger = logging.getLogger(__name__)
@@ -76,7 +77,12 @@ class Fleet:
             while pending or running:
                 while pending and len(running) < self._settings.active_phones:
                     phone_index = pending.popleft()
-                    running[os.fork() or self._run_child(phone_index)] = phone_index
+                    # Python ignores an exception that a signal handler raises inside an at-fork hook.
+                    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+                    try:
+                        running[os.fork() or self._run_child(phone_index)] = phone_index
+                    finally:
+                        signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
                 process_id, status = os.wait()
                 phone_index, exit_code = running.pop(process_id), os.waitstatus_to_exitcode(status)
                 crash_counts[phone_index] += exit_code < 0
@@ -115,8 +121,9 @@ class Fleet:
         outcome = PhoneExit.FAILED
         try:
             exit_with_parent()
-            for signal_number in (signal.SIGINT, signal.SIGTERM):
+            for signal_number in STOP_SIGNALS:
                 signal.signal(signal_number, signal.SIG_DFL)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
             torch.set_num_threads(1)
             outcome = self._run_phone(phone_index)
         except SplittuneError as error:
