@@ -43,7 +43,7 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--held-out-tokens", type=int, default=25_000)
     parser.add_argument("--epochs", type=int, default=3)
     parser.add_argument("--active-phones", type=int, default=256)
-    parser.add_argument("--learning-rate", type=float, default=TrainingSettings().learning_rate)
+    parser.add_argument("--learning-rate", type=float)
     parser.add_argument("--round-tokens", type=int)
     parser.add_argument("--in-flight-tokens", type=int)
     parser.add_argument("--schedule", choices=["round-robin", "shuffled"], default="round-robin")
@@ -169,7 +169,7 @@ def run_emulation(
         learning_rate=arguments.learning_rate,
         round_token_count=arguments.round_tokens,
         in_flight_token_count=arguments.in_flight_tokens,
-    )
+    ).fit_to_model(spec.hidden_size, spec.block_count)
     start_time = time.perf_counter()
     weights, gradient_norms = train_adapters(
         spec, compute, settings, schedule_steps(phones, arguments), arguments, serve_weights

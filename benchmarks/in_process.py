@@ -183,6 +183,7 @@ def train_adapters(
 ) -> tuple[np.ndarray, dict[str, Any]]:
     """Return the final weights, and the traffic and time of the steps."""
     spec, adapters = _runner.shard.spec, _runner.codec.adapters
+    training = training.fit_to_model(spec.hidden_size, spec.block_count)
     phone_value_count = spec.phone_layout.value_count
     weights = initialize_adapters(spec, seed).numpy()
     state = OptimizerState(first_moment=0 * weights, second_moment=0 * weights, step_count=0)

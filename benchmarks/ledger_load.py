@@ -148,7 +148,9 @@ def check_ledger(ledger: Ledger, expected_count: int) -> None:
 
 def run_load(settings: StoreSettings, arguments: argparse.Namespace) -> None:
     run_id = secrets.token_bytes(16)
-    training = TrainingSettings(round_token_count=arguments.round_updates * NOMINAL_STEP_TOKEN_COUNT)
+    training = TrainingSettings(
+        round_token_count=arguments.round_updates * NOMINAL_STEP_TOKEN_COUNT, learning_rate=1e-3
+    )
     create_run(settings, run_id, b"", np.zeros(arguments.values, np.float32), b"")
     context = multiprocessing.get_context("fork")
     results, barrier = context.Queue(), context.Barrier(arguments.writers + 1)

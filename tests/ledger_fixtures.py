@@ -13,7 +13,9 @@ RUN_ID = b"run-0123456789ab"
 VALUE_COUNT = 100
 TOKEN_COUNT = 100
 PHONE_IDS = [b"phone-%d" % index for index in range(6)]
-TRAINING = TrainingSettings(planned_token_count=100_000, round_token_count=3 * TOKEN_COUNT)
+TRAINING = TrainingSettings(
+    planned_token_count=100_000, round_token_count=3 * TOKEN_COUNT, learning_rate=0.01
+)
 
 
 def quantize(weights, previous):

@@ -22,7 +22,9 @@ from splittune.store.records import RunState, Update
 RUN_ID = b"r" * 16
 PHONE_COUNT, BATCH_COUNT, EPOCH_COUNT, VALUE_COUNT = 3, 2, 3, 500
 STEP_COUNT = BATCH_COUNT * EPOCH_COUNT
-SETTINGS = RunSettings(training=TrainingSettings(epochs=EPOCH_COUNT, round_token_count=40))
+SETTINGS = RunSettings(
+    training=TrainingSettings(epochs=EPOCH_COUNT, round_token_count=40, learning_rate=0.01)
+)
 FIRST_PHONE = f"phone_id = x'{'00' * 16}'"
 
 

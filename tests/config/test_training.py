@@ -27,3 +27,11 @@ def test_target_fleet_has_a_step_in_flight_on_every_active_phone():
 
 def test_tiny_plan_has_a_round_for_each_step():
     assert TrainingSettings(planned_token_count=10_000).resolved_round_token_count < NOMINAL_STEP_TOKEN_COUNT
+
+
+def test_default_learning_rate_falls_with_the_model_size_and_an_explicit_one_is_kept():
+    shapes = [(768, 6), (576, 30), (2048, 16)]
+    rates = [TrainingSettings().fit_to_model(*shape).learning_rate for shape in shapes]
+    assert rates == pytest.approx([3e-3, 2.3e-3, 0.8e-3], rel=0.03)
+    assert TrainingSettings().fit_to_model(128, 6).learning_rate == rates[0]
+    assert TrainingSettings(learning_rate=0.1).fit_to_model(2048, 16).learning_rate == 0.1

@@ -1,6 +1,6 @@
 """Settings of the optimizer and of the aggregation rounds."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from splittune.config.validation import require_range
 
@@ -10,6 +10,8 @@ MIN_SERIAL_STEP_COUNT = 100
 MIN_IN_FLIGHT_STEP_COUNT = 4
 IN_FLIGHT_ROUND_COUNT = 2
 MIN_ROUND_COUNT = 50
+MAX_DEFAULT_LEARNING_RATE = 3e-3
+REFERENCE_HIDDEN_SIZE, REFERENCE_BLOCK_COUNT = 768, 6
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,8 +28,8 @@ class TrainingSettings:
     It lowers the perplexity when all phones are active at once, and `simulate` then turns it on. Otherwise it
     is off, because phones that replace each other must finish before the run does (journal/pacing.md).
     """
-    learning_rate: float = 3e-3
-    """Peak learning rate of Adam for a full round."""
+    learning_rate: float | None = None
+    """Peak learning rate of Adam for a full round. By default 0.003, and less for a wide or deep model."""
     round_token_count: int | None = None
     """Tokens that close a round. By default it follows the plan and the fleet."""
     round_timeout_seconds: float = 60.0
@@ -45,6 +47,11 @@ class TrainingSettings:
         require_range(self, "round_token_count", "in_flight_token_count", minimum=1)
         require_range(self, "learning_rate", minimum=1e-9, maximum=1)
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
+
+    def fit_to_model(self, hidden_size: int, block_count: int) -> "TrainingSettings":
+        """Return these settings with a learning rate, as the optimizer requires (journal/staleness.md)."""
+        scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
+        return replace(self, learning_rate=self.learning_rate or MAX_DEFAULT_LEARNING_RATE * min(scale, 1.0))
 
     @property
     def resolved_round_token_count(self) -> int:

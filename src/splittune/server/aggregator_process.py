@@ -22,7 +22,8 @@ def run_aggregator(
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
 
-    aggregator = Aggregator(run.open_ledger(), run.bundle.manifest.settings.training, quantize_phone_adapters)
+    training = run.bundle.manifest.settings.training.fit_to_model(spec.hidden_size, spec.block_count)
+    aggregator = Aggregator(run.open_ledger(), training, quantize_phone_adapters)
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda number, frame: stop.set())

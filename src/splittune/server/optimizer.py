@@ -43,6 +43,7 @@ def compute_learning_rate(
 
     The rate rises linearly, then falls linearly to a floor, where it stays if the plan is exceeded.
     """
+    assert settings.learning_rate is not None, "call TrainingSettings.fit_to_model first"
     round_token_count = settings.resolved_round_token_count
     if settings.planned_token_count is None:
         warm_up_token_count, decay = float(UNPLANNED_WARM_UP_ROUND_COUNT * round_token_count), 1.0
