@@ -9,13 +9,13 @@ from splittune.config.validation import require_range
 class CalibratedSettings:
     """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless."""
 
-    activation_noise_nats: float = 0.01
+    activation_noise_nats: float = 0.008
     """Estimated rise of the loss, per token, that the error of the cut activation may cause."""
     first_epoch_noise_nats: float = 0.02
     """Replaces it in the first of several epochs, where precision is soon lost to the adapters' change."""
     final_hidden_noise: float = 0.5
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""
-    head_gradient_noise: float = 0.25
+    head_gradient_noise: float = 0.2
     """Relative weighted noise of the head gradient. One draw serves all visits of a batch."""
     cut_gradient_noise: float = 1.5
     """Relative weighted noise of the cut gradient. It is drawn afresh in every step."""
