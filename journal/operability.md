@@ -29,3 +29,17 @@ wins would look better and say nothing.
 
 The default codec sends no final hidden state after a batch's first visit, so the phone cannot compute a loss then. The
 first live display simply dropped the row; it now keeps the last value and says so.
+
+## A tiny run from an existing adapter diverged
+
+One more epoch on 3,266 tokens of the bundled example (distilgpt2, default codec) took an adapter's held-out perplexity
+from 237 to 10,944. The minimum of 4,096 tokens in flight exceeded the whole plan, so four rounds applied gradients of
+version 0, and the warm-up of 10% of the plan was shorter than one round. Single runs:
+
+| Change | 1 epoch | 2 epochs |
+| --- | --- | --- |
+| None | 10,944 | not run |
+| That minimum is at most a twelfth of the plan | 410 | 129 |
+| Also, the warm-up lasts at least 5 rounds | 163 (another seed: 207) | 130 |
+
+With the default round size, neither changes a run of more than 50,000 tokens.

@@ -4,9 +4,11 @@ import threading
 import numpy as np
 import pytest
 
+from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
 from splittune.server import aggregator as aggregator_module
 from splittune.server.aggregator import TAKEOVER_SECONDS, Aggregator
+from splittune.server.optimizer import compute_learning_rate
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
 from tests.ledger_fixtures import (
@@ -117,3 +119,10 @@ def test_halted_run_gets_no_further_version(sqlite_ledger):
     Aggregator(sqlite_ledger, TRAINING, quantize).run(threading.Event())
     status = sqlite_ledger.read_status()
     assert (status.state, status.version_number) == (RunState.HALTED, 0)
+
+
+def test_a_tiny_run_still_warms_up_and_has_few_tokens_in_flight():
+    settings = TrainingSettings(planned_token_count=3000)
+    round_token_count = settings.resolved_round_token_count
+    assert settings.max_in_flight_token_count <= round_token_count
+    assert compute_learning_rate(settings, 0, round_token_count, 0.0) < settings.learning_rate / 4

@@ -8,6 +8,8 @@ NOMINAL_STEP_TOKEN_COUNT = 1024
 MIN_SERIAL_STEP_COUNT = 100
 """Planned tokens divided by tokens in flight. Accuracy falls quickly below this (journal/staleness.md)."""
 MIN_IN_FLIGHT_STEP_COUNT = 4
+SMALL_RUN_SERIAL_STEP_COUNT = 12
+"""Limits that minimum. Otherwise a tiny run computes every gradient on version 0, and diverges."""
 IN_FLIGHT_ROUND_COUNT = 2
 MIN_ROUND_COUNT = 50
 MAX_DEFAULT_LEARNING_RATE = 3e-3
@@ -75,7 +77,10 @@ class TrainingSettings:
             token_count = self.planned_token_count // MIN_SERIAL_STEP_COUNT
         else:
             token_count = self.active_phone_limit * NOMINAL_STEP_TOKEN_COUNT
-        return max(token_count, MIN_IN_FLIGHT_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT)
+        min_token_count = MIN_IN_FLIGHT_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT
+        if self.planned_token_count is not None:
+            min_token_count = min(min_token_count, self.planned_token_count // SMALL_RUN_SERIAL_STEP_COUNT)
+        return max(token_count, min_token_count, 1)
 
     @property
     def max_unclaimed_token_count(self) -> int:

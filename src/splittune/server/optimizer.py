@@ -12,6 +12,7 @@ FIRST_MOMENT_DECAY = 0.7
 SECOND_MOMENT_DECAY = 0.9
 EPSILON = 1e-8
 WARM_UP_FRACTION = 0.1
+MIN_WARM_UP_ROUND_COUNT = 5
 UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
 MAX_UNDAMPED_STALENESS = 2.5
@@ -48,7 +49,9 @@ def compute_learning_rate(
     if settings.planned_token_count is None:
         warm_up_token_count, decay = float(UNPLANNED_WARM_UP_ROUND_COUNT * round_token_count), 1.0
     else:
-        warm_up_token_count = WARM_UP_FRACTION * settings.planned_token_count
+        warm_up_token_count = max(
+            WARM_UP_FRACTION * settings.planned_token_count, MIN_WARM_UP_ROUND_COUNT * round_token_count
+        )
         decay = max(1 - applied_token_count / settings.planned_token_count, MIN_LEARNING_RATE_FRACTION)
     warm_up = min((applied_token_count + token_count) / warm_up_token_count, 1.0)
     fullness = token_count / round_token_count
