@@ -67,5 +67,5 @@ class RivalCodec:
 
 def create_rival_codec(rival: Rival, settings: object, spec: ModelSpec, *unused: object) -> RivalCodec:
     """After `rival`, the arguments are those of `factory.create_codec`."""
-    adapters = LatticeAdapterCodec(spec.phone_layout.shapes)
+    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, gradient_noise_ratio=1, weight_error=0.2)
     return RivalCodec(rival, spec.hidden_size, adapters)
