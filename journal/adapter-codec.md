@@ -43,7 +43,7 @@ any two versions is then exact, so nothing drifts and a shard needs no state for
 | Weight error 0.1, nearest point | 0.44 | 1.08 | 2.29 | 3.82 |
 | **Hysteresis of 0.6 steps** | 0.38 | 1.01 | 2.26 | 3.81 |
 | Hysteresis of 0.75 steps (the error rises by a fifth) | 0.33 | 0.90 | 2.19 | 3.79 |
-| **Weight error 0.2**, hysteresis 0.6 | 0.21 | 0.60 | 1.50 | 2.81 |
+| Weight error 0.2, hysteresis 0.6 | 0.21 | 0.60 | 1.50 | 2.81 |
 
 The rank columns of a change are correlated, like those of the gradient. Predicting each column from the earlier ones and
 from the base is lossless. On the second half of the run, at a weight error of 0.1:
@@ -71,9 +71,10 @@ and sync are 39 MB each. Differences below 0.2% are noise.
 | 2 | 0.01 | 0.6 | 8.6 | 0.0% |
 | 0.01 | 0.2 | 6.6 | 2.0 | 0.0% |
 | 0.01 | 0.4 | 6.7 | 1.3 | +1.2% |
-| **1** | **0.2** | **1.0** | **2.5** | **+0.3%** |
+| 1 | 0.2 | 1.0 | 2.5 | +0.3% |
 | 1 | 0.28 | 1.0 | 2.0 | +0.5% |
 | 4 | 0.2 | 0.4 | 2.7 | +0.1% |
 
 The first guess, 0.15 and 0.1, was far too careful with the gradient. Gradient noise makes the weights wander, so the sync
-takes back a third of what a ratio of 4 saves. The ratio stays at 1 because the cut gradient's noise adds to it.
+takes back a third of what a ratio of 4 saves. The default ratio is 1, because the cut gradient's noise adds to it. The
+default weight error is 0.14, half the noise energy of 0.2, because the whole codec has more traffic to spare than accuracy.
