@@ -1,5 +1,6 @@
 """Many simulated phones, each a process forked from a parent that has loaded the model."""
 
+import contextlib
 import enum
 import gc
 import logging
@@ -8,7 +9,7 @@ import random
 import signal
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -48,6 +49,16 @@ class PhoneExit(enum.IntEnum):
 
 def get_phone_directory(fleet_directory: Path, phone_index: int) -> Path:
     return fleet_directory / f"{phone_index:06d}"
+
+
+def _kill_children(process_ids: Collection[int]) -> None:
+    """A stop signal can arrive between reaping a child and removing it from `process_ids`."""
+    for process_id in process_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGKILL)
+    for process_id in process_ids:
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(process_id, 0)
 
 
 class Fleet:
@@ -93,10 +104,7 @@ class Fleet:
                 else:
                     outcomes[PhoneExit(exit_code)] += 1
         finally:
-            for process_id in running:
-                os.kill(process_id, signal.SIGKILL)
-            for process_id in running:
-                os.waitpid(process_id, 0)
+            _kill_children(running)
         return outcomes
 
     def _prepare_fork(self) -> None:
