@@ -23,7 +23,7 @@ def write_log(directory):
     """Write the log of a shard that crashed in the middle of a line, and restarted."""
     path = directory / "a" / METRICS_FILE_NAME
     path.parent.mkdir()
-    gauges = {"active_phones": 4, "audit_max_error": 0.1}
+    gauges = {"active_phones": 4}
 
     def append_sample(row_count):
         counters = {

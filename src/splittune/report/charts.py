@@ -122,6 +122,7 @@ def draw_errors(axes: Axes, errors: Sequence[float], error_bound: float) -> None
         error_bound, color=LIMIT_COLOR, linestyle="--", linewidth=1.2, label=f"Bound {error_bound:g}"
     )
     axes.set(xlabel="Relative error of a step's worst sample", ylabel="Steps", xlim=(0, limit))
+    axes.xaxis.set_major_locator(MaxNLocator(5))
     axes.yaxis.set_major_locator(MaxNLocator(5, integer=True))
 
 

@@ -53,7 +53,7 @@ def _render_charts(data: ReportData) -> dict[str, str]:
     add_chart("perplexity", NARROW_CHART_INCHES, charts.draw_perplexity, data.curve)
     add_chart("accuracy", NARROW_CHART_INCHES, charts.draw_accuracy, data.curve)
     if data.training_losses:
-        add_chart("loss", NARROW_CHART_INCHES, charts.draw_training_loss, data.training_losses)
+        add_chart("loss", WIDE_CHART_INCHES, charts.draw_training_loss, data.training_losses)
     if traffic.latencies_seconds:
         payloads = {_format_name(name): counts for name, counts in summary.payload_bytes_by_epoch.items()}
         by_epoch = [
@@ -70,7 +70,7 @@ def _render_charts(data: ReportData) -> dict[str, str]:
         add_chart("epoch-bytes", WIDE_CHART_INCHES, charts.draw_epoch_bytes, payloads, epoch_totals)
         add_chart("payload-bytes", WIDE_CHART_INCHES, charts.draw_payload_bytes, sent, uncompressed)
         add_chart(
-            "error", WIDE_CHART_INCHES, charts.draw_errors, traffic.activation_errors, summary.error_bound
+            "error", NARROW_CHART_INCHES, charts.draw_errors, traffic.activation_errors, summary.error_bound
         )
         add_chart("latency", WIDE_CHART_INCHES, charts.draw_latencies, traffic.latencies_seconds, percentiles)
     if timeline is not None:

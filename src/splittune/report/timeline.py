@@ -20,7 +20,6 @@ class Timeline:
     """Bounds of equal intervals, from the first sample."""
     increases: dict[str, np.ndarray]
     """For each counter that ever rose, its increase in each interval."""
-    max_audit_error: float
 
     def get_increases(self, name: str) -> np.ndarray:
         return self.increases.get(name, np.zeros(len(self.edges_seconds) - 1))
@@ -31,11 +30,10 @@ class Timeline:
 
 def build_timeline(metrics_paths: Sequence[Path]) -> Timeline | None:
     """Return None if the logs hold no sample. They are read twice, so that memory stays constant."""
-    start, end, max_audit_error = np.inf, -np.inf, 0.0
+    start, end = np.inf, -np.inf
     for path in metrics_paths:
         for sample in MetricsLog(path).read_new_samples():
             start, end = min(start, sample.time), max(end, sample.time)
-            max_audit_error = max(max_audit_error, sample.values["audit_max_error"])
     if start > end:
         return None
     interval_seconds = max(MIN_INTERVAL_SECONDS, np.ceil((end - start) / MAX_INTERVAL_COUNT))
@@ -50,5 +48,4 @@ def build_timeline(metrics_paths: Sequence[Path]) -> Timeline | None:
     return Timeline(
         edges_seconds=np.arange(interval_count + 1) * interval_seconds,
         increases=dict(increases),
-        max_audit_error=max_audit_error,
     )
