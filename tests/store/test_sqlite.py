@@ -8,6 +8,8 @@ import pytest
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, LedgerRollbackError, StoreUnavailableError
+from splittune.store.creation import open_database
+from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from tests.ledger_fixtures import (
     PHONE_IDS,
@@ -52,6 +54,35 @@ def test_held_write_lock_times_out_writers_and_does_not_block_readers(sqlite_led
                 ledger.commit_group("s", [build_update()])
             assert ledger.read_status().update_count == 0
         assert ledger.commit_group("s", [build_update()]) == [build_receipt()]
+
+
+def test_writers_stay_excluded_until_commit_and_its_checkpoint_have_returned(sqlite_ledger, monkeypatch):
+    with (
+        contextlib.closing(open_database(sqlite_ledger.settings)) as database,
+        Ledger(dataclasses.replace(sqlite_ledger.settings, timeout_seconds=0.1), RUN_ID) as other,
+    ):
+
+        def commit_then_write(connection):
+            connection.commit()
+            with pytest.raises(StoreUnavailableError, match="locked"):
+                other.commit_group("s", [build_update()])
+
+        monkeypatch.setattr(database.engine.dialect, "do_commit", commit_then_write)
+        with database.open_transaction(Access.WRITE):
+            pass
+        assert other.read_status().update_count == 0
+        assert other.commit_group("s", [build_update()]) == [build_receipt()]
+
+
+def test_new_connection_does_not_checkpoint_during_a_write(sqlite_ledger, tmp_path):
+    path = tmp_path / "store.sqlite"
+    with contextlib.closing(open_database(sqlite_ledger.settings)) as database:
+        database.engine.connect().close()
+        sqlite_ledger.commit_group("s", [build_update()])
+        content = path.read_bytes()
+        with database.open_transaction(Access.WRITE), Ledger(sqlite_ledger.settings, RUN_ID) as reader:
+            assert reader.read_status().update_count == 1
+            assert path.read_bytes() == content
 
 
 def commit_until_killed(settings, phone_index, sender):

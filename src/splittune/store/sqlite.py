@@ -1,6 +1,8 @@
 """The embedded store: one SQLite file that the processes of one machine share."""
 
 import contextlib
+import fcntl
+import os
 import sqlite3
 import time
 from collections.abc import Iterator
@@ -11,10 +13,10 @@ import sqlalchemy as sa
 from sqlalchemy.dialects import sqlite
 
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
-from splittune.errors import ConfigurationError, LedgerRollbackError
+from splittune.errors import ConfigurationError, LedgerRollbackError, StoreUnavailableError
 from splittune.store.database import POOL_SIZE, Access, Database
 
-LOCK_POLL_MILLISECONDS = 1
+LOCK_POLL_SECONDS = 0.001
 MAX_IDLE_LOG_BYTES = 64 * 2**20
 
 
@@ -60,37 +62,51 @@ class SqliteDatabase(Database):
             "fullfsync = ON",
             "secure_delete = FAST",
             f"journal_size_limit = {MAX_IDLE_LOG_BYTES}",
-            # Recovery exposes a commit whose writer was killed before its fsync. A checkpoint syncs the log.
-            "wal_checkpoint(PASSIVE)",
         ):
             connection.execute(f"PRAGMA {pragma}").fetchall()
+        # Recovery exposes a commit whose writer was killed before its fsync. A checkpoint syncs the log.
+        # If the lock is taken, another connection came first and does that.
+        with contextlib.suppress(StoreUnavailableError), self._hold_write_lock(0.0):
+            connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
         return connection
 
     @contextlib.contextmanager
     def _open_transaction(self, access: Access) -> Iterator[sa.Connection]:
-        with self.engine.begin() as connection:
-            if access is Access.WRITE:
-                self._begin_write(connection)
-            else:
-                connection.exec_driver_sql("BEGIN")
+        is_write = access is Access.WRITE
+        with (
+            self.engine.connect() as connection,
+            self._hold_write_lock(self._timeout_seconds) if is_write else contextlib.nullcontext(),
+            connection.begin(),
+        ):
+            # Upgrading a read transaction fails under contention, so a writer takes SQLite's lock at once.
+            connection.exec_driver_sql("BEGIN IMMEDIATE" if is_write else "BEGIN")
             yield connection
 
-    def _begin_write(self, connection: sa.Connection) -> None:
-        """Take the write lock before the first read: upgrading a read transaction fails under contention."""
-        deadline = time.monotonic() + self._timeout_seconds
-        # SQLite's own busy handler backs off to 100 ms, which starves the writer that has waited longest.
-        connection.exec_driver_sql(f"PRAGMA busy_timeout = {LOCK_POLL_MILLISECONDS}").close()
+    @contextlib.contextmanager
+    def _hold_write_lock(self, timeout_seconds: float) -> Iterator[None]:
+        """Exclude other writers and checkpoints, including the checkpoint that COMMIT may run.
+
+        Before SQLite 3.51.3, a commit that overlaps a checkpoint can lose data (the WAL-reset bug). The lock
+        is on the directory, because closing a descriptor of the file would release SQLite's own locks.
+        """
+        deadline = time.monotonic() + timeout_seconds
+        descriptor = os.open(self._path.parent, os.O_RDONLY)
         try:
             while True:
-                try:
-                    connection.exec_driver_sql("BEGIN IMMEDIATE")
-                    return
-                except sa.exc.OperationalError as error:
-                    is_busy = getattr(error.orig, "sqlite_errorname", "").startswith("SQLITE_BUSY")
-                    if not is_busy or time.monotonic() > deadline:
-                        raise
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                if time.monotonic() >= deadline:
+                    raise StoreUnavailableError(
+                        f"the store was locked for timeout_seconds={timeout_seconds:g}"
+                    )
+                # A backoff, as in SQLite's busy handler, would starve the writer that has waited longest.
+                time.sleep(LOCK_POLL_SECONDS)
+            yield
         finally:
-            connection.exec_driver_sql(f"PRAGMA busy_timeout = {int(self._timeout_seconds * 1000)}").close()
+            # A child that was forked meanwhile shares the descriptor, so closing it does not unlock it.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            os.close(descriptor)
 
     def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         """A WRITE transaction already excludes all others."""
