@@ -74,6 +74,15 @@ def test_adapter_with_other_settings_is_refused(tmp_path, changes):
         load_adapter(spec, tmp_path)
 
 
+@pytest.mark.parametrize("initialization", ["pissa", "olora"])
+def test_adapter_that_changes_the_base_weights_is_refused(tmp_path, initialization):
+    spec = create_spec("llama", tmp_path / "model")
+    config = LoraConfig(r=4, lora_alpha=12, init_lora_weights=initialization)
+    get_peft_model(load_stock_model(spec.directory), config).save_pretrained(tmp_path / "adapter")
+    with pytest.raises(ModelError, match=f"^init_lora_weights in .* is '{initialization}'"):
+        load_adapter(spec, tmp_path / "adapter")
+
+
 @pytest.mark.parametrize("model_options", [{"block_count": 3}, {"block_count": 5}, {"hidden_size": 64}])
 def test_adapter_of_another_model_is_refused(tmp_path, model_options):
     spec = create_spec("gpt2", tmp_path / "model")

@@ -27,7 +27,13 @@ _UNSUPPORTED_PEFT_OPTIONS = (
     "alpha_pattern",
     "rank_pattern",
     "alora_invocation_tokens",
+    "arrow_config",
+    "kasa_config",
+    "layer_replication",
+    "use_bdlora",
 )
+_PLAIN_INITIALIZATIONS = (True, False, "gaussian", "eva", "orthogonal")
+"""Others, such as PiSSA and OLoRA, also change the base weights when PEFT loads the adapter."""
 
 
 def export_adapter(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
@@ -96,6 +102,11 @@ def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
     for field in _UNSUPPORTED_PEFT_OPTIONS:
         if config.get(field):
             raise ModelError(f"{field} in {directory / _CONFIG_FILE} is set; only plain LoRA is supported")
+    if (initialization := config.get("init_lora_weights", True)) not in _PLAIN_INITIALIZATIONS:
+        raise ModelError(
+            f"init_lora_weights in {directory / _CONFIG_FILE} is {initialization!r}; convert the adapter to "
+            "plain LoRA with save_pretrained(path_initial_model_for_weight_conversion=...)"
+        )
     path = directory / _WEIGHT_FILE
     try:
         tensors = load_file(path)
