@@ -14,7 +14,7 @@ class PhoneSettings:
     reference_budget_bytes: int = 2 * 2**30
     """Storage for references."""
     offline_timeout_seconds: float = 600.0
-    """Time without a reply from any shard after which the phone stops. It resumes when started again."""
+    """Time for which a phone retries requests that get no valid reply. It resumes when started again."""
 
     def __post_init__(self) -> None:
         require_range(self, "pipeline_depth", minimum=1, maximum=MAX_PIPELINE_DEPTH)

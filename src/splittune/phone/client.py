@@ -41,7 +41,6 @@ class ShardClient:
         self.shards = shards
         """The phone's shard, then others to ask if it fails."""
         self.credential = ""
-        self.last_reply_time = time.monotonic()
         self._runtime = runtime
         self._link = link
         self._history = history
@@ -104,7 +103,6 @@ class ShardClient:
                 max_reply_bytes=self._max_reply_bytes,
                 is_alive=None if is_probe else self._probe_shard,
             )
-            self.last_reply_time = time.monotonic()
             return decode_reply(status, reply, reply_type)
         except ShardUnreachableError:
             self._history.record_event(FailureEvent(request=request_name, url=connection.url))

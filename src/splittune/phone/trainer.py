@@ -112,6 +112,8 @@ class _Trainer:
         self._first_attempt_times: dict[int, float] = {}
         self._needs_shard = self._needs_join = True
         self._hint_end_time = math.inf
+        self._offline_start_time = math.inf
+        """Time of the first request without a reply since the last acknowledgement or refusal."""
         # Consecutive failures; an acknowledgement resets them.
         self._unreachable_count = self._expired_count = self._invalid_count = 0
 
@@ -259,13 +261,15 @@ class _Trainer:
         )
         self._progress.last_receipt = receipt
         write_progress(self._directory, self._progress)
+        self._offline_start_time = math.inf
         self._unreachable_count = self._expired_count = self._invalid_count = 0
 
     def _recover_from_silence(self, error: ShardUnreachableError) -> None:
-        timeout_seconds = self._settings.offline_timeout_seconds
-        if time.monotonic() - self._client.last_reply_time > timeout_seconds:
+        timeout_seconds, now = self._settings.offline_timeout_seconds, time.monotonic()
+        self._offline_start_time = min(self._offline_start_time, now)
+        if now - self._offline_start_time >= timeout_seconds:
             raise ShardUnreachableError(
-                f"no shard has replied for offline_timeout_seconds={timeout_seconds:g}: {error}"
+                f"requests have failed for offline_timeout_seconds={timeout_seconds:g}: {error}"
             ) from error
         self._needs_shard = True
         time.sleep(random.random() * min(MAX_BACKOFF_SECONDS, 0.2 * 2.0 ** min(self._unreachable_count, 8)))
@@ -276,6 +280,7 @@ class _Trainer:
             raise refusal
         if refusal.code in INVALID_ATTEMPT_CODES:
             self._recover_from_invalid_attempt(refusal)
+        self._offline_start_time = math.inf
         self._needs_shard |= refusal.code in REROUTE_CODES
         if refusal.code is RefusalCode.AHEAD_OF_RUN:
             # The step is not due yet, so the wait is not part of its latency.
