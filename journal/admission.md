@@ -82,3 +82,11 @@ Cells are the largest window over the limit / utilization of the share / refusal
 **Exact limit:** the bytes in any window are at most the larger of `share × 10 s` and one step's reservation, plus bytes that no
 reservation covered (`unreserved_bytes`): those recorded without a ticket, and a step's excess over its estimate. A lowered
 share applies to reservations made after the change. The margin has not been measured against real codec output.
+
+## Waits that follow the step duration
+
+On real machines with steps of about 10 s, one phone was refused 11 times and waited 517 s of a 580 s run. A 2 s wait
+left room for about one waiting step, so a phone that had waited out its hint often went to the back again. The wait
+is now one mean step duration, from 2 to 10 s. In the discrete-event simulation (6 slots, 10x load, 1.5 s of shard time
+a step, 3 seeds) p99 latency fell from 277-286 s to 160-187 s and the median rose from 67-70 s to 82-83 s, at equal
+goodput. It was not measured again on real machines.

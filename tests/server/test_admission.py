@@ -75,6 +75,15 @@ def test_step_that_waits_too_long_is_refused_with_a_hint():
     assert refusal.retry_after_seconds > 0
 
 
+def test_step_waits_for_one_step_duration_when_steps_are_slow():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "measured")
+    controller.release("measured", 12.0, completed=True)
+    assert [request_step(controller, phone_id, now=12.0) for phone_id in "ab"] == [True, False]
+    assert controller.poll(23.9) == ([], [])
+    assert [ticket for ticket, _ in controller.poll(24.0)[1]] == ["b"]
+
+
 def test_returning_phone_is_queued_when_a_new_request_is_refused():
     controller = create_controller()
     for phone_id in "abcd":

@@ -14,6 +14,7 @@ MAX_WAITING_COUNT = 256
 # is reserved for phones that waited out a hint, so that new requests cannot starve them.
 _NEW_WAIT_FRACTION = 0.25
 _RETURNING_WAIT_FRACTION = 0.75
+_MAX_WAIT_RATIO = 5.0
 _INITIAL_STEP_SECONDS = 1.0
 _AVERAGED_STEP_COUNT = 64
 # The handshakes of a wave of phones slow its first steps, so the first hints are up to 10 times too long.
@@ -51,7 +52,7 @@ class AdmissionController:
     ) -> None:
         self.max_active_phones = max_active_phones
         self.in_flight_token_count = 0
-        self._max_wait_seconds = max_wait_seconds
+        self._base_wait_seconds = max_wait_seconds
         self._idle_timeout_seconds = idle_timeout_seconds
         self._capacity_token_count = 0
         self._in_flight: dict[Hashable, _Step] = {}
@@ -73,6 +74,13 @@ class AdmissionController:
     @property
     def waiting_count(self) -> int:
         return len(self._waiting)
+
+    @property
+    def _max_wait_seconds(self) -> float:
+        """Slots free up once per step duration, so slow steps need a longer wait to be served in order."""
+        return min(
+            max(self._base_wait_seconds, self._mean_step_seconds), _MAX_WAIT_RATIO * self._base_wait_seconds
+        )
 
     def set_capacity(self, token_count: int) -> None:
         """Set the limit of in-flight tokens. Waiting steps use an increase at the next `poll`."""
