@@ -45,3 +45,7 @@ lost its progress file still never sees an older version.
 - After a store failover all leases have expired, and the first shard to renew sees only itself. It would have drawn
   every phone, and its references with it. A shard now answers `discover` only after 1.5 s of contact with the store.
   This one was caught on paper.
+- The phone reported its loss in `commit`. Under `calibrated` it sees a coarse final hidden state on first visits
+  only, so on six distilgpt2 batches it read 5.46 nats where the truth was 4.26. The shard now estimates the loss
+  from the head gradient and the entropy of a few rows: 4.26 on the same batches, with an error of about 0.5 per
+  step at 16 rows. It uses 32.

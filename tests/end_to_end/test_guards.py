@@ -90,7 +90,7 @@ class ManualPhone:
         self.send(f"backward/{self.attempt_id.hex()}", head_frame)
         gradient = torch.full((self.harness.runtime.spec.phone_layout.value_count,), gradient_value)
         frame = self.harness.runtime.codec.adapters.encode_gradient(gradient, np.random.default_rng(0))
-        request = messages.CommitRequest(self.attempt_id, 0, None, frame, 1.0, audit_rows)
+        request = messages.CommitRequest(self.attempt_id, 0, None, frame, audit_rows)
         return msgspec.structs.replace(request, **changes)
 
     def commit(self, request):
@@ -202,7 +202,6 @@ def test_invalid_update_is_refused_before_it_is_saved(phone, harness):
     not_finite = b"\x7e" * (1 + 2 * harness.runtime.spec.phone_layout.value_count)
     for changes in (
         {"gradient_frame": build_frame(AdapterKind.ADAPTER_GRADIENT, not_finite)},
-        {"loss_sum": float("nan")},
         {"audit_rows": None},
     ):
         assert_refused(RefusalCode.MALFORMED, phone.commit, phone.build_commit(**changes))

@@ -1,3 +1,5 @@
+import statistics
+
 import pytest
 import torch
 from safetensors.torch import load_file, save_file
@@ -39,3 +41,5 @@ def test_chunked_head_matches_autograd_when_logits_share_a_large_offset(
     assert compute_relative_error(gradient, expected_gradient) < tolerance
     expected_rows = (hidden @ weight.T).softmax(1) @ weight
     assert compute_relative_error(head.expect_rows(hidden) + 3, expected_rows + 3) < tolerance
+    estimates = [head.estimate_loss_sum(hidden, expected_gradient, batch.layout) for _ in range(50)]
+    assert statistics.mean(estimates) == pytest.approx(expected_loss.item(), rel=0.01)

@@ -161,7 +161,7 @@ class MinimalClient:
         if audit_index is not None:
             audit_rows = encode_payload(activation.detach()[1:].split(row_counts)[audit_index])
         frame = encode_frame(ADAPTER_GRADIENT, gradient[None])
-        commit = [attempt_id, step_index, self.last_receipt, frame, loss_sum.item(), audit_rows]
+        commit = [attempt_id, step_index, self.last_receipt, frame, audit_rows]
         self.last_receipt = self.send_request("commit", commit)
         return loss_sum.item(), gradient
 

@@ -8,7 +8,7 @@ from splittune.errors import FrameError, RefusalCode, RefusalError, ShardUnreach
 from splittune.protocol.messages import CommitRequest, Receipt, Refusal, decode_message, encode_message
 from splittune.protocol.replies import decode_reply
 
-REQUEST = CommitRequest(b"attempt1", 3, Receipt(2, b"attempt0", bytes(16)), b"frame", 1.5, None)
+REQUEST = CommitRequest(b"attempt1", 3, Receipt(2, b"attempt0", bytes(16)), b"frame", None)
 ENCODED = encode_message(REQUEST)
 
 

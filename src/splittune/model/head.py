@@ -1,18 +1,20 @@
 """The frozen output head and its cross-entropy loss."""
 
+import random
 from collections.abc import Iterator
 from typing import Any
 
 import torch
 
 from splittune.model.backend import Backend, download_tensor, flush_denormals
-from splittune.model.batch import TokenBatch
+from splittune.model.batch import BatchLayout, TokenBatch
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.linear import FrozenLinear, pad_rows, round_up
 
 _CHUNK_LOGIT_BYTES = {"cpu": 28 << 20, "cuda": 256 << 20}
 """On the CPU, below the 32 MiB from which glibc maps every allocation anew."""
 _LOAD_ROW_COUNT = 1024
+_ENTROPY_ROW_COUNT = 32
 
 
 class _Projection(torch.autograd.Function):
@@ -99,6 +101,22 @@ class OutputHead:
             del probabilities
         losses = -label_probabilities.clamp_(min=torch.finfo(torch.float32).tiny).log_()
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
+
+    @flush_denormals()
+    def estimate_loss_sum(
+        self, final_hidden: torch.Tensor, head_gradient: torch.Tensor, layout: BatchLayout
+    ) -> float:
+        """Estimate the summed cross-entropy without the labels.
+
+        A row's loss is the entropy of its prediction plus the inner product of its hidden state and gradient.
+        The entropy is averaged over a few random rows, because all rows would cost another head product.
+        """
+        rows = [0, *random.sample(range(1, layout.row_count), min(_ENTROPY_ROW_COUNT, layout.row_count) - 1)]
+        probabilities = self._compute_probabilities(final_hidden[rows])[: len(rows)].float()
+        logarithms = probabilities.clamp(min=torch.finfo(torch.float32).tiny).log_()
+        entropies = -logarithms.mul_(probabilities).sum(1).cpu()
+        entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
+        return float(entropy_sum + (final_hidden * head_gradient).sum())
 
     def _compute_probabilities(self, hidden: torch.Tensor) -> torch.Tensor:
         """Both dimensions of the result are padded. Padding tokens have probability 0."""

@@ -186,7 +186,7 @@ class StepRunner:
             random_generator=random_generator,
         )
         activation_frame = hidden_frame = head_frame = b""
-        loss_sum = audit_rows = None
+        audit_rows = None
 
         with timer.time_compute():
             coder = timer.call_codec(codec.open_step, context)
@@ -207,7 +207,7 @@ class StepRunner:
             hidden_frame = reply.frame
             with timer.time_compute():
                 final_hidden = timer.call_codec(coder.decode, TensorKind.FINAL_HIDDEN, hidden_frame)
-                loss_sum, head_gradient = model.head.compute_loss_gradient(final_hidden, attempt.batch)
+                _, head_gradient = model.head.compute_loss_gradient(final_hidden, attempt.batch)
                 head_frame = timer.call_codec(coder.encode, TensorKind.HEAD_GRADIENT, head_gradient)
                 del final_hidden, head_gradient
             reply = self.client.send_request(
@@ -227,7 +227,7 @@ class StepRunner:
             del forward_pass, cut_gradient, coder
 
         request = CommitRequest(
-            attempt.attempt_id, step.index, wait_for_previous(), gradient_frame, loss_sum, audit_rows
+            attempt.attempt_id, step.index, wait_for_previous(), gradient_frame, audit_rows
         )
         uplink_frames = [frame for frame in (activation_frame, head_frame) if frame]
         self.history.record_event(

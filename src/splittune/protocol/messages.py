@@ -133,7 +133,6 @@ class CommitRequest(Message, frozen=True):
     step_index: Count
     previous_receipt: Receipt | None
     gradient_frame: bytes
-    loss_sum: float | None
     audit_rows: bytes | None
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import hashlib
 import logging
 import random
@@ -85,7 +86,10 @@ def run_shard(run: RunDirectory, options: ShardOptions) -> None:
     torch.set_num_threads(1)
 
     async def serve() -> None:
-        await Shard(run, options).serve()
+        shard = Shard(run, options)
+        # A full collection of the objects that torch creates on import would stall every request for 0.1 s.
+        gc.freeze()
+        await shard.serve()
 
     with lock_directory(options.directory):
         uvloop.run(serve())

@@ -49,6 +49,8 @@ class StepComputation:
         self.audited_rows: torch.Tensor | None = None
         """Decoded rows of the sample that the phone was asked for."""
         self.shard_gradient: torch.Tensor | None = None
+        self.loss_sum = 0.0
+        """Estimated here, because the phone sees a coarse final hidden state, or none."""
         self._resources = resources
         self._adapters = torch.from_numpy(version.weights[resources.phone_value_count :])
         self._cut_activation = torch.empty(0)
@@ -79,6 +81,8 @@ class StepComputation:
             head_gradient_frame, forward_pass.output, self._expect_rows
         )
         start_seconds = time.thread_time()
+        head, layout = self._resources.model.head, self.context.layout
+        self.loss_sum = head.estimate_loss_sum(forward_pass.output, head_gradient, layout)
         cut_gradient, self.shard_gradient = forward_pass.backward(head_gradient)
         self._record_model_time(start_seconds)
         self._cut_activation = torch.empty(0)

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import math
 import time
 import zlib
 from collections import Counter
@@ -254,8 +253,6 @@ class StepService:
         if previous is not None:
             self.signer.verify_receipt(attempt.phone_id, previous)
         token_count = attempt.layout.token_count
-        if request.loss_sum is not None and not math.isfinite(request.loss_sum):
-            raise FrameError("loss_sum is not finite")
         assert computation.shard_gradient is not None
         phone_gradient = self.resources.codec.adapters.decode_gradient(request.gradient_frame)
         gradient = self.clipper.clip_gradient(
@@ -270,7 +267,9 @@ class StepService:
             epoch_index=admitted.epoch_index,
             sample_count=attempt.layout.sample_count,
             token_count=token_count,
-            loss_sum=request.loss_sum and min(max(request.loss_sum, 0.0), MAX_LOSS_PER_TOKEN * token_count),
+            loss_sum=computation.loss_sum
+            if abs(computation.loss_sum) < MAX_LOSS_PER_TOKEN * token_count
+            else None,
             phone_version=computation.version_number,
             shard_version=computation.version_number,
             gradient=gradient.numpy(),
