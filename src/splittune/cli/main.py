@@ -3,6 +3,7 @@
 import argparse
 import importlib
 import logging
+import os
 import signal
 import sys
 from collections.abc import Sequence
@@ -46,6 +47,8 @@ def build_parser() -> argparse.ArgumentParser:
 
 def main(argv: Sequence[str] | None = None) -> NoReturn:
     arguments = build_parser().parse_args(argv)
+    # Processes share the cores, so an OpenMP thread that waits must soon sleep instead of spinning.
+    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("splittune").setLevel(logging.INFO)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

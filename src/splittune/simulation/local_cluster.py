@@ -14,8 +14,7 @@ from splittune.errors import SplittuneError
 from splittune.processes import exit_with_parent
 
 LOOPBACK_HOST = "127.0.0.1"
-THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "GOMP_SPINCOUNT": "2000"}
-"""The processes share the cores, so an OpenMP thread that waits must soon sleep instead of spinning."""
+THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 MAX_RESTARTS = 5
 STOP_TIMEOUT_SECONDS = 15.0
 

@@ -27,7 +27,7 @@ class TrainingProgress:
     token_count: int
     planned_token_count: int
     loss: float | None
-    """In nats per token, of the latest rounds with a loss. The default codec has one on first visits only."""
+    """In nats per token, of the latest rounds, as the shards estimate it."""
     is_loss_current: bool
     body_bytes: int
     """Of all requests and replies, without headers."""
