@@ -15,13 +15,12 @@ from typing import NoReturn
 
 import torch
 import uvloop
-from aiohttp import web
 from cryptography import x509
 
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.config.model import ComputeSettings
 from splittune.config.shard import ShardSettings
-from splittune.errors import ConfigurationError, SplittuneError
+from splittune.errors import SplittuneError
 from splittune.files import lock_directory
 from splittune.model.parts import ShardModel
 from splittune.processes import count_usable_cores
@@ -37,6 +36,7 @@ from splittune.server.http_api import HttpApi
 from splittune.server.initialization import parse_shard_url
 from splittune.server.keyframe_budget import KeyframeBudget
 from splittune.server.limits import ShardLimits
+from splittune.server.listener import start_listener
 from splittune.server.membership_service import MembershipService
 from splittune.server.monitoring import (
     METRICS_FILE_NAME,
@@ -58,7 +58,6 @@ from splittune.server.worker_pool import WorkerPool
 MAX_ADMISSION_WAIT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 5.0
 METRICS_INTERVAL_SECONDS = 1.0
-KEEP_ALIVE_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -165,22 +164,8 @@ class Shard:
 
     async def serve(self) -> None:
         steps, options = self._steps, self._options
-        runner = web.AppRunner(
-            self._api.build_application(),
-            access_log=None,
-            auto_decompress=False,
-            keepalive_timeout=KEEP_ALIVE_SECONDS,
-            shutdown_timeout=1.0,
-        )
-        await runner.setup()
-        try:
-            await web.TCPSite(
-                runner, options.listen_host, self._port, ssl_context=self._ssl_context, backlog=4096
-            ).start()
-        except OSError as error:
-            raise ConfigurationError(
-                f"cannot listen on {options.listen_host}:{self._port}: {error.strerror}"
-            ) from None
+        application = self._api.build_application()
+        runner = await start_listener(application, options.listen_host, self._port, self._ssl_context)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._request_stop)
         logger.info(
