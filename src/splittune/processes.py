@@ -1,7 +1,9 @@
 """Facts about the current process, and its ties to its parent."""
 
+import contextlib
 import ctypes
 import os
+import resource
 import signal
 import sys
 
@@ -17,6 +19,13 @@ def exit_with_parent() -> None:
     """On Linux, have the kernel kill this process when its parent dies, so that no orphan keeps training."""
     if sys.platform == "linux":
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def raise_open_file_limit() -> None:
+    """Raise the soft limit, commonly 1,024, to the hard one. macOS refuses an infinite limit."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def release_free_memory() -> None:

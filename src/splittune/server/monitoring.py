@@ -53,7 +53,11 @@ class DurationHistogram:
 
 
 def collect_process_metrics() -> dict[str, float]:
-    return {"cpu_seconds_total": time.process_time(), "resident_bytes": psutil.Process().memory_info().rss}
+    metrics = {"cpu_seconds_total": time.process_time()}
+    # Reading /proc needs a file descriptor, and connections may hold all of them.
+    with contextlib.suppress(OSError):
+        metrics["resident_bytes"] = psutil.Process().memory_info().rss
+    return metrics
 
 
 def compute_log_interval(uptime_seconds: float) -> float:

@@ -23,7 +23,7 @@ from splittune.config.shard import ShardSettings
 from splittune.errors import SplittuneError
 from splittune.files import lock_directory
 from splittune.model.parts import ShardModel
-from splittune.processes import count_usable_cores
+from splittune.processes import count_usable_cores, raise_open_file_limit
 from splittune.protocol.messages import StepStage
 from splittune.references.cache import ReferenceCache
 from splittune.server.admission import AdmissionController
@@ -81,7 +81,8 @@ class ShardOptions:
 
 def run_shard(run: RunDirectory, options: ShardOptions) -> None:
     """Serve until SIGTERM or SIGINT, or until the shard is drained."""
-    # Only workers use more than one thread for a tensor operation.
+    raise_open_file_limit()
+    # For the event loop's thread. Threads that start later inherit the workers' count.
     torch.set_num_threads(1)
 
     async def serve() -> None:

@@ -45,6 +45,8 @@ class Database(abc.ABC):
             raise StoreUnavailableError(f"the store did not confirm a transaction: {cause}") from None
         except sa.exc.TimeoutError:
             raise StoreUnavailableError(f"all {POOL_SIZE} store connections are in use") from None
+        except OSError as error:
+            raise StoreUnavailableError(f"cannot use the store: {error}") from None
 
     def close(self) -> None:
         self.engine.dispose()
