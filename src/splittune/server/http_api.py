@@ -31,6 +31,7 @@ from splittune.protocol.messages import (
 from splittune.server.admin_service import apply_admin_action
 from splittune.server.attempts import MIN_LINK_BYTES_PER_SECOND
 from splittune.server.credentials import require_secret
+from splittune.server.listener import ConnectionDeadlines
 from splittune.server.membership_service import MembershipService
 from splittune.server.monitoring import create_counters
 from splittune.server.step_service import StepService
@@ -73,6 +74,7 @@ class HttpApi:
     enrolment_secret_hash: str
     admin_secret_hash: str
     counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
+    connections: ConnectionDeadlines = field(default_factory=ConnectionDeadlines)
     _receiving_bytes: int = 0
 
     def build_application(self) -> web.Application:
@@ -96,6 +98,7 @@ class HttpApi:
 
     def _wrap_handler(self, handler: Handler) -> Callable[[web.Request], Awaitable[web.Response]]:
         async def respond(request: web.Request) -> web.Response:
+            self.connections.clear_deadline(request.protocol)
             try:
                 body = encode_message(await handler(request))
                 response = web.Response(body=body)
@@ -106,6 +109,8 @@ class HttpApi:
                     else RefusalError(RefusalCode.MALFORMED, str(error))
                 )
                 self.counters[f"refusals_total:{refusal.code}"] += 1
+                if refusal.code is RefusalCode.UNAUTHORIZED:
+                    self.connections.restart_deadline(request.protocol)
                 hint_seconds = refusal.retry_after_seconds
                 body = encode_message(
                     Refusal(refusal.code, math.ceil(hint_seconds * 1000), refusal.detail[:500])
@@ -119,6 +124,7 @@ class HttpApi:
         return respond
 
     async def _handle_ping(self, request: web.Request) -> Message:
+        self.connections.restart_deadline(request.protocol)
         return Message()
 
     async def _handle_enrol(self, request: web.Request) -> Message:

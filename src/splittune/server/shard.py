@@ -176,6 +176,7 @@ class Shard:
             steps.tracker.follow_ledger(),
             steps.committer.run(),
             steps.attempts.enforce_deadlines(self._limits.update_limits),
+            self._api.connections.enforce_deadlines(runner),
             self._record_metrics(),
             self._wait_until_stopped(),
         )
