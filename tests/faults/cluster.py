@@ -102,7 +102,7 @@ class FaultCluster(contextlib.ExitStack):
             self.aggregators[index].kill()
         self.aggregators[index] = self._start_process(name, processes.serve_aggregator, self._route_run(name))
 
-    def start_phone(self, index, *, max_epochs=None, breakpoint_at=None):
+    def start_phone(self, index, *, max_epochs=None, breakpoint_at=None, link_name="wifi"):
         if index in self.phones:
             self.phones[index].kill()
         arguments = (
@@ -116,6 +116,7 @@ class FaultCluster(contextlib.ExitStack):
             self.run,
             *arguments,
             max_epochs,
+            link_name,
             breakpoint_at=breakpoint_at,
         )
         return self.phones[index]

@@ -144,7 +144,7 @@ def serve_aggregator(observe_stage, run):
     run_aggregator(run)
 
 
-def run_phone(observe_stage, run, messages, directory, settings, max_epochs):
+def run_phone(observe_stage, run, messages, directory, settings, max_epochs, link_name):
     try:
         train_phone(
             PhoneRuntime(run.bundle),
@@ -152,7 +152,7 @@ def run_phone(observe_stage, run, messages, directory, settings, max_epochs):
             directory,
             settings,
             max_epochs=max_epochs,
-            link=create_link("wifi", random.Random(0)),
+            link=create_link(link_name, random.Random(0)),
             hooks=PhoneHooks(observe_stage=observe_stage),
         )
     except RefusalError as refusal:
