@@ -34,7 +34,7 @@ parses the reply. Echo requests against aiohttp on loopback, three alternating r
 | --- | --- |
 | Process killed | The kernel resets the connection. |
 | Power loss or partition | Keep-alive probes at 2, 3 and 4 s of silence, and `TCP_USER_TIMEOUT` of 5 s |
-| Process paused | Its kernel still answers, so `post` calls `is_alive` after every 3 s of silence. |
+| Process paused | Its kernel still answers, so `post` calls `is_alive` after every 2 s of silence. |
 
 A 5 s read timeout was rejected without measurement: it fails every reply that takes longer, which is normal under
 load. Keep-alive is enabled only during a request, because probes on idle connections would cost about 50 bytes a second
@@ -63,10 +63,12 @@ partition (the rows above, and 250 and 600 kB without loss):
 | Silence before a probe, and its timeout | BBR | CUBIC | Partition during an upload is detected after |
 | --- | --- | --- | --- |
 | 3 s and 4 s | 1 | 1 | 5.7 to 6.1 s |
+| 2 s and 4 s (chosen) | 2 | 3 | 4.7 to 5.0 s |
 | 2 s and 3 s | 5 | 1 | 4.7 to 5.2 s |
 
-Wrong guess: that the phone's own upload would fill the 2 s buffer and make every probe fail. With 3 s and 4 s, false
-alarms came only at 5% loss. A false alarm moves the phone to another shard and costs it its references.
+Wrong guess: that the phone's own upload would fill the 2 s buffer and make every probe fail. With a 4 s timeout,
+false alarms came only in 30 s waits at 5% loss. A false alarm moves the phone to another shard and costs it its
+references. The first setting was 3 s, with which 3G phones missed the 10 s recovery target (journal/promise-check.md).
 
 ## Link throttle
 The throttle sleeps in the client, so it needs no privileges and gives each of thousands of phones its own link. It models

@@ -13,7 +13,7 @@ from urllib3.util.ssltransport import SSLTransport
 
 from splittune.errors import ConfigurationError, ShardUnreachableError
 
-LIVENESS_INTERVAL_SECONDS = 3.0
+LIVENESS_INTERVAL_SECONDS = 2.0
 
 # A peer that acknowledges neither data nor keep-alive probes for 5 s is dead (journal/transport.md).
 _TCP_OPTIONS = {
@@ -155,7 +155,7 @@ class Connection:
         """Send one request, at most once, and return the status and body of the reply.
 
         `authorization` is the whole header value; an empty one omits the header. `timeout_seconds` covers
-        connecting, uploading and downloading. `is_alive` is called after every 3 s of silence and must not
+        connecting, uploading and downloading. `is_alive` is called after every 2 s of silence and must not
         use this connection. Any failure closes the connection and raises `ShardUnreachableError`.
         """
         head = self._format_head(path, authorization, len(body))
