@@ -30,6 +30,8 @@ REPLY_TIMEOUT_SECONDS = 1800.0
 UNRESPONSIVE_SECONDS = 5.0
 """How long a shard that failed a probe is not asked again."""
 MAX_KNOWN_URLS = 16
+MAX_IGNORED_HINT_COUNT = 2
+"""Refusals after which another shard is asked at once. More suggest that the store is down for all."""
 
 
 class ShardClient:
@@ -138,7 +140,10 @@ class ShardClient:
         seed_urls = random.sample(bundle.shard_urls, min(MAX_KNOWN_URLS, len(bundle.shard_urls)))
         urls = dict.fromkeys([*(shard.url for shard in self.shards), *seed_urls])
         error: Exception = ShardUnreachableError(f"no reply from {', '.join(urls)}")
+        refusal_count = 0
         for url in [url for url in urls if url not in failed_urls]:
+            if isinstance(error, RefusalError) and refusal_count > MAX_IGNORED_HINT_COUNT:
+                time.sleep(error.retry_after_seconds)
             connection = self._open_connection(url)
             request = DiscoverRequest(self.shard.shard_id if self.shards else None, failed_urls)
             try:
@@ -158,7 +163,7 @@ class ShardClient:
                 connection.close()
                 if refusal.code in (RefusalCode.UNAUTHORIZED, RefusalCode.LEDGER_ROLLBACK):
                     raise
-                error = refusal
+                error, refusal_count = refusal, refusal_count + 1
                 continue
             self.shards = reply.shards
             if self.shard.url == url:
