@@ -75,6 +75,8 @@ def main():
                 seconds = measure_fault(cluster, is_killed)
                 figures = ", ".join(f"{name} {value:.1f} s" for name, value in sorted(seconds.items()))
                 print(f"{target} {'killed' if is_killed else 'paused'}: {figures}", flush=True)
+        # Its pooled connections lead to an earlier primary.
+        cluster.ledger.close()
         print(cluster.verify_run().format_report())
 
 
