@@ -7,13 +7,16 @@ from splittune.references.chain import (
     ReferenceName,
     compute_root_digest,
     extend_reference,
-    get_reference_name,
     match_reference,
 )
 from splittune.references.refresh import is_refresh_due
 
 IDENTITY = (b"run", b"profile", b"phone", b"batch")
 ROOT_DIGEST = compute_root_digest(*IDENTITY)
+
+
+def get_reference_name(reference):
+    return ReferenceName(reference.version, reference.digest)
 
 
 def build_versions(links, root_digest=ROOT_DIGEST):

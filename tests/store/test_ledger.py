@@ -185,8 +185,8 @@ def test_old_versions_are_pruned_and_their_digests_stay_chained(ledger, monkeypa
         assert (record.number, record.digest, ledger.read_version_digest(number)) == (number, digest, digest)
         if version := ledger.find_version(number):
             assert compute_content_digest(version.weights, version.phone_canonical) == record.content_digest
-    assert ledger.read_version().digest == ledger.find_newer_version(3).digest == digest
-    assert ledger.find_newer_version(round_count) is ledger.read_version_digest(round_count + 1) is None
+    assert ledger.read_version().digest == digest
+    assert ledger.read_version_digest(round_count + 1) is None
     with pytest.raises(ConfigurationError, match="version is 3"):
         ledger.read_version(3)
     keys = [(update.phone_id, update.step_index) for update in ledger.iterate_updates()]

@@ -124,7 +124,6 @@ def test_unreplicated_rows_are_never_acknowledged_or_published(replicated_store)
                 lambda: ledger.enrol_phone(PHONE_IDS[0]),
                 lambda: ledger.commit_round(proposal),
                 lambda: ledger.read_version(1),
-                lambda: ledger.find_newer_version(0),
                 lambda: ledger.read_version_digest(1),
                 lambda: ledger.renew_lease(ShardLease(shard_id="s", url="", load=0)),
                 ledger.read_status,

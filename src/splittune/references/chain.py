@@ -37,10 +37,6 @@ def compute_chain_digest(digest: bytes, links: Iterable[bytes]) -> bytes:
     return functools.reduce(_hash_parts, links, digest)
 
 
-def get_reference_name(reference: Reference) -> ReferenceName:
-    return ReferenceName(reference.version, reference.digest)
-
-
 def extend_reference(reference: Reference, link: bytes, derived: bytes) -> Reference:
     """Return the next version of `reference`."""
     return Reference((*reference.links, link), compute_chain_digest(reference.digest, [link]), derived)

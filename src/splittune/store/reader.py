@@ -119,14 +119,6 @@ class LedgerReader:
             )
         return version
 
-    def find_newer_version(self, known_number: int) -> AdapterVersion | None:
-        """Return the latest version if it is after `known_number`. Returning None costs no write."""
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
-            if transaction.version_number <= known_number:
-                return None
-        version = self.read_version()
-        return version if version.number > known_number else None
-
     def read_version_digest(self, number: int) -> bytes | None:
         """Return the digest of any version, pruned or not, or None if it does not exist."""
         with self._open_transaction() as transaction:
