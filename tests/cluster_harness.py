@@ -5,7 +5,6 @@ import json
 import random
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from splittune.config.loading import build_settings, format_settings
@@ -16,6 +15,7 @@ from splittune.server.initialization import initialize_run
 from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.simulation.local_cluster import LocalCluster, allocate_shard_urls
 from splittune.store.records import RunState
+from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
 
 WORDS = "see you soon ok thanks on my way home late dinner call me when free love it".split()  # noqa: SIM905
@@ -51,13 +51,6 @@ def build_command(*arguments):
 
 def run_command(*arguments):
     return subprocess.run(build_command(*arguments), capture_output=True, text=True, check=False)
-
-
-def wait_until(condition, timeout_seconds=180):
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        assert time.monotonic() < deadline, "the condition did not become true"
-        time.sleep(0.05)
 
 
 def read_events(directory, event_type):

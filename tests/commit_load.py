@@ -9,15 +9,9 @@ import time
 import sqlalchemy
 
 from splittune.store.postgresql import parse_url
+from tests.polling import wait_until
 
 QUERY_TIMEOUT_SECONDS = 3.0
-
-
-def wait_until(predicate, timeout_seconds=180.0):
-    deadline = time.monotonic() + timeout_seconds
-    while not predicate():
-        assert time.monotonic() < deadline, f"{predicate} was still false after {timeout_seconds} s"
-        time.sleep(0.1)
 
 
 class CommitLoad:

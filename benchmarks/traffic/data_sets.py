@@ -1,6 +1,5 @@
 """Training and held-out users of the benchmark."""
 
-import json
 from pathlib import Path
 
 from splittune.config.data import DataFileSettings
@@ -32,8 +31,3 @@ def split_users(corpus_path: Path, data_set: str) -> tuple[Messages, Messages]:
         if sum(map(len, training.values())) < TRAINING_MESSAGE_COUNT:
             training[user] = messages[user]
     return training, held_out
-
-
-def write_messages(messages: Messages, path: Path) -> None:
-    lines = (json.dumps({"user": user, "text": text}) + "\n" for user in messages for text in messages[user])
-    path.write_text("".join(lines))

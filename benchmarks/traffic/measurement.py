@@ -9,10 +9,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from benchmarks.traffic.data_sets import split_users, write_messages
+from benchmarks.traffic.data_sets import split_users
 from benchmarks.traffic.plan import Run
 from splittune.config.loading import build_settings, format_settings
 from splittune.phone.history import HISTORY_FILE_NAME
+from splittune.report.held_out import write_messages
 from splittune.report.traffic import sum_histories
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -47,8 +48,8 @@ def measure_run(run: Run, corpus_path: Path, cores: Sequence[int]) -> dict[str, 
         training_path, held_out_path = directory / "training.jsonl", directory / "held_out.jsonl"
         settings_path, output_directory = directory / "settings.toml", directory / "run"
         training, held_out = split_users(corpus_path, run.data_set)
-        write_messages(training, training_path)
-        write_messages(held_out, held_out_path)
+        write_messages(training_path, training)
+        write_messages(held_out_path, held_out)
         settings = build_settings(run.settings)
         settings_path.write_text(format_settings(settings))
         environment = {}

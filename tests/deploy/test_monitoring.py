@@ -12,7 +12,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from splittune import load_phone_runtime, train_phone
 from splittune.simulation.local_cluster import allocate_shard_urls
-from tests.cluster_harness import create_messages, start_harness, wait_until
+from tests.cluster_harness import create_messages, start_harness
+from tests.polling import wait_until
 
 ROOT = Path(__file__).parents[2]
 MONITORING_DIRECTORY = ROOT / "deploy" / "monitoring"

@@ -6,7 +6,8 @@ from splittune.errors import RefusalError
 from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
 from splittune.simulation.local_cluster import allocate_shard_urls
 from splittune.store.records import RunState
-from tests.cluster_harness import create_messages, read_events, run_command, start_harness, wait_until
+from tests.cluster_harness import create_messages, read_events, run_command, start_harness
+from tests.polling import wait_until
 
 MESSAGES = create_messages(30)
 

@@ -10,7 +10,8 @@ import psutil
 import pytest
 
 from splittune.server.initialization import parse_shard_url
-from tests.cluster_harness import create_messages, start_harness, wait_until
+from tests.cluster_harness import create_messages, start_harness
+from tests.polling import wait_until
 
 
 @pytest.fixture

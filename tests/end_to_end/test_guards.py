@@ -16,7 +16,8 @@ from splittune.phone.transport import Connection, Link, create_client_context
 from splittune.protocol import messages
 from splittune.protocol.replies import decode_reply
 from splittune.server.certificates import create_authority
-from tests.cluster_harness import start_harness, wait_until
+from tests.cluster_harness import start_harness
+from tests.polling import wait_until
 
 ROW_COUNTS = [5, 3]
 SHAPE = (1 + sum(ROW_COUNTS), 32)

@@ -8,7 +8,8 @@ import numpy as np
 
 from splittune.phone.history import CommitEvent, GrantEvent, RefusalEvent
 from splittune.simulation.link import create_link
-from tests.cluster_harness import create_messages, read_events, start_harness, wait_until
+from tests.cluster_harness import create_messages, read_events, start_harness
+from tests.polling import wait_until
 
 
 def assert_all_finished(results):

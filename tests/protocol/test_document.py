@@ -14,7 +14,8 @@ from splittune.codec.interface import Reference, TensorKind
 from splittune.errors import RefusalCode
 from splittune.protocol.messages import Receipt, Refusal, encode_message
 from splittune.server.http_api import STATUS_BY_CODE
-from tests.cluster_harness import create_messages, start_harness, wait_until
+from tests.cluster_harness import create_messages, start_harness
+from tests.polling import wait_until
 from tests.protocol import minimal_client
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "protocol.md"

@@ -12,7 +12,8 @@ from splittune.replication.api_client import ApiClient
 from splittune.replication.credentials import TlsFiles
 from splittune.replication.patroni_member import build_superuser_options
 from splittune.replication.processes import find_member_processes, signal_processes
-from tests.commit_load import CommitLoad, wait_until
+from tests.commit_load import CommitLoad
+from tests.polling import wait_until
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 pytestmark = pytest.mark.replicated_store
