@@ -66,7 +66,7 @@ class TokenBucket:
         self._rate = bytes_per_second
         self._level = bytes_per_second * self._burst_seconds
 
-    def reserve(self, ticket, token_count, now):
+    def reserve_bytes(self, ticket, token_count, now):
         refill = (now - self._updated_at) * self._rate
         self._level, self._updated_at = min(self._level + refill, self._rate * self._burst_seconds), now
         cost = 425 * (token_count + 4)  # The true mean.
@@ -76,10 +76,10 @@ class TokenBucket:
             )
         self._level -= cost
 
-    def record(self, ticket, byte_count, now):
+    def record_bytes(self, ticket, byte_count, now):
         pass
 
-    def release(self, ticket, now, *, completed):
+    def release_bytes(self, ticket, now, *, completed):
         pass
 
 

@@ -15,7 +15,7 @@ from splittune.server.certificates import create_authority, create_server_contex
 AUTHORITY = create_authority()
 RAW_REPLIES = {
     "/drop": b"",
-    "/garbage": b"not HTTP\r\n\r\n",
+    "/not-http": b"not HTTP\r\n\r\n",
     "/truncated": b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n12345",
     "/huge": b"HTTP/1.1 200 OK\r\nContent-Length: 99999999999999\r\n\r\n",
     "/chunked": b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n12345\r\n0\r\n\r\n",
@@ -157,7 +157,7 @@ def test_connection_closed_by_the_peer_is_replaced_before_reuse(server, connecti
     assert post_request(connection) == (200, b"body")
 
 
-@pytest.mark.parametrize("path", ["/drop", "/garbage", "/truncated", "/truncated-chunked"])
+@pytest.mark.parametrize("path", ["/drop", "/not-http", "/truncated", "/truncated-chunked"])
 def test_incomplete_reply_raises_and_the_request_is_not_resent(server, connection, path):
     post_request(connection)
     with pytest.raises(ShardUnreachableError) as error:

@@ -61,11 +61,11 @@ class UnboundedQueue:
     def set_capacity(self, token_count):
         self._capacity = token_count
 
-    def request(self, ticket, phone_id, token_count, *, is_returning, may_wait, now):
+    def request_slot(self, ticket, phone_id, token_count, *, is_returning, may_wait, now):
         self._waiting.append((ticket, token_count))
-        return ticket in self.release(None, now, completed=False)
+        return ticket in self.release_slot(None, now, completed=False)
 
-    def release(self, ticket, now, *, completed):
+    def release_slot(self, ticket, now, *, completed):
         self.in_flight_token_count -= self._in_flight.pop(ticket, 0)
         admitted = []
         while self._waiting and self.in_flight_token_count + self._waiting[0][1] <= self._capacity:
@@ -75,7 +75,7 @@ class UnboundedQueue:
             admitted.append(next_ticket)
         return admitted
 
-    def poll(self, now):
+    def poll_queue(self, now):
         return [], []
 
     def remove_phone(self, phone_id):
@@ -116,7 +116,7 @@ class AdmissionSimulation:
 
     def _run_poller(self):
         while self.finished_count < self.phone_count:
-            admitted, refused = self.controller.poll(self._loop.now)
+            admitted, refused = self.controller.poll_queue(self._loop.now)
             self._resume_tickets([(ticket, None) for ticket in admitted] + refused)
             if self._loop.now > 1 and len(self._started_phone_ids) < self.phone_count:
                 self.active_counts.append(len(self._started_phone_ids) - self.finished_count)
@@ -142,7 +142,7 @@ class AdmissionSimulation:
             yield self._shard_free_at - loop.now + link_seconds * random.uniform(0.3, 0.7)
             self.completions.append((loop.now, token_count))
             self.latencies.append(loop.now - started_at)
-            admitted = self.controller.release(ticket, loop.now, completed=True)
+            admitted = self.controller.release_slot(ticket, loop.now, completed=True)
             self._resume_tickets([(admitted_ticket, None) for admitted_ticket in admitted])
         self.controller.remove_phone(phone_id)
         self.finished_count += 1
@@ -153,7 +153,7 @@ class AdmissionSimulation:
         while True:
             may_wait = is_returning or step_index == 0  # Otherwise the request is part of the last commit.
             try:
-                is_admitted = controller.request(
+                is_admitted = controller.request_slot(
                     ticket,
                     phone_id,
                     token_count,
@@ -209,7 +209,7 @@ class KeyframeSimulation:
             token_count = random.randint(900, 1024) if step_index else random.randint(10, 1024)
             while True:
                 try:
-                    self._budget.reserve(ticket, token_count, self._loop.now)
+                    self._budget.reserve_bytes(ticket, token_count, self._loop.now)
                     break
                 except RefusalError as error:
                     self.refusal_count += 1
@@ -218,6 +218,6 @@ class KeyframeSimulation:
             for byte_fraction in (0.45, 0.1, 0.35, 0.1):
                 yield step_seconds * byte_fraction
                 self.records.append((self._loop.now, round(step_bytes * byte_fraction)))
-                self._budget.record(ticket, self.records[-1][1], self._loop.now)
-            self._budget.release(ticket, self._loop.now, completed=True)
+                self._budget.record_bytes(ticket, self.records[-1][1], self._loop.now)
+            self._budget.release_bytes(ticket, self._loop.now, completed=True)
             self.step_count += 1

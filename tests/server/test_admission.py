@@ -18,7 +18,7 @@ def create_controller(capacity=2000, max_active_phones=100_000, max_wait_seconds
 
 def request_step(controller, phone_id, token_count=1000, now=0.0, is_returning=False, may_wait=True):
     """The ticket is the phone's identifier."""
-    return controller.request(
+    return controller.request_slot(
         phone_id, phone_id, token_count, is_returning=is_returning, may_wait=may_wait, now=now
     )
 
@@ -35,7 +35,7 @@ def test_waiting_steps_are_admitted_in_order_and_never_overtaken():
     assert not request_step(controller, "large", 1000)
     assert get_refusal(controller, "piggybacked", token_count=10, may_wait=False).code == "overloaded"
     assert not request_step(controller, "small", 10)
-    assert controller.release("a", 1.0, completed=True) == ["large", "small"]
+    assert controller.release_slot("a", 1.0, completed=True) == ["large", "small"]
     assert (controller.in_flight_token_count, controller.waiting_count) == (1010, 0)
 
 
@@ -43,15 +43,15 @@ def test_step_larger_than_capacity_runs_alone():
     controller = create_controller(capacity=100)
     assert request_step(controller, "a", 5000)
     assert not request_step(controller, "b", 5000)
-    assert controller.release("a", 1.0, completed=False) == ["b"]
+    assert controller.release_slot("a", 1.0, completed=False) == ["b"]
 
 
 def test_cancelling_the_first_waiting_step_admits_the_next_and_release_is_idempotent():
     controller = create_controller()
     for phone_id, token_count in (("a", 1500), ("large", 1000), ("small", 10)):
         request_step(controller, phone_id, token_count)
-    assert controller.release("large", 0.1, completed=False) == ["small"]
-    assert controller.release("large", 0.1, completed=False) == []
+    assert controller.release_slot("large", 0.1, completed=False) == ["small"]
+    assert controller.release_slot("large", 0.1, completed=False) == []
     assert controller.in_flight_token_count == 1510
 
 
@@ -59,18 +59,18 @@ def test_capacity_changes_at_run_time():
     controller = create_controller()
     assert [request_step(controller, phone_id) for phone_id in "abcd"] == [True, True, False, False]
     controller.set_capacity(3000)
-    assert controller.poll(0.1) == (["c"], [])
+    assert controller.poll_queue(0.1) == (["c"], [])
     controller.set_capacity(2000)
-    assert controller.release("a", 0.2, completed=True) == []
-    assert controller.release("b", 0.2, completed=True) == ["d"]
+    assert controller.release_slot("a", 0.2, completed=True) == []
+    assert controller.release_slot("b", 0.2, completed=True) == ["d"]
 
 
 def test_step_that_waits_too_long_is_refused_with_a_hint():
     controller = create_controller()
     for phone_id, token_count, now in (("a", 1500, 0.0), ("large", 1000, 0.0), ("small", 10, 3.0)):
         request_step(controller, phone_id, token_count, now)
-    assert controller.poll(3.9) == ([], [])
-    admitted, [(ticket, refusal)] = controller.poll(4.0)
+    assert controller.poll_queue(3.9) == ([], [])
+    admitted, [(ticket, refusal)] = controller.poll_queue(4.0)
     assert (admitted, ticket, refusal.code) == (["small"], "large", RefusalCode.OVERLOADED)
     assert refusal.retry_after_seconds > 0
 
@@ -78,10 +78,10 @@ def test_step_that_waits_too_long_is_refused_with_a_hint():
 def test_step_waits_for_one_step_duration_when_steps_are_slow():
     controller = create_controller(capacity=1000)
     request_step(controller, "measured")
-    controller.release("measured", 12.0, completed=True)
+    controller.release_slot("measured", 12.0, completed=True)
     assert [request_step(controller, phone_id, now=12.0) for phone_id in "ab"] == [True, False]
-    assert controller.poll(23.9) == ([], [])
-    assert [ticket for ticket, _ in controller.poll(24.0)[1]] == ["b"]
+    assert controller.poll_queue(23.9) == ([], [])
+    assert [ticket for ticket, _ in controller.poll_queue(24.0)[1]] == ["b"]
 
 
 def test_returning_phone_is_queued_when_a_new_request_is_refused():
@@ -95,7 +95,7 @@ def test_returning_phone_is_queued_when_a_new_request_is_refused():
 def test_hints_are_spaced_at_the_measured_completion_rate():
     controller = create_controller(capacity=1000)
     request_step(controller, "measured")
-    controller.release("measured", 1.5, completed=True)
+    controller.release_slot("measured", 1.5, completed=True)
     request_step(controller, "in flight", now=1.5)
     hints = [
         get_refusal(controller, index, now=1.5, may_wait=False).retry_after_seconds for index in range(5)
@@ -137,14 +137,14 @@ def test_phone_stops_being_active_when_removed_or_idle_but_not_while_busy_or_def
     controller = create_controller(capacity=1000, max_active_phones=4)
     for phone_id in ("removed", "idle"):
         request_step(controller, phone_id)
-        controller.release(phone_id, 0.0, completed=False)
+        controller.release_slot(phone_id, 0.0, completed=False)
     request_step(controller, "busy")
     assert get_refusal(controller, "deferred", token_count=50_000, may_wait=False).retry_after_seconds > 40
     assert get_refusal(controller, "fifth").code == RefusalCode.TOO_MANY_PHONES
     controller.remove_phone("removed")
     counts = []
     for now in (29.0, 40.0, 100.0):
-        controller.poll(now)
+        controller.poll_queue(now)
         counts.append(controller.active_phone_count)
     assert counts == [3, 2, 1]
 

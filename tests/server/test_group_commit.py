@@ -42,12 +42,12 @@ def test_updates_that_arrive_during_a_commit_form_one_bounded_group(sqlite_ledge
     has_started, may_proceed = block_commits(sqlite_ledger)
 
     async def scenario(committer, _):
-        first = asyncio.create_task(committer.commit(build_update(0)))
+        first = asyncio.create_task(committer.commit_update(build_update(0)))
         await asyncio.to_thread(has_started.wait)
-        others = [asyncio.create_task(committer.commit(build_update(index))) for index in (1, 2, 3)]
+        others = [asyncio.create_task(committer.commit_update(build_update(index))) for index in (1, 2, 3)]
         await asyncio.sleep(0)
         with pytest.raises(RefusalError) as refusal:
-            await committer.commit(build_update(4))
+            await committer.commit_update(build_update(4))
         assert refusal.value.code is RefusalCode.OVERLOADED
         assert refusal.value.retry_after_seconds > 0
         assert not first.done()
@@ -76,9 +76,9 @@ def test_store_error_is_a_refusal_and_a_retry_gets_the_receipt(sqlite_ledger, er
 
     async def scenario(committer, _):
         with pytest.raises(RefusalError) as refusal:
-            await committer.commit(build_update())
+            await committer.commit_update(build_update())
         assert (refusal.value.code, refusal.value.retry_after_seconds > 0) == (expected_code, has_hint)
-        return await committer.commit(build_update(attempt_id=b"b"))
+        return await committer.commit_update(build_update(attempt_id=b"b"))
 
     assert run_scenario(sqlite_ledger, scenario) == build_receipt()
 
@@ -86,7 +86,7 @@ def test_store_error_is_a_refusal_and_a_retry_gets_the_receipt(sqlite_ledger, er
 def test_paused_run_is_refused_with_a_hint(sqlite_ledger):
     sqlite_ledger.set_run_state(RunState.PAUSED)
     with pytest.raises(RefusalError) as refusal:
-        run_scenario(sqlite_ledger, lambda committer, _: committer.commit(build_update()))
+        run_scenario(sqlite_ledger, lambda committer, _: committer.commit_update(build_update()))
     assert refusal.value.code is RefusalCode.RUN_PAUSED
     assert refusal.value.retry_after_seconds > 0
 
@@ -95,10 +95,10 @@ def test_stopping_refuses_pending_and_later_updates(sqlite_ledger):
     has_started, may_proceed = block_commits(sqlite_ledger)
 
     async def scenario(committer, task):
-        pending = asyncio.create_task(committer.commit(build_update(0)))
+        pending = asyncio.create_task(committer.commit_update(build_update(0)))
         await asyncio.to_thread(has_started.wait)
         task.cancel()
-        for awaitable in (pending, committer.commit(build_update(1))):
+        for awaitable in (pending, committer.commit_update(build_update(1))):
             with pytest.raises(RefusalError, match="store_unavailable"):
                 await awaitable
         may_proceed.set()

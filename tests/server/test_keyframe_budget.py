@@ -15,16 +15,16 @@ def create_budget(bytes_per_token=100, bytes_per_second=10_000):
 
 def try_reserve(budget, ticket, token_count, now):
     try:
-        budget.reserve(ticket, token_count, now)
+        budget.reserve_bytes(ticket, token_count, now)
     except RefusalError:
         return False
     return True
 
 
 def complete_step(budget, token_count, byte_count, now, completed=True):
-    budget.reserve("step", token_count, now)
-    budget.record("step", byte_count, now)
-    budget.release("step", now, completed=completed)
+    budget.reserve_bytes("step", token_count, now)
+    budget.record_bytes("step", byte_count, now)
+    budget.release_bytes("step", now, completed=completed)
 
 
 def count_reservations(budget, token_count, now):
@@ -33,11 +33,11 @@ def count_reservations(budget, token_count, now):
 
 def test_refusals_have_hints_spaced_at_the_share():
     budget = create_budget()
-    budget.reserve("all", 1000, 0.0)
+    budget.reserve_bytes("all", 1000, 0.0)
     hints = []
     for ticket in range(3):
         with pytest.raises(RefusalError) as error:
-            budget.reserve(ticket, 200, 0.0)
+            budget.reserve_bytes(ticket, 200, 0.0)
         assert error.value.code == RefusalCode.KEYFRAME_BUDGET
         hints.append(error.value.retry_after_seconds)
     assert hints == pytest.approx([2, 4, 6])
@@ -45,26 +45,26 @@ def test_refusals_have_hints_spaced_at_the_share():
 
 def test_reservation_lasts_until_its_bytes_leave_the_window():
     budget = create_budget()
-    budget.reserve("slow", 1000, 0.0)
+    budget.reserve_bytes("slow", 1000, 0.0)
     assert not try_reserve(budget, "other", 1000, 30.0)
-    budget.record("slow", 100_000, 30.0)
-    budget.release("slow", 30.0, completed=True)
+    budget.record_bytes("slow", 100_000, 30.0)
+    budget.release_bytes("slow", 30.0, completed=True)
     assert not try_reserve(budget, "other", 1000, 40.0)
     assert try_reserve(budget, "other", 1000, 40.2)
 
 
 def test_release_returns_unused_bytes_and_reserve_is_idempotent():
     budget = create_budget()
-    budget.reserve("failed", 1000, 0.0)
-    budget.reserve("failed", 1000, 0.0)
-    budget.record("failed", 30_000, 0.0)
-    budget.release("failed", 0.0, completed=False)
+    budget.reserve_bytes("failed", 1000, 0.0)
+    budget.reserve_bytes("failed", 1000, 0.0)
+    budget.record_bytes("failed", 30_000, 0.0)
+    budget.release_bytes("failed", 0.0, completed=False)
     assert count_reservations(budget, 100, 0.0) == 7
 
 
 def test_bytes_without_a_reservation_are_counted_and_delay_steps():
     budget = create_budget()
-    budget.record(None, 50_000, 0.0)
+    budget.record_bytes(None, 50_000, 0.0)
     complete_step(budget, 1, 30_100, 0.0, completed=False)
     assert (budget.unreserved_bytes, budget.get_window_bytes(0.0)) == (80_000, 80_100)
     assert count_reservations(budget, 100, 0.0) == 1
@@ -109,14 +109,14 @@ def test_small_steps_do_not_starve_a_large_step():
         now = index / 10
         if now >= large_retry_at:
             try:
-                budget.reserve("large", 900, now)
+                budget.reserve_bytes("large", 900, now)
                 break
             except RefusalError as refusal:
                 large_retry_at = now + refusal.retry_after_seconds
                 refusal_count += 1
         if try_reserve(budget, index, 10, now):
-            budget.record(index, 1000, now)
-            budget.release(index, now, completed=True)
+            budget.record_bytes(index, 1000, now)
+            budget.release_bytes(index, now, completed=True)
     assert 1 <= refusal_count <= 2
 
 
@@ -137,8 +137,8 @@ def test_window_limit_holds_for_any_order_of_events(events):
         now += delay_seconds
         if ticket in reserved:
             records.append((now, 100 * reserved.pop(ticket)))
-            budget.record(ticket, records[-1][1], now)
-            budget.release(ticket, now, completed=True)
+            budget.record_bytes(ticket, records[-1][1], now)
+            budget.release_bytes(ticket, now, completed=True)
         elif try_reserve(budget, ticket, token_count, now):
             reserved[ticket] = token_count
     for start, _ in records:

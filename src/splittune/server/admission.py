@@ -44,7 +44,7 @@ class _ActivePhone:
 class AdmissionController:
     """Bounds one shard's in-flight tokens, waiting steps and active phones. Not thread-safe.
 
-    The caller invokes `poll` periodically, and `release` for every ticket that was admitted.
+    The caller invokes `poll_queue` periodically, and `release_slot` for every ticket that was admitted.
     """
 
     def __init__(
@@ -83,10 +83,10 @@ class AdmissionController:
         )
 
     def set_capacity(self, token_count: int) -> None:
-        """Set the limit of in-flight tokens. Waiting steps use an increase at the next `poll`."""
+        """Set the limit of in-flight tokens. Waiting steps use an increase at the next `poll_queue`."""
         self._capacity_token_count = token_count
 
-    def request(
+    def request_slot(
         self,
         ticket: Hashable,
         phone_id: Hashable,
@@ -114,7 +114,7 @@ class AdmissionController:
         phone.expected_at = now
         return ticket in self._in_flight
 
-    def release(self, ticket: Hashable, now: float, *, completed: bool) -> list[Hashable]:
+    def release_slot(self, ticket: Hashable, now: float, *, completed: bool) -> list[Hashable]:
         """End an admitted step or cancel a waiting one, if known. Return the tickets that this admits."""
         if ticket in self._waiting:
             self._dequeue_step(ticket)
@@ -127,7 +127,7 @@ class AdmissionController:
                 phone.expected_at = max(phone.expected_at, now)
         return self._admit_waiting_steps(now)
 
-    def poll(self, now: float) -> tuple[list[Hashable], list[tuple[Hashable, RefusalError]]]:
+    def poll_queue(self, now: float) -> tuple[list[Hashable], list[tuple[Hashable, RefusalError]]]:
         """Return the newly admitted tickets, and the tickets that waited too long with their refusals."""
         self._remove_idle_phones(now)
         admitted = self._admit_waiting_steps(now)

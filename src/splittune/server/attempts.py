@@ -80,7 +80,7 @@ class AttemptTable:
             raise build_retryable_refusal(RefusalCode.OVERLOADED, "the phone has too many attempts in flight")
         phone_attempts[request.attempt_id] = attempt
         with self.remove_on_error(attempt):
-            if not self.admission.request(
+            if not self.admission.request_slot(
                 attempt,
                 attempt.phone_id,
                 attempt.layout.token_count,
@@ -116,8 +116,8 @@ class AttemptTable:
             attempt.computation.release_graph()
         now = time.monotonic()
         self._waiters.pop(attempt, None)
-        self.keyframes.release(attempt, now, completed=completed)
-        for ticket in self.admission.release(attempt, now, completed=completed):
+        self.keyframes.release_bytes(attempt, now, completed=completed)
+        for ticket in self.admission.release_slot(attempt, now, completed=completed):
             self._wake_waiter(ticket, None)
 
     def _wake_waiter(self, ticket: object, refusal: RefusalError | None) -> None:
@@ -141,6 +141,6 @@ class AttemptTable:
                     self.expired_count += 1
                     self.remove_attempt(attempt)
             update_limits()
-            admitted, refused = self.admission.poll(now)
+            admitted, refused = self.admission.poll_queue(now)
             for ticket, refusal in [*((ticket, None) for ticket in admitted), *refused]:
                 self._wake_waiter(ticket, refusal)

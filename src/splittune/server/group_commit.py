@@ -51,7 +51,7 @@ class GroupCommitter:
             "store_errors_total": self._store_error_count,
         }
 
-    async def commit(self, update: Update) -> StoredReceipt:
+    async def commit_update(self, update: Update) -> StoredReceipt:
         """Return the step's durable receipt, which may name another attempt, or raise RefusalError.
 
         After STORE_UNAVAILABLE or a cancellation, the update may or may not be stored.

@@ -129,20 +129,20 @@ class HttpApi:
 
     async def _handle_enrol(self, request: web.Request) -> Message:
         require_secret(_get_token(request), self.enrolment_secret_hash)
-        return await self.membership.enrol(await self._read_message(request, EnrolRequest))
+        return await self.membership.enrol_phone(await self._read_message(request, EnrolRequest))
 
     async def _handle_discover(self, request: web.Request) -> Message:
         require_secret(_get_token(request), self.enrolment_secret_hash)
-        return await self.membership.discover(await self._read_message(request, DiscoverRequest))
+        return await self.membership.discover_shards(await self._read_message(request, DiscoverRequest))
 
     async def _handle_join(self, request: web.Request) -> Message:
-        return await self.membership.join(
+        return await self.membership.join_run(
             self._authenticate(request), await self._read_message(request, JoinRequest)
         )
 
     async def _handle_leave(self, request: web.Request) -> Message:
         phone_id = self._authenticate(request)
-        return await self.membership.leave(phone_id, await self._read_message(request, LeaveRequest))
+        return await self.membership.leave_run(phone_id, await self._read_message(request, LeaveRequest))
 
     async def _handle_admin(self, request: web.Request) -> Message:
         require_secret(_get_token(request), self.admin_secret_hash)
@@ -152,7 +152,7 @@ class HttpApi:
         phone_id = self._authenticate(request)
         sample_list_bytes = 2 * self.steps.bundle.manifest.settings.samples.batch_token_count
         message = await self._read_message(request, AdmitRequest, sample_list_bytes)
-        return await self.steps.admit(phone_id, message, _watch_connection(request))
+        return await self.steps.admit_step(phone_id, message, _watch_connection(request))
 
     async def _handle_frame(self, request: web.Request, name: Literal["forward", "backward"]) -> Message:
         attempt_id = bytes.fromhex(request.match_info["attempt_id"])
@@ -171,7 +171,7 @@ class HttpApi:
         gradient_bytes = get_max_frame_bytes(1, self.steps.resources.phone_value_count)
         message = await self._read_message(request, CommitRequest, gradient_bytes + audit_bytes)
         # The ledger refuses a revoked phone's update, after it has checked for a duplicate.
-        return await self.steps.commit(phone_id, message)
+        return await self.steps.commit_step(phone_id, message)
 
     def _authenticate(self, request: web.Request) -> bytes:
         phone_id = self.steps.signer.authenticate_phone(_get_token(request))

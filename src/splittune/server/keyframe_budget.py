@@ -68,7 +68,7 @@ class KeyframeBudget:
         self._expire_buckets(now)
         return self._window_bytes
 
-    def reserve(self, ticket: Hashable, token_count: int, now: float) -> None:
+    def reserve_bytes(self, ticket: Hashable, token_count: int, now: float) -> None:
         """Reserve bytes for all keyframes of a step, once per ticket, or raise `RefusalError`."""
         if ticket in self._reservations:
             return
@@ -85,7 +85,7 @@ class KeyframeBudget:
         self._reservations[ticket] = _Reservation(token_count, estimated_bytes)
         self._reserved_bytes += estimated_bytes
 
-    def record(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
+    def record_bytes(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
         """Count keyframe bytes that arrived or left. A ticket with no reservation is treated as None."""
         covered_bytes = 0
         if reservation := self._reservations.get(ticket):
@@ -101,7 +101,7 @@ class KeyframeBudget:
         self._buckets[-1].byte_count += byte_count
         self._window_bytes += byte_count
 
-    def release(self, ticket: Hashable, now: float, *, completed: bool) -> None:
+    def release_bytes(self, ticket: Hashable, now: float, *, completed: bool) -> None:
         """Return the unused part of a reservation, if the ticket has one."""
         self._expire_buckets(now)
         if reservation := self._reservations.pop(ticket, None):

@@ -33,13 +33,13 @@ class MembershipService:
     admission: AdmissionController
     references: ReferenceCache
 
-    async def enrol(self, request: EnrolRequest) -> EnrolReply:
+    async def enrol_phone(self, request: EnrolRequest) -> EnrolReply:
         self.tracker.require_current()
         phone_id = derive_phone_id(request.enrolment_key)
         await self.store.call_ledger(self.store.ledger.enrol_phone, phone_id)
         return EnrolReply(phone_id, self.signer.issue_credential(phone_id))
 
-    async def discover(self, request: DiscoverRequest) -> DiscoverReply:
+    async def discover_shards(self, request: DiscoverRequest) -> DiscoverReply:
         self.tracker.require_current()
         leases = self.tracker.view.shards
         if all(lease.shard_id != request.preferred_shard_id for lease in leases):
@@ -49,7 +49,7 @@ class MembershipService:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING, "no shard takes phones")
         return DiscoverReply(shards)
 
-    async def join(self, phone_id: bytes, request: JoinRequest) -> JoinReply:
+    async def join_run(self, phone_id: bytes, request: JoinRequest) -> JoinReply:
         """Report the phone's progress, after checking the ledger against what the phone was told before."""
         if request.manifest_digest != self.manifest_digest:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone's manifest is not this run's")
@@ -76,7 +76,7 @@ class MembershipService:
             highest_version=self.signer.sign_version(version.number, version.digest),
         )
 
-    async def leave(self, phone_id: bytes, request: LeaveRequest) -> Message:
+    async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> Message:
         self.admission.remove_phone(phone_id)
         if request.is_finished:
             await asyncio.to_thread(self.references.mark_finished, phone_id)

@@ -77,7 +77,9 @@ class StepService:
             self.resources.codec.adapters.encode_sync
         )
 
-    async def admit(self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]) -> Grant:
+    async def admit_step(
+        self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]
+    ) -> Grant:
         """Take a slot, agree on the reference and bring the phone's adapters up to date."""
         layout = self._parse_layout(request)
         self.signer.verify_version(request.highest_version)
@@ -99,7 +101,7 @@ class StepService:
         with self.attempts.remove_on_error(attempt):
             reference = await self._select_reference(phone_id, request)
             if reference.version == 0:
-                self.attempts.keyframes.reserve(attempt, layout.token_count, time.monotonic())
+                self.attempts.keyframes.reserve_bytes(attempt, layout.token_count, time.monotonic())
             version = self.tracker.version
             held_canonical = self.tracker.get_canonical(request.held_version_number)
             sync_frame = None
@@ -144,7 +146,7 @@ class StepService:
         attempt.await_request("commit", len(frame))
         return FrameReply(frame)
 
-    async def commit(self, phone_id: bytes, request: CommitRequest) -> Receipt:
+    async def commit_step(self, phone_id: bytes, request: CommitRequest) -> Receipt:
         """Save the step's update. If any attempt of the step was saved before, return that one's receipt."""
         try:
             receipt = await self._commit_attempt(phone_id, request)
@@ -167,7 +169,7 @@ class StepService:
             await self._check_audit(attempt, request)
             update = await asyncio.to_thread(self._build_update, attempt, request)
             self.observe_stage(StepStage.BEFORE_COMMIT)
-            receipt = await self.committer.commit(update)
+            receipt = await self.committer.commit_update(update)
             self.observe_stage(StepStage.COMMITTED)
             if receipt.attempt_id == request.attempt_id:
                 await asyncio.to_thread(self._store_reference, attempt)
@@ -225,7 +227,7 @@ class StepService:
     def _record_upload(self, attempt: Attempt, frame: bytes) -> None:
         self.auditor.record_uplink(len(frame))
         if read_frame_header(frame).is_keyframe:
-            self.attempts.keyframes.record(attempt, len(frame), time.monotonic())
+            self.attempts.keyframes.record_bytes(attempt, len(frame), time.monotonic())
             self.counters["keyframe_bytes_total"] += len(frame)
 
     async def _run_job(self, attempt: Attempt, job: Callable[[], bytes]) -> bytes:

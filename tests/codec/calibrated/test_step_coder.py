@@ -233,19 +233,19 @@ def test_non_finite_tensor_is_refused(profile, activation, value):
 @settings(derandomize=True, deadline=None, database=None, max_examples=300)
 @given(
     position=st.floats(0, 1),
-    garbage=st.binary(max_size=40),
+    random_bytes=st.binary(max_size=40),
     keeps_end=st.booleans(),
     is_residual=st.booleans(),
 )
 def test_malformed_payload_gives_a_frame_error_or_a_finite_tensor(
-    profile, position, garbage, keeps_end, is_residual
+    profile, position, random_bytes, keeps_end, is_residual
 ):
     visits, tensor = Visits(profile, BatchLayout((1, 30, 9))), draw_normal(0, 41, 64)
     if is_residual:
         visits.visit_tensor(tensor + 0.5 * draw_normal(1, 41, 1))
     stream = split_frame(visits.open_step().encode(ACTIVATION, tensor), ACTIVATION)[1]
     index = int(position * len(stream))
-    stream = stream[:index] + garbage + (stream[index + len(garbage) :] if keeps_end else b"")
+    stream = stream[:index] + random_bytes + (stream[index + len(random_bytes) :] if keeps_end else b"")
     with contextlib.suppress(FrameError):
         decoded = visits.open_step().decode(ACTIVATION, build_frame(ACTIVATION, stream, visits.reference))
         assert decoded.shape == tensor.shape and decoded.isfinite().all()
