@@ -14,8 +14,8 @@ from splittune.model.batch import BatchLayout
 from splittune.protocol.messages import AdmitRequest
 from splittune.server.admission import AdmissionController
 from splittune.server.keyframe_budget import KeyframeBudget
+from splittune.server.refusals import build_retryable_refusal
 from splittune.server.step_computation import StepComputation
-from splittune.server.store_client import build_retryable_refusal
 
 TICK_SECONDS = 0.05
 MIN_LINK_BYTES_PER_SECOND = 30_000

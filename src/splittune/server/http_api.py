@@ -34,8 +34,8 @@ from splittune.server.credentials import require_secret
 from splittune.server.listener import ConnectionDeadlines
 from splittune.server.membership_service import MembershipService
 from splittune.server.monitoring import create_counters
+from splittune.server.refusals import build_retryable_refusal
 from splittune.server.step_service import StepService
-from splittune.server.store_client import build_retryable_refusal
 
 MESSAGE_TIMEOUT_SECONDS = 20.0
 UPLOAD_BUDGET_BYTES = 256 * 2**20

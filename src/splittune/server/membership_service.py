@@ -18,9 +18,10 @@ from splittune.protocol.messages import (
 from splittune.references.cache import ReferenceCache
 from splittune.server.admission import AdmissionController
 from splittune.server.credentials import Signer, derive_phone_id
+from splittune.server.refusals import build_retryable_refusal
 from splittune.server.routing import Router
 from splittune.server.run_tracker import RunTracker
-from splittune.server.store_client import StoreClient, build_retryable_refusal
+from splittune.server.store_client import StoreClient
 
 
 @dataclass(kw_only=True)

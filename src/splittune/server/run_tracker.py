@@ -12,7 +12,8 @@ from typing import NoReturn
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
 from splittune.protocol.messages import VersionStamp
-from splittune.server.store_client import StoreClient, build_retryable_refusal
+from splittune.server.refusals import build_retryable_refusal
+from splittune.server.store_client import StoreClient
 from splittune.store.records import AdapterVersion, ClusterView, RunState, ShardLease
 
 POLL_SECONDS_PER_SHARD = 0.02

@@ -9,13 +9,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
-import torch
 
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import Reference, StepContext
 from splittune.config.shard import ShardSettings
 from splittune.errors import FrameError, ReferenceMismatchError, RefusalCode, RefusalError
-from splittune.model.batch import BatchLayout
 from splittune.protocol.manifest import PhoneBundle
 from splittune.protocol.messages import AdmitRequest, CommitRequest, FrameReply, Grant, Receipt, StepStage
 from splittune.references.cache import ReferenceCache
@@ -27,14 +25,15 @@ from splittune.server.error_audit import ErrorAuditor
 from splittune.server.group_commit import GroupCommitter
 from splittune.server.monitoring import DurationHistogram, create_counters
 from splittune.server.pacing import Pacer
+from splittune.server.refusals import build_retryable_refusal
 from splittune.server.run_tracker import RunTracker
 from splittune.server.step_computation import ComputeResources, StepComputation
-from splittune.server.store_client import StoreClient, build_retryable_refusal
+from splittune.server.step_validation import build_update, parse_layout
+from splittune.server.store_client import StoreClient
 from splittune.server.update_clipping import UpdateClipper
 from splittune.server.worker_pool import WorkerPool
-from splittune.store.records import RunState, StoredReceipt, Update
+from splittune.store.records import RunState, StoredReceipt
 
-MAX_LOSS_PER_TOKEN = 100.0
 SYNC_FRAME_CACHE_SIZE = 32
 COUNTER_NAMES = (
     "acknowledged_steps_total",
@@ -81,7 +80,7 @@ class StepService:
         self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]
     ) -> Grant:
         """Take a slot, agree on the reference and bring the phone's adapters up to date."""
-        layout = self._parse_layout(request)
+        layout = parse_layout(request, self.bundle.manifest.settings)
         self.signer.verify_version(request.highest_version)
         await self.tracker.confirm_version(request.highest_version)
         self._require_open_run()
@@ -167,7 +166,9 @@ class StepService:
         with self.attempts.remove_on_error(attempt):
             self.auditor.record_uplink(len(request.gradient_frame))
             await self._check_audit(attempt, request)
-            update = await asyncio.to_thread(self._build_update, attempt, request)
+            update = await asyncio.to_thread(
+                build_update, attempt, request, self.signer, self.resources.codec.adapters, self.clipper
+            )
             self.observe_stage(StepStage.BEFORE_COMMIT)
             receipt = await self.committer.commit_update(update)
             self.observe_stage(StepStage.COMMITTED)
@@ -181,19 +182,6 @@ class StepService:
             self.observe_stage(StepStage.REFERENCE_STORED)
         self.attempts.remove_attempt(attempt, completed=True)
         return receipt
-
-    def _parse_layout(self, request: AdmitRequest) -> BatchLayout:
-        run_settings, layout = self.bundle.manifest.settings, BatchLayout(tuple(request.sample_row_counts))
-        samples, row_counts = run_settings.samples, layout.sample_row_counts
-        if not row_counts or min(row_counts) < 1 or request.epoch_index >= run_settings.training.epochs:
-            raise FrameError("sample_row_counts must be positive, and epoch_index below the run's epochs")
-        max_token_count = samples.batch_token_count + samples.max_sample_tokens
-        if max(row_counts) >= samples.max_sample_tokens or layout.token_count > max_token_count:
-            raise RefusalError(
-                RefusalCode.TOO_LARGE,
-                f"the limits are {samples.max_sample_tokens} tokens a sample and {max_token_count} a batch",
-            )
-        return layout
 
     def _require_open_run(self) -> None:
         view = self.tracker.view
@@ -246,36 +234,6 @@ class StepService:
         except RefusalError:
             await asyncio.to_thread(self.references.discard, attempt.phone_id, attempt.request.batch_id)
             raise
-
-    def _build_update(self, attempt: Attempt, request: CommitRequest) -> Update:
-        admitted, computation, previous = attempt.request, attempt.computation, request.previous_receipt
-        next_step_index = 0 if previous is None else previous.step_index + 1
-        if not admitted.step_index == request.step_index == next_step_index:
-            raise FrameError("step_index must be the admitted one, and follow that of previous_receipt")
-        if previous is not None:
-            self.signer.verify_receipt(attempt.phone_id, previous)
-        token_count = attempt.layout.token_count
-        assert computation.shard_gradient is not None
-        phone_gradient = self.resources.codec.adapters.decode_gradient(request.gradient_frame)
-        gradient = self.clipper.clip_gradient(
-            torch.cat([phone_gradient, computation.shard_gradient]), token_count
-        )
-        return Update(
-            phone_id=attempt.phone_id,
-            step_index=request.step_index,
-            attempt_id=request.attempt_id,
-            previous_attempt_id=b"" if previous is None else previous.attempt_id,
-            batch_id=admitted.batch_id,
-            epoch_index=admitted.epoch_index,
-            sample_count=attempt.layout.sample_count,
-            token_count=token_count,
-            loss_sum=computation.loss_sum
-            if abs(computation.loss_sum) < MAX_LOSS_PER_TOKEN * token_count
-            else None,
-            phone_version=computation.version_number,
-            shard_version=computation.version_number,
-            gradient=gradient.numpy(),
-        )
 
     def _store_reference(self, attempt: Attempt) -> None:
         link = attempt.computation.coder.build_link()

@@ -1,24 +1,18 @@
 """Calls of the blocking ledger from a shard's event loop."""
 
 import asyncio
-import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.server.refusals import build_retryable_refusal
 from splittune.store.ledger import Ledger
 
 THREAD_COUNT = 2
 MAX_PENDING_CALLS = 128
-MAX_RETRY_SECONDS = 1.0
 
 Result = TypeVar("Result")
-
-
-def build_retryable_refusal(code: RefusalCode, detail: str = "") -> RefusalError:
-    """Return a refusal for a condition of unknown duration, with a hint that spreads the retries."""
-    return RefusalError(code, detail, random.uniform(0.1, 1.0) * MAX_RETRY_SECONDS)
 
 
 class StoreClient:
