@@ -30,6 +30,7 @@ from splittune.phone.history import (
     JoinEvent,
     ReceiptEvent,
 )
+from splittune.phone.retry_policy import INVALID_ATTEMPT_CODES, RetryPolicy
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.schedule import Step, plan_steps
 from splittune.phone.step import Attempt, PhoneHooks, StepRunner
@@ -46,10 +47,6 @@ from splittune.protocol.messages import (
 )
 from splittune.references.cache import ReferenceCache
 
-MAX_INVALID_ATTEMPTS = 4
-MAX_BACKOFF_SECONDS = 3.0
-FATAL_CODES = (RefusalCode.UNAUTHORIZED, RefusalCode.LEDGER_ROLLBACK, RefusalCode.TOO_LARGE)
-INVALID_ATTEMPT_CODES = (RefusalCode.MALFORMED, RefusalCode.AUDIT_FAILED, RefusalCode.REFERENCE_MISMATCH)
 REROUTE_CODES = (RefusalCode.STORE_UNAVAILABLE, RefusalCode.SHARD_DRAINING)
 
 
@@ -99,7 +96,7 @@ def train_phone(
             history=history,
             hooks=hooks,
         )
-        return _Trainer(runner, directory, settings).train(max_epochs)
+        return _Trainer(runner, directory, settings).train_epochs(max_epochs)
 
 
 class _Trainer:
@@ -112,12 +109,9 @@ class _Trainer:
         self._first_attempt_times: dict[int, float] = {}
         self._needs_shard = self._needs_join = True
         self._hint_end_time = math.inf
-        self._offline_start_time = math.inf
-        """Time of the first request without a reply since the last acknowledgement or refusal."""
-        # Consecutive failures; an acknowledgement resets them.
-        self._unreachable_count = self._expired_count = self._invalid_count = 0
+        self._retries = RetryPolicy(settings.offline_timeout_seconds, random.Random())
 
-    def train(self, max_epochs: int | None) -> PhoneResult:
+    def train_epochs(self, max_epochs: int | None) -> PhoneResult:
         end_index, is_closed = None, False
         while self._steps and not is_closed:
             try:
@@ -135,12 +129,13 @@ class _Trainer:
                 self._run_pipeline(self._steps[self._progress.next_step_index : end_index])
                 break
             except ShardUnreachableError as error:
-                self._recover_from_silence(error)
+                self._needs_shard = True
+                time.sleep(self._retries.record_unreachable_shard(error, time.monotonic()))
             except RefusalError as refusal:
                 is_closed = refusal.code is RefusalCode.RUN_CLOSED
                 self._recover_from_refusal(refusal)
             except (FrameError, ReferenceMismatchError) as error:
-                self._recover_from_invalid_attempt(error)
+                self._retries.record_invalid_attempt(error)
         step_count = self._progress.next_step_index
         is_finished = is_closed or step_count >= len(self._steps)
         self._leave_run(is_finished)
@@ -219,7 +214,7 @@ class _Trainer:
                 step,
                 is_returning=start_time >= self._hint_end_time,
                 may_wait=previous is None,
-                expired_attempt_count=self._expired_count,
+                expired_attempt_count=self._retries.expired_attempt_count,
             )
             self._hint_end_time = math.inf
             self._first_attempt_times.setdefault(step.index, start_time)
@@ -261,38 +256,16 @@ class _Trainer:
         )
         self._progress.last_receipt = receipt
         write_progress(self._directory, self._progress)
-        self._offline_start_time = math.inf
-        self._unreachable_count = self._expired_count = self._invalid_count = 0
-
-    def _recover_from_silence(self, error: ShardUnreachableError) -> None:
-        timeout_seconds, now = self._settings.offline_timeout_seconds, time.monotonic()
-        self._offline_start_time = min(self._offline_start_time, now)
-        if now - self._offline_start_time >= timeout_seconds:
-            raise ShardUnreachableError(
-                f"requests have failed for offline_timeout_seconds={timeout_seconds:g}: {error}"
-            ) from error
-        self._needs_shard = True
-        time.sleep(random.random() * min(MAX_BACKOFF_SECONDS, 0.2 * 2.0 ** min(self._unreachable_count, 8)))
-        self._unreachable_count += 1
+        self._retries.reset_failures()
 
     def _recover_from_refusal(self, refusal: RefusalError) -> None:
-        if refusal.code in FATAL_CODES:
-            raise refusal
-        if refusal.code in INVALID_ATTEMPT_CODES:
-            self._recover_from_invalid_attempt(refusal)
-        self._offline_start_time = math.inf
+        self._retries.record_refusal(refusal)
         self._needs_shard |= refusal.code in REROUTE_CODES
         if refusal.code is RefusalCode.AHEAD_OF_RUN:
             # The step is not due yet, so the wait is not part of its latency.
             self._first_attempt_times.pop(self._progress.next_step_index, None)
-        self._expired_count += refusal.code is RefusalCode.ATTEMPT_EXPIRED
         self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
         time.sleep(refusal.retry_after_seconds)
-
-    def _recover_from_invalid_attempt(self, error: Exception) -> None:
-        self._invalid_count += 1
-        if self._invalid_count >= MAX_INVALID_ATTEMPTS:
-            raise error
 
     def _leave_run(self, is_finished: bool) -> None:
         if self._progress.enrolment is not None and not self._needs_shard:
