@@ -1,0 +1,38 @@
+"""Imports between the packages point one way."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import splittune
+
+LAYERS = (
+    {"errors", "processes", "example"},
+    {"files"},
+    {"config"},
+    {"model", "store", "replication"},
+    {"codec"},
+    {"protocol", "references"},
+    {"phone", "server"},
+    {"report"},
+    {"simulation", "audit"},
+    {"cli"},
+)
+LAYER_INDEXES = {name: index for index, names in enumerate(LAYERS) for name in names}
+ROOT = Path(splittune.__file__).parent
+
+
+def test_packages_import_only_from_lower_layers():
+    for path in set(ROOT.rglob("*.py")) - {ROOT / "__init__.py", ROOT / "__main__.py"}:
+        package = path.relative_to(ROOT).parts[0].removesuffix(".py")
+        imported = set(re.findall(r"^\s*(?:from|import) splittune\.(\w+)", path.read_text(), re.MULTILINE))
+        violations = {name for name in imported - {package} if LAYER_INDEXES[name] >= LAYER_INDEXES[package]}
+        assert not violations, path
+
+
+def test_phone_imports_no_server_library():
+    script = "import sys, splittune.phone.trainer, splittune.codec.factory; print(*sys.modules)"
+    modules = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
+    assert "splittune.phone.trainer" in modules
+    assert not modules & {"transformers", "peft", "sqlalchemy", "aiohttp", "splittune.store"}
