@@ -1,13 +1,14 @@
 """Compact storage, in `Reference.derived`, of `expect_rows` at the hidden state that the phone received.
 
-It saves the shard one of two products with the head on every later visit. The layout is the mean row as
-float32, then a payload of the centered rows in the head gradient's basis. It never crosses the link.
+It saves the shard one of two products with the head on every later visit, and never crosses the link. The
+layout is the mean row as float32, then a payload of the centered rows in the head gradient's basis. As in a
+gradient, the BOS row is the sum over the samples.
 """
 
 import numpy as np
 import torch
 
-from splittune.codec.calibrated.payload import serialize_payload
+from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError
 
 
@@ -15,7 +16,7 @@ def pack_expected_rows(
     coder: TensorCoder, rows: torch.Tensor, noise_variance: float, random_generator: np.random.Generator
 ) -> bytes:
     """Return b"" if `rows` cannot be stored with that noise. They are then recomputed."""
-    mean_row = rows.mean(dim=0).numpy()
+    mean_row = rows[1:].mean(dim=0).numpy()
     coefficients = coder.basis.analyze(rows.numpy() - mean_row)
     try:
         payload = coder.encode_keyframe(
@@ -26,6 +27,9 @@ def pack_expected_rows(
     return mean_row.astype("<f4").tobytes() + serialize_payload(payload)
 
 
-def unpack_expected_rows(coder: TensorCoder, derived: bytes) -> torch.Tensor:
-    mean_row = np.frombuffer(derived, "<f4", count=coder.shape[1]).astype(np.float32)
-    return coder.decode([coder.parse(derived[mean_row.nbytes :])]) + torch.from_numpy(mean_row)
+def subtract_expected_rows(coder: TensorCoder, gradient: Payload, derived: bytes) -> torch.Tensor:
+    """Return the decoded `gradient` minus the stored rows. Both share one product with the basis."""
+    mean_row = np.frombuffer(derived, "<f4", count=coder.shape[1])
+    coefficients = coder.sum_layers([gradient]).coefficients
+    coefficients -= coder.sum_layers([coder.parse(derived[mean_row.nbytes :])]).coefficients
+    return torch.from_numpy(coder.basis.synthesize(coefficients) - mean_row)

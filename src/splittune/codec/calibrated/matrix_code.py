@@ -7,7 +7,6 @@ variance, so the rate adapts to the data and takes nothing from the calibration.
 
 from dataclasses import dataclass
 
-import numba
 import numpy as np
 
 from splittune.codec.calibrated.allocation import QUANTIZER_EFFICIENCY, compute_ideal_rates
@@ -19,6 +18,7 @@ from splittune.codec.calibrated.block_quantizer import (
     read_blocks,
     write_blocks,
 )
+from splittune.codec.calibrated.entry_order import restore_entries, sort_entries
 from splittune.codec.calibrated.row_rotations import (
     read_rotations,
     rotate_rows,
@@ -55,7 +55,7 @@ def encode_matrix(
     row_classes, column_classes = _classify_variances(matrix)
     block_count, block_size = _select_block_shape(matrix.size)
     blocks = np.zeros((block_count, block_size), np.float32)
-    matrix.take(_sort_entries(row_classes, column_classes), out=blocks.ravel()[: matrix.size], mode="wrap")
+    sort_entries(matrix, row_classes, column_classes, blocks.ravel())
     variances = np.einsum("ij,ij->i", blocks, blocks).astype(np.float64) / block_size
     rates = compute_ideal_rates(variances, matrix.size / blocks.size, is_unbiased)
     bit_counts = rates * block_size / QUANTIZER_EFFICIENCY
@@ -66,9 +66,9 @@ def encode_matrix(
 
 
 def decode_matrix(code: MatrixCode) -> np.ndarray:
-    matrix = np.empty((len(code.row_classes), len(code.column_classes)), np.float32)
-    values = dequantize_blocks(code.blocks, _select_block_shape(matrix.size)[1]).ravel()
-    _scatter_entries(values, _sort_entries(code.row_classes, code.column_classes), matrix.ravel())
+    block_size = _select_block_shape(len(code.row_classes) * len(code.column_classes))[1]
+    values = dequantize_blocks(code.blocks, block_size).ravel()
+    matrix = restore_entries(values, code.row_classes, code.column_classes)
     rotate_rows(matrix, code.rotations, True)
     return matrix
 
@@ -106,33 +106,3 @@ def _classify_variances(matrix: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         for logs in (np.log2(row_factors), np.log2(column_factors))
     )
     return row_classes.astype(np.int32), column_classes.astype(np.int32)
-
-
-@numba.njit(cache=True, nogil=True)
-def _sort_entries(row_classes: np.ndarray, column_classes: np.ndarray) -> np.ndarray:
-    """Return row-major indexes, sorted by descending sum of classes, then by column, then by row."""
-    rows = np.empty(len(row_classes), np.int32)
-    class_starts = np.zeros(2 * _MAX_CLASS + 2, np.int64)
-    count = 0
-    for class_index in range(2 * _MAX_CLASS + 1):
-        for row in range(len(row_classes)):
-            if row_classes[row] == class_index - _MAX_CLASS:
-                rows[count] = row * len(column_classes)
-                count += 1
-        class_starts[class_index + 1] = count
-    order = np.empty(len(row_classes) * len(column_classes), np.int32)
-    count = 0
-    for class_sum in range(2 * _MAX_CLASS, -2 * _MAX_CLASS - 1, -1):
-        for column in range(len(column_classes)):
-            class_index = class_sum - column_classes[column] + _MAX_CLASS
-            if 0 <= class_index <= 2 * _MAX_CLASS:
-                for index in range(class_starts[class_index], class_starts[class_index + 1]):
-                    order[count] = rows[index] + column
-                    count += 1
-    return order
-
-
-@numba.njit(cache=True, nogil=True)
-def _scatter_entries(values: np.ndarray, order: np.ndarray, entries: np.ndarray) -> None:
-    for index in range(len(order)):
-        entries[order[index]] = values[index]

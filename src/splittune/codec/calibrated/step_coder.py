@@ -7,7 +7,7 @@ import numpy as np
 import torch
 
 from splittune.codec.calibrated.activation_encoder import ActivationEncoder
-from splittune.codec.calibrated.expected_rows import pack_expected_rows, unpack_expected_rows
+from splittune.codec.calibrated.expected_rows import pack_expected_rows, subtract_expected_rows
 from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
@@ -85,15 +85,35 @@ class CalibratedStepCoder:
         if (frame is None) == self.exchanges_head_tensors:
             state = "is missing" if frame is None else "is not expected, since the reference holds one"
             raise FrameError(f"the HEAD_GRADIENT frame {state}")
+
+        def compute_expected_rows(hidden: torch.Tensor) -> torch.Tensor:
+            rows = expect_rows(hidden)
+            rows[0] *= self._context.layout.sample_count
+            return rows
+
+        coder = self._coders[TensorKind.HEAD_GRADIENT]
         if frame is None:
-            gradient = self._decode_first_visit(TensorKind.HEAD_GRADIENT)
+            payload = self._parse_first_visit(TensorKind.HEAD_GRADIENT)
+            if self._derived and payload.is_verbatim is None:
+                return subtract_expected_rows(coder, payload, self._derived) + compute_expected_rows(
+                    final_hidden
+                )
+            gradient = coder.decode([payload])
         else:
             gradient = self.decode(TensorKind.HEAD_GRADIENT, frame)
         if not self._profile.predicts_head_gradient:
             return gradient
-        change = expect_rows(final_hidden) - self._get_first_expected_rows(gradient, expect_rows)
-        change[0] *= self._context.layout.sample_count
-        return gradient + change
+        first_hidden = self._coders[TensorKind.FINAL_HIDDEN].decode(
+            [self._parse_first_visit(TensorKind.FINAL_HIDDEN)]
+        )
+        first_rows = compute_expected_rows(first_hidden)
+        relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
+        with np.errstate(all="ignore"):
+            noise_variance = relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy()))
+            self._derived = pack_expected_rows(
+                coder, first_rows, noise_variance, self._context.random_generator
+            )
+        return gradient - first_rows + compute_expected_rows(final_hidden)
 
     def build_link(self) -> tuple[bytes, bytes]:
         holds_head_tensors = self._profile.predicts_head_gradient and self.exchanges_head_tensors
@@ -142,21 +162,7 @@ class CalibratedStepCoder:
                 return payloads[::-1]
         raise FrameError(f"the reference has no {kind.name} keyframe")
 
-    def _decode_first_visit(self, kind: TensorKind) -> torch.Tensor:
+    def _parse_first_visit(self, kind: TensorKind) -> Payload:
         links = self._context.reference.links
         frame = unpack_link(links[0])[kind] if links else self._frames[kind]
-        return self._coders[kind].decode([self._coders[kind].parse(split_frame(frame, kind)[1])])
-
-    def _get_first_expected_rows(
-        self, gradient: torch.Tensor, expect_rows: Callable[[torch.Tensor], torch.Tensor]
-    ) -> torch.Tensor:
-        """Return `expect_rows` of the hidden state that the phone received. `derived` saves that product."""
-        coder = self._coders[TensorKind.HEAD_GRADIENT]
-        if self._derived:
-            return unpack_expected_rows(coder, self._derived)
-        rows = expect_rows(self._decode_first_visit(TensorKind.FINAL_HIDDEN))
-        relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
-        with np.errstate(all="ignore"):
-            noise_variance = relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy()))
-            self._derived = pack_expected_rows(coder, rows, noise_variance, self._context.random_generator)
-        return rows
+        return self._coders[kind].parse(split_frame(frame, kind)[1])

@@ -3,7 +3,7 @@
 The state is the last 7 bits of the path and starts at 0. Bit `t` covers the positions from `t * n // b` to
 `(t + 1) * n // b`. The sign at position `p` is `LABELS[p % 64, state % 64]`, negated if the bit differs from
 the state's top bit. The Viterbi search reaches about 90% of the Gaussian rate-distortion limit at every rate
-up to 1/2 bit a value, where an entropy-coded scalar quantizer reaches 70% to 78% (journal/trellis-quantizer.md).
+up to 1/2 bit a value. An entropy-coded scalar quantizer reaches 70% there (journal/trellis-quantizer.md).
 """
 
 import numba
