@@ -1,0 +1,134 @@
+"""A phone that computes nothing and sends recorded frames, so that a few cores can saturate a fast shard.
+
+The phone's protocol code, references and adapter synchronization are real, and so is all of the shard's work.
+"""
+
+import threading
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import numpy as np
+import torch
+
+from splittune.codec.frames import build_frame, pack_link, split_frame
+from splittune.codec.interface import Codec, Reference, StepContext, TensorKind
+from splittune.model.adapters import initialize_adapters
+from splittune.model.batch import build_token_batch
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.phone.runtime import PhoneRuntime
+from splittune.references.chain import extend_reference
+
+
+@dataclass(frozen=True, kw_only=True)
+class RecordedVisit:
+    activation: np.ndarray
+    activation_frame: bytes
+    head_gradient_frame: bytes | None
+    adapter_gradient_frame: bytes
+    loss_sum: float
+
+
+def record_visits(
+    phone: PhoneModel, shard: ShardModel, codec: Codec, samples: list[list[int]], epoch_count: int
+) -> list[RecordedVisit]:
+    """Train on one batch through the real codec, with one Adam step for each visit."""
+    batch, weights = build_token_batch(samples), initialize_adapters(phone.spec, 0)
+    phone_adapters, shard_adapters = weights.tensor_split([phone.spec.phone_layout.value_count])
+    optimizer, random_generator = torch.optim.Adam([weights], lr=1e-3), np.random.default_rng(0)
+    reference, visits, loss_sum = Reference(), [], 0.0
+    for epoch_index in range(epoch_count):
+        context = StepContext(
+            layout=batch.layout,
+            reference=reference,
+            epoch_index=epoch_index,
+            random_generator=random_generator,
+        )
+        phone_coder, shard_coder = codec.open_step(context), codec.open_step(context)
+        phone_pass = phone.forward(batch, phone_adapters)
+        activation_frame, head_frame = phone_coder.encode(TensorKind.CUT_ACTIVATION, phone_pass.output), None
+        activation = shard_coder.decode(TensorKind.CUT_ACTIVATION, activation_frame)
+        shard_pass = shard.forward(activation, batch.layout, shard_adapters)
+        if phone_coder.exchanges_head_tensors:
+            hidden_frame = shard_coder.encode(TensorKind.FINAL_HIDDEN, shard_pass.output)
+            hidden = phone_coder.decode(TensorKind.FINAL_HIDDEN, hidden_frame)
+            loss_sum, head_gradient = phone.head.compute_loss_gradient(hidden, batch)
+            head_frame = phone_coder.encode(TensorKind.HEAD_GRADIENT, head_gradient)
+        head_gradient = shard_coder.resolve_head_gradient(
+            head_frame, shard_pass.output, shard.head.expect_rows
+        )
+        cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
+        phone_gradient = phone_pass.backward(cut_gradient)
+        visits.append(
+            RecordedVisit(
+                activation=phone_pass.output.numpy().copy(),
+                activation_frame=activation_frame,
+                head_gradient_frame=head_frame,
+                adapter_gradient_frame=codec.adapters.encode_gradient(phone_gradient, random_generator),
+                loss_sum=loss_sum,
+            )
+        )
+        weights.grad = torch.cat([phone_gradient, shard_gradient])
+        optimizer.step()
+        if link := shard_coder.build_link():
+            reference = extend_reference(reference, *link)
+    return visits
+
+
+class _ReplayedCoder:
+    """Builds links like the `calibrated` codec: the frames of a visit, without the cut gradient's."""
+
+    max_activation_error = 0.0
+
+    def __init__(self, visit: RecordedVisit, reference: Reference, keeps_references: bool) -> None:
+        self.exchanges_head_tensors = visit.head_gradient_frame is not None
+        self._visit, self._reference, self._keeps_references = visit, reference, keeps_references
+        self._frames: list[bytes] = []
+
+    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+        is_activation = kind == TensorKind.CUT_ACTIVATION
+        frame = self._visit.activation_frame if is_activation else self._visit.head_gradient_frame
+        if self._keeps_references:
+            header, payload = split_frame(frame, kind)
+            frame = build_frame(kind, payload, None if header.is_keyframe else self._reference)
+        self._frames.append(frame)
+        return frame
+
+    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+        if kind == TensorKind.FINAL_HIDDEN:
+            self._frames.append(frame)
+        return torch.zeros(1)
+
+    def build_link(self) -> tuple[bytes, bytes] | None:
+        return (pack_link(self._frames), b"") if self._keeps_references else None
+
+
+def replace_computation(
+    runtime: PhoneRuntime, visits: list[RecordedVisit], samples: list[list[int]], batch_count: int
+) -> None:
+    """Give every phone of `runtime` `batch_count` batches, each of which replays `visits`."""
+    codec, current = runtime.codec, threading.local()
+    current.visit = visits[0]
+
+    def open_step(context: StepContext) -> _ReplayedCoder:
+        current.visit = visits[context.reference.version]
+        return _ReplayedCoder(current.visit, context.reference, codec.keeps_references)
+
+    runtime.codec = SimpleNamespace(
+        open_step=open_step,
+        keeps_references=codec.keeps_references,
+        adapters=SimpleNamespace(
+            decode_sync=codec.adapters.decode_sync,
+            dequantize=lambda canonical: torch.zeros(1),
+            encode_gradient=lambda *_: current.visit.adapter_gradient_frame,
+        ),
+    )
+    runtime.model = SimpleNamespace(
+        compile_kernels=lambda *_: None,
+        forward=lambda *_: SimpleNamespace(
+            output=torch.from_numpy(current.visit.activation), backward=lambda gradient: None
+        ),
+        head=SimpleNamespace(compute_loss_gradient=lambda *_: (current.visit.loss_sum, None)),
+    )
+    # A different last label gives each batch its own identity, and with it its own reference.
+    batches = [[*samples[:-1], [*samples[-1][:-1], index]] for index in range(batch_count)]
+    runtime.build_batches = lambda messages: batches
