@@ -1,0 +1,70 @@
+# The code against what it relies on
+
+A model that wrote none of the code read it beside its dependencies' source and documentation. Versions: SQLite
+3.40.1, aiohttp 3.14.5, uvloop 0.24.0, PEFT 0.22.0, transformers 5.27.1, PyTorch 2.13.0, Patroni 4.1.6. Python
+packages were read as installed. PostgreSQL and SQLite were read in public copies of their source, of other releases
+than the installed ones.
+
+## Faults
+
+| Assumption | What is true | Fix | Test |
+| --- | --- | --- | --- |
+| SQLite's WAL mode is safe with any number of processes. | Before 3.51.3, a commit that resets the WAL while another connection starts a checkpoint can lose committed data. | One file lock covers a write, its commit and any checkpoint. | `tests/store/test_sqlite.py` |
+| aiohttp logs nothing of a request when its access log is off. | `handle_error` logs the parser's exception, which quotes the line. An `Authorization` line that ended in a bare LF put the secret in the log. | Parser errors are not logged. | `tests/end_to_end/test_connections.py` |
+| Too many connections only make `accept` fail. | psutil and the store also need descriptors. The `OSError` ended the shard. | Both tolerate it, and the shard raises its soft limit. | the same |
+| aiohttp times out a client that sends nothing. | Its only limit on a request's head is `keepalive_timeout`, an hour here. | A minute, unless the last request had a valid token. | `tests/server/test_listener.py` |
+| An adapter with only `lora_A` and `lora_B` tensors is plain LoRA. | `LoraLayer.update_layer` dispatches on `init_lora_weights`, and PiSSA, OLoRA and others rewrite the base weights. Such an adapter loaded without an error. | Only the initializations that leave the base alone are accepted. | `tests/model/test_export.py` |
+| The time since the last reply says how long a phone has been offline. | After a long retry hint, the first failure stopped the phone. An HTTP 500 or 502 counted as a reply, so it was retried without limit. | The timeout starts at the first failure since the last acknowledgement or refusal. | `tests/end_to_end/test_offline_timeout.py` |
+
+The tests of the lock, the log, the descriptors, PiSSA and the offline timeout were seen to fail before their fixes.
+
+### The WAL-reset bug
+
+SQLite describes it at sqlite.org/wal.html#walresetbug. I could open only summaries of that page
+(github.com/spiculedata/hairspring/wiki/Example-SQLite-WAL-reset, github.com/vapor/sqlite-nio/pull/101). It is very
+rare, and **I did not reproduce it**: the tests show that its precondition no longer occurs. A run met that
+precondition often, since several processes commit large rows and every new connection ran a checkpoint.
+
+| Option | Verdict |
+| --- | --- |
+| Require 3.51.3 | Python uses the system's library, which was 3.40.1 here. |
+| The rollback journal | A paused reader would block every writer. |
+| A `flock` around each write transaction | Chosen. The automatic checkpoint runs inside the `COMMIT` statement (`doWalCallbacks` in `vdbeapi.c`), so the lock covers it. It replaced the polling of `BEGIN IMMEDIATE`. |
+
+`benchmarks/ledger_load.py --writers 2 --group-size 1 --updates 3000 --phones 100 --intervals 1` on SQLite,
+alternately, on a 32-core AMD EPYC (Zen 5), 128 GiB, with most cores busy:
+
+| | Commits a second | p99 commit, ms |
+| --- | --- | --- |
+| before | 249, 290, 255 | 15.3, 16.4, 15.0 |
+| after | 285, 245, 233 | 21.4, 20.0, 19.6 |
+
+The throughputs overlap. p99 rose by 5 ms, presumably because a writer now waits for a checkpoint. Another program
+that writes to the file, such as the `sqlite3` shell, does not take the lock.
+
+## Assumptions that hold
+
+| Assumption | Source |
+| --- | --- |
+| `pg_logical_emit_message(true, ...)` makes a reading transaction wait for the standbys. | `LogLogicalMessage` in `message.c` assigns a transaction ID and writes WAL. `RecordTransactionCommit` in `xact.c` waits if both happened. |
+| A cancelled replication wait is reported as a warning, or closes the connection. | `SyncRepWaitForLSN` in `syncrep.c`. It returns at once if `synchronous_standby_names` is empty, which the same statement reads. |
+| A replication wait needs the client's own deadline. | `finish_xact_command` in `postgres.c` disables `statement_timeout` before the commit. |
+| `loop_wait + 2 * retry_timeout <= ttl` (19 and 20), and `primary_start_timeout: 0` fails over at once. | Patroni's `config.py` and `ha.py`. The gaps in its strict mode are in [store-failover.md](store-failover.md). |
+| A disconnect does not cancel a handler, so a commit runs to its end and slots are freed on the ordinary path. | `connection_lost` in aiohttp's `web_protocol.py` cancels only with `handler_cancellation`, which is not set. A pending read gets `ConnectionResetError`, which `_read_body` handles. |
+| A refusal before the body is read costs no memory and leaves no stray bytes. | `RequestHandler.start` discards the body for up to 10 s, then closes. Heads are limited to 128 fields of 8,190 bytes. |
+| Random 96-bit nonces are safe for AES-GCM. | A key belongs to one batch of one phone, and encrypts about two files an epoch. `os.urandom` has no state that a fork could copy. libsodium's manual advises at most 350 GB a key. |
+| Each family's head is linear, without a bias or a cap. | `lm_head` in transformers' `modeling_gpt2.py`, `modeling_gpt_neox.py` and `modeling_llama.py`. |
+| A stored head wins over `tie_word_embeddings`. | transformers' `modeling_utils.py` does not tie two stored tensors that differ. |
+| The LoRA targets are PEFT's defaults. | `TRANSFORMERS_MODELS_TO_LORA_TARGET_MODULES_MAPPING` |
+| Forked phones draw independent noise. | Each attempt seeds a new NumPy generator from the system. |
+
+## Known, and left
+
+- `torch.set_num_threads` also sets the count of threads that start later (`lazy_init_num_threads` in
+  `ATen/Parallel.h`, and measured). A shard's other threads thus use `threads_per_step` too. That changes no result.
+- `MKL_NUM_THREADS` overrides the fleet's `OMP_NUM_THREADS=1`. I expected forked phones to deadlock, but a simulation
+  with `MKL_NUM_THREADS=3` and two threads a step finished: phones compute on threads that start after the fork.
+- A backend in a replication wait does not notice that its client left. Without any standby, each read that times out
+  holds a connection until one returns. From the source; not measured.
+- A shard has no limit on connections per address, and no deadline for a phone that stops reading a reply. The
+  attempt's slot is freed, but the reply stays buffered until the connection closes.
