@@ -153,7 +153,9 @@ class FaultCluster(contextlib.ExitStack):
         while True:
             for process in (*self.shards.values(), *self.aggregators.values(), *self.phones.values()):
                 log_path = self._log_directory / f"{process.name}.log"
-                assert process.exit_code in allowed_exit_codes, log_path.read_text()[-3000:]
+                assert process.exit_code in allowed_exit_codes, (
+                    f"{process.name} exited with {process.exit_code}: {log_path.read_text()[-3000:]}"
+                )
             while len(self.list_running_phones()) < self.running_phone_count:
                 self.start_phone(len(self.phones))
             with contextlib.suppress(StoreUnavailableError):

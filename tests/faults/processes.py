@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import faulthandler
 import logging
 import multiprocessing
 import os
@@ -117,6 +118,7 @@ class _Breakpoint:
 def _run_child(pipe, log_path, recording_directory, function, arguments):
     exit_with_parent()
     os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND), sys.stderr.fileno())
+    faulthandler.enable()
     logging.basicConfig(format="%(asctime)s %(message)s")
     torch.set_num_threads(1)
     install_recorders(recording_directory)
