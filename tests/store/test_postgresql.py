@@ -165,6 +165,24 @@ def test_paused_client_loses_its_lock(replicated_store):
 
 
 @pytest.mark.replicated_store
+def test_client_paused_inside_a_statement_loses_its_lock(replicated_store):
+    settings = StoreSettings(url=replicated_store.url, timeout_seconds=4)
+    with (
+        open_new_run(settings) as ledger,
+        contextlib.closing(open_database(settings)) as database,
+        contextlib.closing(database._connect()) as paused,
+    ):
+        paused.execute("LOCK TABLE updates")
+        # The server gets a statement's first message and waits for the others. None of its timeouts applies.
+        paused.pgconn.enter_pipeline_mode()
+        paused.pgconn.send_prepare(b"", b"SELECT 1")
+        paused.pgconn.send_flush_request()
+        paused.pgconn.flush()
+        outcomes = retry_until_available(lambda: ledger.commit_group("s", [build_update()]))
+        assert outcomes == [build_receipt()]
+
+
+@pytest.mark.replicated_store
 def test_store_without_a_standby_is_refused_unless_declared_durable(replicated_store, monkeypatch):
     url = replicated_store.url
     with open_new_run(StoreSettings(url=url)) as running:

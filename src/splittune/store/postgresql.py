@@ -26,6 +26,15 @@ _CONFIRM_STATEMENT = (
     "SELECT pg_logical_emit_message(true, 'splittune', ''), current_setting('synchronous_standby_names')"
 )
 
+# No timeout of PostgreSQL before version 17 ends a transaction whose client stopped inside a statement.
+_TERMINATE_STATEMENT = sa.text(
+    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+    "WHERE usename = current_user AND datname = current_database() "
+    "AND application_name = current_setting('application_name') "
+    "AND wait_event IN ('ClientRead', 'ClientWrite') "
+    "AND xact_start < clock_timestamp() - current_setting('lock_timeout')::interval"
+)
+
 
 class _BinaryCursor(psycopg.Cursor[Any]):
     """Receives results in binary format, in which a vector has half the size of its text form."""
@@ -160,7 +169,9 @@ class PostgresqlDatabase(Database):
                 finally:
                     # Another thread may take the connection as soon as it is back in the pool.
                     deadline.close()
-        except sa.exc.DBAPIError:
+        except sa.exc.DBAPIError as error:
+            if isinstance(error.orig, psycopg.errors.LockNotAvailable):
+                self._terminate_stalled_transactions()
             if not deadline.has_expired:
                 raise
             raise StoreUnavailableError(
@@ -168,6 +179,14 @@ class PostgresqlDatabase(Database):
             ) from None
         finally:
             self._thread_state.deadline = None
+
+    def _terminate_stalled_transactions(self) -> None:
+        """Roll back the transactions of paused clients, so that a retry gets their locks."""
+        with (
+            contextlib.suppress(StoreUnavailableError),
+            self.open_transaction(Access.UNCONFIRMED_READ) as connection,
+        ):
+            connection.execute(_TERMINATE_STATEMENT)
 
     def _commit_replicated(self, connection: sa.Connection) -> None:
         standby_names = connection.exec_driver_sql(_CONFIRM_STATEMENT).one()[1]
