@@ -3,7 +3,7 @@
     python benchmarks/accuracy_emulation.py --data messages.jsonl --in-flight-tokens 32768
 
 A step's gradient is computed when it is admitted, and is aggregated after the steps that were in flight
-before it. `--in-flight-tokens 1` is synchronous training. The output is a JSON object.
+before it. With `--synchronous` no gradient is stale. The output is a JSON object.
 """
 
 import argparse
@@ -47,6 +47,8 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--round-tokens", type=int)
     parser.add_argument("--in-flight-tokens", type=int)
     parser.add_argument("--schedule", choices=["round-robin", "shuffled"], default="round-robin")
+    parser.add_argument("--synchronous", action="store_true")
+    parser.add_argument("--eval-data", type=Path, help="held-out data; then no user of --data is held out")
     parser.add_argument("--pack", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=1, help="steps computed at once")
@@ -58,7 +60,12 @@ def load_batches(
     arguments: argparse.Namespace, spec: ModelSpec
 ) -> tuple[list[list[TokenBatch]], list[TokenBatch]]:
     """Return each training user's batches, and the held-out batches."""
-    training, held_out = hold_out_users(read_messages(arguments.data, DataFileSettings()), seed=0)
+    training = read_messages(arguments.data, DataFileSettings())
+    if arguments.eval_data:
+        held_out_users = list(read_messages(arguments.eval_data, DataFileSettings()).values())
+    else:
+        training, held_out = hold_out_users(training, seed=0)
+        held_out_users = [texts[:HELD_OUT_MESSAGES_PER_USER] for texts in held_out.values()]
     tokenizer, settings = load_tokenizer(spec), SampleSettings(pack=arguments.pack)
 
     def take_users(users: list[list[str]], token_count: int) -> Iterator[list[TokenBatch]]:
@@ -69,7 +76,6 @@ def load_batches(
             if token_count <= 0:
                 return
 
-    held_out_users = [texts[:HELD_OUT_MESSAGES_PER_USER] for texts in held_out.values()]
     return (
         list(take_users(list(training.values()), arguments.training_tokens)),
         list(itertools.chain.from_iterable(take_users(held_out_users, arguments.held_out_tokens))),
@@ -132,6 +138,9 @@ def train_adapters(
     executor = ThreadPoolExecutor(arguments.workers, initializer=torch.set_num_threads, initargs=(1,))
     for batch in itertools.chain(batches, [None]):
         free_token_count = settings.max_in_flight_token_count - batch.layout.token_count if batch else 0
+        if batch and arguments.synchronous:
+            is_round_full = sum(entry[1] for entry in in_flight) >= settings.resolved_round_token_count
+            free_token_count = 0 if is_round_full else settings.resolved_round_token_count
         while in_flight and sum(token_count for _, token_count, _ in in_flight) > free_token_count:
             gradient, token_count, version_number = in_flight.popleft()
             stalenesses.append(len(gradient_norms) - version_number)

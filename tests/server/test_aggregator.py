@@ -122,7 +122,7 @@ def test_halted_run_gets_no_further_version(sqlite_ledger):
 
 
 def test_a_tiny_run_still_warms_up_and_has_few_tokens_in_flight():
-    settings = TrainingSettings(planned_token_count=3000)
+    settings = TrainingSettings(planned_token_count=3000, learning_rate=0.01)
     round_token_count = settings.resolved_round_token_count
     assert settings.max_in_flight_token_count <= round_token_count
     assert compute_learning_rate(settings, 0, round_token_count, 0.0) < settings.learning_rate / 4
