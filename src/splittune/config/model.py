@@ -16,7 +16,10 @@ class ModelSettings:
     """Part of a run's identity."""
 
     name: str = "distilbert/distilgpt2"
-    """Hugging Face Hub name, or directory, of a GPT-2, GPT-NeoX or Llama checkpoint in safetensors format."""
+    """Hugging Face Hub name, or directory, of a GPT-2, GPT-NeoX or Llama checkpoint in safetensors format.
+
+    Checkpoints with scaled rotary embeddings, such as Llama 3.1 and 3.2, are refused.
+    """
     cut_block: int = 2
     """Number of transformer blocks that run on the phone."""
     lora_rank: int = 8
