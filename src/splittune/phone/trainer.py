@@ -14,6 +14,7 @@ import torch
 
 from splittune.config.phone import PhoneSettings
 from splittune.errors import (
+    ConfigurationError,
     DataError,
     FrameError,
     ReferenceMismatchError,
@@ -74,6 +75,8 @@ def train_phone(
     """
     if isinstance(messages, str):
         raise DataError("messages is one string; pass a list with one string for each message")
+    if max_epochs is not None and max_epochs < 0:
+        raise ConfigurationError(f"max_epochs is {max_epochs}; it must be at least 0, or None for all")
     directory = Path(directory)
     settings, link, hooks = settings or PhoneSettings(), link or Link(), hooks or PhoneHooks()
     with contextlib.ExitStack() as stack:
