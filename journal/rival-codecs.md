@@ -1,0 +1,42 @@
+# Comparing with other schemes
+
+## Problem
+Published ratios count different things: some leave out the first epoch or the adapters, and none shares our model, cut or accuracy limit.
+
+## Choice
+Each scheme is written on the `Codec` interface and runs through the real cluster. A `sitecustomize` module replaces the codec factory in every
+process, so the product needs no plug-in mechanism. Rivals get our adapter codec, at a weight error of 0.2: 16-bit adapters would be a sixth of their
+traffic, and are no part of their idea. Their gradients are rounded stochastically, and the shard does not audit them.
+
+## Tuning
+`benchmarks/in_process.py`: distilgpt2, packed, 58,000 tokens of users outside the benchmark, 5 epochs, seed 0, with the adapter codec at a noise ratio of 0.15 and a weight error of 0.1.
+`benchmarks/rivals/configurations.py` explains the names. The smallest setting of each scheme that was near the limit went on to the real runs (bold).
+
+| Setting | Ratio | Perplexity against `none` |
+| --- | --- | --- |
+| `int8` | 2.1x | +0.6% |
+| `int-6-10-4-3` | 2.8x | 0.0% |
+| **`int-6-8-4-4`** | 3.0x | +0.5% |
+| `int-5-9-3-2` | 3.4x | +2.2% |
+| `int-4-8-3-2` | 3.8x | +4.4% |
+| `aq-4-4-8-8` | 2.3x | +4.4% |
+| `aq-2-6-4-3-first-8-10` | 3.8x | +6.8% |
+| `aq-2-6-3-2-first-6-9` | 4.5x | +1.8% |
+| **`aq-2-4-3-2-first-6-8`** | 5.1x | +2.3% |
+| `skip-0.1-0-0.2-0.5-int` | 2.9x | 0.0% |
+| `skip-0.2-0-0.1-0.3-int` | 3.5x | +1.9% |
+| **`skip-0.1-0.03-0-0-int`** | 3.5x | +0.7% |
+| `rank-16-128-128-64-first-10` | 3.5x | +0.3% |
+| **`rank-16-64-64-32-first-10`** | 4.3x | +0.8% |
+| **`frozen-6-9-3`** | 5.0x | +5.1% |
+
+AQ-SGD's results are not monotonic in its bits, and its activation error reaches 5.7 in the real runs: a few dimensions set each row's range, and the change of
+the first epoch is large. No setting of it that was tried has equal accuracy; one with more bits would approach `int8`. No setting that was tried passes 4.3x without
+missing the limit, and the default codec is more than ten times smaller than any of them.
+
+## Wrong guesses
+- The first tuning used real asynchronous runs, before the optimizer's defaults were stable. Settings with more bits came out about 1% worse than those with
+  fewer, which was noise. Tuning needs the deterministic trainer; only the final figures need the cluster.
+- One SmolLM2 run with single messages ended 22% above its baseline. The first suspect was the lattice: training sees quantized phone adapters, and the export has the exact ones.
+  On a converged run, 30% noise on the phone's weights changed the first token's loss by at most 0.05 nats, so it was not that. Under `none` too, the first token's loss jumps from 6 to 16 at the
+  end of the warm-up while the other tokens are unaffected. The benchmark now records each run's largest gradient norm.
