@@ -1,0 +1,275 @@
+"""Check the record of a sealed run against docs/guarantees.md, independently of `splittune verify`.
+
+    python -m benchmarks.promise_check --store STORE --histories DIRECTORY --in-flight-tokens N --self-test
+
+DIRECTORY holds every phone's history.jsonl and any shards' metrics.jsonl. The run's codec must keep
+references. A check yields (holds, subject) for each comparison, and fails if it yields none.
+"""
+
+import argparse
+import collections
+import copy
+import hashlib
+import itertools
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.promise_mutations import MUTATIONS
+from benchmarks.promise_record import Record, Row, read_record
+
+Comparisons = Iterator[tuple[bool, object]]
+LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
+HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
+OTHER_EXPECTED_CODES = {"attempt_expired", "reference_mismatch", "run_closed"}
+COUNT_NAMES = ("sample_count", "token_count")
+GROUP_ID_DIGITS = 32
+MAX_HINT_SECONDS = 300
+MAX_WAITING_STEPS = 256
+SKETCH_TOLERANCE = 1e-5
+AUDIT_TOLERANCE = 0.0012
+
+
+def list_group_ids(row: Row) -> list[str]:
+    digits = row["group_ids"]
+    return [digits[start : start + GROUP_ID_DIGITS] for start in range(0, len(digits), GROUP_ID_DIGITS)]
+
+
+def list_round_updates(record: Record) -> list[tuple[Row, list[Row]]]:
+    groups = collections.defaultdict(list)
+    for update in record.tables["updates"]:
+        groups[update["group_id"]].append(update)
+    return [
+        (row, [update for group_id in list_group_ids(row) for update in groups[group_id]])
+        for row in record.tables["rounds"][1:]
+    ]
+
+
+def decode_sketch(row: Row) -> np.ndarray:
+    return np.frombuffer(bytes.fromhex(row["sketch"]), "<f4").astype(np.float64)
+
+
+def check_run_sealed(record: Record) -> Comparisons:
+    (run,) = record.tables["runs"]
+    yield run["state"] == "sealed" and not run["halt_reason"], (run["state"], run["halt_reason"])
+    yield not record.tables["unclaimed_groups"], "unclaimed_groups"
+
+
+def check_receipts_saved(record: Record) -> Comparisons:
+    saved = collections.defaultdict(list)
+    for update in record.tables["updates"]:
+        saved[update["phone_id"], update["step_index"]].append(update["attempt_id"])
+    for phone_id, event in record.list_events("receipt"):
+        yield saved[phone_id, event["step_index"]] == [event["attempt_id"]], (phone_id, event)
+    for phone_id, event in record.list_events("join"):
+        if event["next_step_index"]:
+            yield saved[phone_id, event["next_step_index"] - 1] == [event["last_attempt_id"]], event
+
+
+def check_resumption(record: Record) -> Comparisons:
+    next_indexes: dict[str, int] = collections.defaultdict(int)
+    for phone_id, event in record.list_events("receipt", "join"):
+        if event["event"] == "join":
+            yield event["next_step_index"] >= next_indexes[phone_id], event
+        index = event["next_step_index"] if event["event"] == "join" else event["step_index"] + 1
+        next_indexes[phone_id] = max(next_indexes[phone_id], index)
+
+
+def check_updates_sent(record: Record) -> Comparisons:
+    steps = record.list_saved_steps()
+    yield len(steps) == len(record.tables["updates"]), "an update has no grant or commit event"
+    for update, grant, commit in steps:
+        names = ("step_index", "epoch_index", "batch_id", *COUNT_NAMES)
+        is_equal = all(update[name] == commit[name] for name in names)
+        yield is_equal and update["phone_version"] == grant["version_number"], commit
+
+
+def check_single_round(record: Record) -> Comparisons:
+    claims = collections.Counter(itertools.chain(*map(list_group_ids, record.tables["rounds"])))
+    yield set(claims) == {update["group_id"] for update in record.tables["updates"]}, "group IDs"
+    for update in record.tables["updates"]:
+        yield claims[update["group_id"]] == 1, (update["phone_id"], update["step_index"])
+
+
+def check_round_counts(record: Record) -> Comparisons:
+    totals: collections.Counter[str] = collections.Counter()
+    for row, updates in list_round_updates(record):
+        counts = {name: sum(update[name] for update in updates) for name in COUNT_NAMES}
+        counts["update_count"] = len(updates)
+        totals.update(counts)
+        is_equal = all((row[name], row[f"total_{name}"]) == (counts[name], totals[name]) for name in counts)
+        yield is_equal and all(update["shard_version"] < row["number"] for update in updates), row["number"]
+
+
+def check_round_sketches(record: Record) -> Comparisons:
+    for row, updates in list_round_updates(record):
+        sketches = [decode_sketch(update) for update in updates]
+        distance = np.linalg.norm(sum(sketches) - decode_sketch(row))
+        yield bool(distance <= SKETCH_TOLERANCE * sum(map(np.linalg.norm, sketches))), row["number"]
+
+
+def check_epochs(record: Record) -> Comparisons:
+    """A run may be finished during training, so a phone's last epoch may be incomplete."""
+    joins, updates = dict(record.list_events("join")), collections.defaultdict(list)
+    for update in sorted(record.tables["updates"], key=lambda row: row["step_index"]):
+        updates[update["phone_id"]].append(update)
+    for phone_id, join in joins.items():
+        steps, batch_count = updates[phone_id], join["batch_count"]
+        yield [step["step_index"] for step in steps] == list(range(len(steps))), phone_id
+        yield len(steps) <= batch_count * record.manifest["settings"]["training"]["epochs"], phone_id
+        all_batch_ids = {step["batch_id"] for step in steps[:batch_count]}
+        for epoch_index, start in enumerate(range(0, len(steps), batch_count)):
+            epoch = steps[start : start + batch_count]
+            batch_ids = {step["batch_id"] for step in epoch}
+            holds = len(batch_ids) == len(epoch) and batch_ids <= all_batch_ids
+            holds &= all(step["epoch_index"] == epoch_index for step in epoch)
+            if len(epoch) == batch_count:
+                holds &= sum(step["sample_count"] for step in epoch) == join["sample_count"]
+            yield holds, (phone_id, epoch_index)
+
+
+def check_version_order(record: Record) -> Comparisons:
+    highest: dict[str, int] = collections.defaultdict(int)
+    for phone_id, event in record.list_events("join", "grant"):
+        yield event["version_number"] >= highest[phone_id], (phone_id, event)
+        highest[phone_id] = max(highest[phone_id], event["version_number"])
+
+
+def check_shard_version_order(record: Record) -> Comparisons:
+    """A shard reports version 0 from its start until it has read the store."""
+    for path, samples in record.metrics.items():
+        for previous, sample in itertools.pairwise(sample for sample in samples if sample["version"]):
+            yield sample["version"] >= previous["version"], (path, sample["time"])
+
+
+def check_version_digests(record: Record) -> Comparisons:
+    digests = {row["number"]: row["digest"] for row in record.tables["rounds"]}
+    for phone_id, event in record.list_events("join", "grant"):
+        yield digests.get(event["version_number"]) == event["version_digest"], (phone_id, event)
+
+
+def check_hash_chain(record: Record) -> Comparisons:
+    parent_digest, rounds = record.manifest["run_id"], record.tables["rounds"]
+    for number, row in enumerate(rounds):
+        content = b"splittune version 1" + bytes.fromhex(row["content_digest"] + parent_digest)
+        yield (row["number"], row["digest"]) == (number, hashlib.sha256(content).hexdigest()), number
+        parent_digest = row["digest"]
+    for version in record.tables["versions"]:
+        digest = hashlib.sha256(bytes.fromhex(version["weights"] + version["phone_canonical"])).hexdigest()
+        is_finite = np.isfinite(np.frombuffer(bytes.fromhex(version["weights"]), "<f4")).all()
+        yield digest == rounds[version["number"]]["content_digest"] and bool(is_finite), version["number"]
+    yield record.tables["optimizer_states"][0]["version_digest"] == parent_digest, "optimizer_states"
+
+
+def check_reference_names(record: Record) -> Comparisons:
+    grants = record.index_attempts("grant")
+    for key, commit in record.index_attempts("commit").items():
+        holds = all(
+            grants[key][f"shard_{name}"] == commit[name] for name in ("reference_version", "reference_digest")
+        )
+        if commit["reference_version"] == 0:
+            holds &= commit["keyframe_bytes"] == commit["frame_bytes"][0] + commit["frame_bytes"][2]
+        yield holds, (key, commit)
+
+
+def check_reference_origins(record: Record) -> Comparisons:
+    """The decoding shard must have served a saved step that extended the batch's reference to this length."""
+    built_references = set()
+    for update, grant, commit in record.list_saved_steps():
+        location = (update["phone_id"], update["batch_id"], grant["shard_id"])
+        if commit["reference_version"]:
+            yield (location, commit["reference_version"]) in built_references, (location, commit)
+        built_references.add((location, commit["reference_version"] + 1))
+
+
+def check_step_errors(record: Record) -> Comparisons:
+    for _, commit in record.list_events("commit"):
+        yield commit["activation_error"] <= record.manifest["settings"]["codec"]["error_bound"], commit
+
+
+def check_audits(record: Record) -> Comparisons:
+    bound = record.manifest["settings"]["codec"]["error_bound"] + AUDIT_TOLERANCE
+    for sample in record.list_samples():
+        if sample["audits_total"]:
+            yield sample["audit_max_error"] <= bound and not sample["audit_violations_total"], sample["time"]
+
+
+def check_refusals(record: Record) -> Comparisons:
+    for phone_id, event in record.list_events("refusal"):
+        has_hint = event["code"] in HINTED_CODES and 0 < event["retry_after_seconds"] <= MAX_HINT_SECONDS
+        precedes_upload = event["code"] not in LOAD_CODES or event["request"] not in ("forward", "backward")
+        yield (has_hint and precedes_upload) or event["code"] in OTHER_EXPECTED_CODES, (phone_id, event)
+
+
+def check_shard_limits(record: Record) -> Comparisons:
+    for sample in record.list_samples():
+        holds = sample["waiting_steps"] <= MAX_WAITING_STEPS
+        holds &= sample["active_phones"] <= record.manifest["settings"]["training"]["active_phone_limit"]
+        holds &= sample["in_flight_tokens"] <= record.in_flight_token_limit
+        yield holds, {name: sample[name] for name in ("time", "waiting_steps", "in_flight_tokens")}
+
+
+def check_fleet_in_flight(record: Record) -> Comparisons:
+    """A saved attempt held its slot at least from its grant event to its commit event."""
+    changes = []
+    for update, grant, commit in record.list_saved_steps():
+        changes += [(grant["time"], update["token_count"]), (commit["time"], -update["token_count"])]
+    token_count = 0
+    for time, change in sorted(changes):
+        token_count += change
+        if change > 0:
+            yield token_count <= record.in_flight_token_limit, (time, token_count)
+
+
+def check_shard_memory(record: Record) -> Comparisons:
+    for sample in record.list_samples():
+        yield (
+            sample["resident_bytes"] <= record.resident_byte_limit,
+            (sample["time"], sample["resident_bytes"]),
+        )
+
+
+CHECKS: dict[str, Callable[[Record], Comparisons]] = {
+    name.removeprefix("check_"): check for name, check in globals().items() if name.startswith("check_")
+}
+
+
+def run_check(name: str, record: Record) -> tuple[int, list[object]]:
+    """Return the number of comparisons, and the subjects of those that failed."""
+    comparisons = list(CHECKS[name](record))
+    return len(comparisons), [subject for holds, subject in comparisons if not holds]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--store", required=True, help="PostgreSQL URL, or path of an SQLite file")
+    parser.add_argument("--histories", type=Path, required=True)
+    parser.add_argument("--in-flight-tokens", type=int, required=True, help="the run's fleet-wide limit")
+    parser.add_argument("--resident-bytes", type=int, default=2**30, help="limit on a shard's memory")
+    parser.add_argument("--self-test", action="store_true", help="plant a violation of each check in a copy")
+    arguments = parser.parse_args()
+    record = read_record(
+        arguments.store, arguments.histories, arguments.in_flight_tokens, arguments.resident_bytes
+    )
+    print(f"{len(record.histories)} histories, {len(record.metrics)} metrics files")
+    has_failed = False
+    for name in CHECKS:
+        count, violations = run_check(name, record)
+        holds, note = count > 0 and not violations, ""
+        if arguments.self_test:
+            mutated = copy.deepcopy(record)
+            MUTATIONS[name](mutated)
+            is_detected = len(run_check(name, mutated)[1]) > len(violations)
+            note = "; planted violation " + ("detected" if is_detected else "MISSED")
+            holds &= is_detected
+        print(f"{'ok  ' if holds else 'FAIL'} {name}: {len(violations)} of {count} comparisons failed{note}")
+        for subject in violations[:3]:
+            print(f"       {subject}")
+        has_failed |= not holds
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,85 @@
+"""One small corruption of a record for each check of `promise_check`, to show that the check can fail."""
+
+from collections.abc import Callable
+
+from benchmarks.promise_record import Record, Row
+
+
+def get_last_event(record: Record, name: str) -> Row:
+    return record.list_events(name)[-1][1]
+
+
+def get_last_sample(record: Record) -> Row:
+    return max(record.list_samples(), key=lambda sample: sample["time"])
+
+
+def delete_acknowledged_update(record: Record) -> None:
+    attempt_id = get_last_event(record, "receipt")["attempt_id"]
+    record.tables["updates"] = [row for row in record.tables["updates"] if row["attempt_id"] != attempt_id]
+
+
+def repeat_first_join(record: Record) -> None:
+    events = record.histories[record.tables["updates"][-1]["phone_id"]]
+    events.append(next(event for event in events if event["event"] == "join"))
+
+
+def claim_group_twice(record: Record) -> None:
+    record.tables["rounds"][-1]["group_ids"] += record.tables["rounds"][1]["group_ids"][:32]
+
+
+def zero_update_sketch(record: Record) -> None:
+    update = record.tables["updates"][-1]
+    update["sketch"] = "0" * len(update["sketch"])
+
+
+def replace_batch_id(record: Record) -> None:
+    next(row for row in record.tables["updates"] if row["epoch_index"])["batch_id"] = "00"
+
+
+def move_residual_step(record: Record) -> None:
+    grant = next(grant for _, grant, commit in record.list_saved_steps() if commit["reference_version"])
+    grant["shard_id"] = "another shard"
+
+
+def delete_hint(record: Record) -> None:
+    refusal = next(event for _, event in record.list_events("refusal") if event["code"] == "overloaded")
+    refusal["retry_after_seconds"] = 0.0
+
+
+def admit_all_steps_at_once(record: Record) -> None:
+    for _, grant in record.list_events("grant"):
+        grant["time"] = 0.0
+
+
+def exceed_error_bound(record: Record, row: Row, name: str) -> None:
+    row[name] = 1.01 * record.manifest["settings"]["codec"]["error_bound"]
+
+
+MUTATIONS: dict[str, Callable[[Record], None]] = {
+    "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
+    "receipts_saved": delete_acknowledged_update,
+    "resumption": repeat_first_join,
+    "updates_sent": lambda record: record.tables["updates"][-1].update(attempt_id="00"),
+    "single_round": claim_group_twice,
+    "round_counts": delete_acknowledged_update,
+    "round_sketches": zero_update_sketch,
+    "epochs": replace_batch_id,
+    "version_order": repeat_first_join,
+    "shard_version_order": lambda record: get_last_sample(record).update(version=1),
+    "version_digests": lambda record: get_last_event(record, "grant").update(version_digest="00"),
+    "hash_chain": lambda record: record.tables["versions"][-1].update(phone_canonical="00"),
+    "reference_names": lambda record: get_last_event(record, "commit").update(reference_digest="00"),
+    "reference_origins": move_residual_step,
+    "step_errors": lambda record: exceed_error_bound(
+        record, get_last_event(record, "commit"), "activation_error"
+    ),
+    "audits": lambda record: exceed_error_bound(
+        record, max(record.list_samples(), key=lambda sample: sample["audits_total"]), "audit_max_error"
+    ),
+    "refusals": delete_hint,
+    "shard_limits": lambda record: get_last_sample(record).update(waiting_steps=257),
+    "fleet_in_flight": admit_all_steps_at_once,
+    "shard_memory": lambda record: get_last_sample(record).update(
+        resident_bytes=record.resident_byte_limit + 1
+    ),
+}
