@@ -24,6 +24,7 @@ from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.bos_constraint import BosConstraint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data_file import hold_out_users, read_messages
@@ -49,6 +50,7 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--schedule", choices=["round-robin", "shuffled"], default="round-robin")
     parser.add_argument("--synchronous", action="store_true")
     parser.add_argument("--eval-data", type=Path, help="held-out data; then no user of --data is held out")
+    parser.add_argument("--unconstrained", action="store_true", help="let the adapters change the BOS row")
     parser.add_argument("--pack", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=1, help="steps computed at once")
@@ -127,7 +129,8 @@ def train_adapters(
     """Return the final weights and each round's gradient norm."""
     phone = PhoneModel(spec, compute)
     shard = ShardModel(spec, compute, head=phone.head)
-    weights = initialize_adapters(spec, arguments.seed).numpy()
+    project = np.asarray if arguments.unconstrained else BosConstraint(spec).project_vector
+    weights = project(initialize_adapters(spec, arguments.seed).numpy())
     state = OptimizerState(
         first_moment=np.zeros_like(weights), second_moment=np.zeros_like(weights), step_count=0
     )
@@ -149,7 +152,14 @@ def train_adapters(
             if round_token_count >= settings.resolved_round_token_count or not (batch or in_flight):
                 staleness, stalenesses = float(np.mean(stalenesses)), []
                 step = apply_adam(
-                    settings, weights, state, gradient_sum, round_token_count, applied_token_count, staleness
+                    settings,
+                    weights,
+                    state,
+                    gradient_sum,
+                    round_token_count,
+                    applied_token_count,
+                    staleness,
+                    project,
                 )
                 weights, state = step.weights, step.state
                 gradient_norms.append(step.gradient_norm)

@@ -34,6 +34,7 @@ from splittune.config.run import RunSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.bos_constraint import BosConstraint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data_file import read_messages
@@ -185,7 +186,8 @@ def train_adapters(
     spec, adapters = _runner.shard.spec, _runner.codec.adapters
     training = training.fit_to_model(spec.hidden_size, spec.block_count)
     phone_value_count = spec.phone_layout.value_count
-    weights = initialize_adapters(spec, seed).numpy()
+    project = BosConstraint(spec).project_vector
+    weights = project(initialize_adapters(spec, seed).numpy())
     state = OptimizerState(first_moment=0 * weights, second_moment=0 * weights, step_count=0)
     canonical = adapters.quantize(torch.from_numpy(weights[:phone_value_count]), None)
     held_canonicals: dict[int, bytes] = {}
@@ -215,7 +217,13 @@ def train_adapters(
             round_token_count += token_count
             if round_token_count >= training.resolved_round_token_count or not (step or in_flight):
                 update = apply_adam(
-                    training, weights, state, gradient_sum, round_token_count, applied_token_count
+                    training,
+                    weights,
+                    state,
+                    gradient_sum,
+                    round_token_count,
+                    applied_token_count,
+                    project=project,
                 )
                 weights, state = update.weights, update.state
                 canonical = adapters.quantize(torch.from_numpy(weights[:phone_value_count]), canonical)

@@ -53,9 +53,9 @@ class VariantOptimizer:
         matrices = self._layout.split_matrices(torch.from_numpy(vector))
         return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
 
-    def apply_step(self, settings, weights, state, gradient_sum, token_count, applied_token_count, staleness):
+    def apply_step(self, settings, weights, state, gradient_sum, token_count, applied_token_count, *options):
         step = optimizer.apply_adam(
-            settings, weights, state, gradient_sum, token_count, applied_token_count, staleness
+            settings, weights, state, gradient_sum, token_count, applied_token_count, *options
         )
         change = step.weights - weights
         if self._arguments.whitening_rank:

@@ -7,9 +7,12 @@ import threading
 import time
 from collections.abc import Callable
 
+import numpy as np
+
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
 from splittune.server.open_round import OpenRound, Quantize
+from splittune.server.optimizer import Project
 from splittune.store.ledger import Ledger
 from splittune.store.records import Backlog, RunState
 
@@ -35,11 +38,13 @@ class Aggregator:
         settings: TrainingSettings,
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
+        project: Project = np.asarray,
     ) -> None:
         self.has_store_contact = False
         self._ledger = ledger
         self._settings = settings
         self._quantize = quantize
+        self._project = project
         self._clock = clock
         self._round: OpenRound | None = None
         self._version_number: int | None = None
@@ -127,7 +132,7 @@ class Aggregator:
         return open_round if open_round.groups else None
 
     def _commit_round(self, open_round: OpenRound) -> bool:
-        proposal = open_round.build_proposal(self._quantize)
+        proposal = open_round.build_proposal(self._quantize, self._project)
         if not self._ledger.commit_round(proposal):
             self._metrics["round_conflicts_total"] += 1
             self._round = None

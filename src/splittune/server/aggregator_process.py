@@ -6,6 +6,7 @@ import threading
 import numpy as np
 import torch
 
+from splittune.model.bos_constraint import BosConstraint
 from splittune.server.aggregator import Aggregator
 from splittune.server.monitoring import collect_process_metrics, serve_monitoring
 from splittune.server.run_directory import RunDirectory
@@ -23,7 +24,9 @@ def run_aggregator(
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
 
     training = run.bundle.manifest.settings.training.fit_to_model(spec.hidden_size, spec.block_count)
-    aggregator = Aggregator(run.open_ledger(), training, quantize_phone_adapters)
+    aggregator = Aggregator(
+        run.open_ledger(), training, quantize_phone_adapters, project=BosConstraint(spec).project_vector
+    )
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda number, frame: stop.set())

@@ -7,12 +7,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import torch
+
 from splittune.codec.factory import build_profile
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.files import read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
+from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
 from splittune.protocol.manifest import PhoneBundle, RunManifest, encode_manifest, write_phone_bundle
@@ -91,7 +94,7 @@ def initialize_run(
     host_names = list(dict.fromkeys([*(parse_shard_url(url)[0] for url in shard_urls), *extra_host_names]))
     spec = inspect_model(settings.model)
     weights = (
-        initialize_adapters(spec, settings.seed)
+        torch.from_numpy(BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy()))
         if initial_adapter is None
         else load_adapter(spec, initial_adapter)
     )

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 import numpy as np
 
 from splittune.config.training import TrainingSettings
-from splittune.server.optimizer import apply_adam
+from splittune.server.optimizer import Project, apply_adam
 from splittune.store.records import Checkpoint, GroupRecord, RoundProposal
 from splittune.store.rounds import build_version
 
@@ -57,7 +57,7 @@ class OpenRound:
         if self._deadline is None:
             self._deadline = now + self._settings.round_timeout_seconds
 
-    def build_proposal(self, quantize: Quantize) -> RoundProposal:
+    def build_proposal(self, quantize: Quantize, project: Project = np.asarray) -> RoundProposal:
         version, applied_token_count = self.parent.version, self.parent.total_token_count
         groups = tuple(self.groups.values())
         mean_version = sum(group.version_sum for group in groups) / sum(
@@ -72,6 +72,7 @@ class OpenRound:
             self._token_count,
             applied_token_count,
             staleness,
+            project,
         )
         phone_canonical = quantize(step.weights, version.phone_canonical)
         return RoundProposal(

@@ -1,6 +1,7 @@
 """The arithmetic of a round: clipping, the learning-rate schedule and Adam."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,6 +18,9 @@ UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
 MAX_UNDAMPED_STALENESS = 2.5
 """In rounds. Past it the learning rate falls in proportion, or Adam would diverge (journal/staleness.md)."""
+
+Project = Callable[[np.ndarray], np.ndarray]
+"""Projects a gradient or a change of the weights onto the subspace in which they may move."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -68,13 +72,14 @@ def apply_adam(
     token_count: int,
     applied_token_count: int,
     staleness: float = 0.0,
+    project: Project = np.asarray,
 ) -> OptimizerStep:
     """Apply the mean gradient of `token_count` tokens. The arguments are not modified.
 
     `staleness` is the mean number of rounds since the version on which the gradients were computed.
     The moments decay per token, not per round, so a round of a few tokens has little influence on them.
     """
-    mean_gradient = (gradient_sum / token_count).astype(np.float32)
+    mean_gradient = project((gradient_sum / token_count).astype(np.float32))
     gradient = clip_gradient(mean_gradient, settings.max_gradient_norm)
     fullness = token_count / settings.resolved_round_token_count
     step_count = state.step_count + fullness
@@ -84,8 +89,9 @@ def apply_adam(
     )
     learning_rate = compute_learning_rate(settings, applied_token_count, token_count, staleness)
     denominator = np.sqrt(second_moment / (1 - SECOND_MOMENT_DECAY**step_count)) + EPSILON
+    change = learning_rate / (1 - FIRST_MOMENT_DECAY**step_count) * first_moment / denominator
     return OptimizerStep(
-        weights=weights - learning_rate / (1 - FIRST_MOMENT_DECAY**step_count) * first_moment / denominator,
+        weights=weights - project(change),
         state=OptimizerState(first_moment=first_moment, second_moment=second_moment, step_count=step_count),
         learning_rate=learning_rate,
         gradient_norm=compute_norm(mean_gradient),

@@ -1,0 +1,74 @@
+# Stale gradients, round size and the learning rate
+
+## The wrong guess
+
+The first defaults allowed 8 rounds in flight, on the assumption that Adam on LoRA tolerates a delay of a few steps.
+Real runs had gradient spikes, and two runs with one seed differed by 4%. An emulation with exact staleness
+(`benchmarks/accuracy_emulation.py`) showed that the assumption was wrong by an order of magnitude.
+
+Unless stated otherwise: distilgpt2, single messages, 120,000 tokens of 75 users, 3 epochs, rounds of 2,048 tokens,
+one seed, held-out perplexity. Three seeds of one setting gave 37.99, 38.17 and 37.96.
+
+Phones taking turns, betas 0.9 and 0.99, 3% warm-up:
+
+| Tokens in flight | 1.5e-3 | 3e-3 | 6e-3 | 1.2e-2 |
+| --- | --- | --- | --- | --- |
+| Synchronous | 38.96 | 38.39 | 38.51 | 39.07 |
+| Synchronous, rounds of 8,192 | | | 39.57 | 39.39 |
+| 16,384 | | | 547 | |
+| 32,768 | 51.6 | 789 | 1,051 | |
+| 32,768, rounds of 8,192 | | | 83.2 | 799 |
+
+## What was tried
+
+| Change | Tokens in flight | Result |
+| --- | --- | --- |
+| First beta 0.5 or 0 | 16,384 and 32,768 | Diverges as before (70 to 800) |
+| Serving weights extrapolated along the last step | 16,384 and 32,768 | Diverges (425 to 800): it amplifies the oscillation |
+| 15% warm-up, clipping at 0.25, first beta 0.5 to 0.7, lower rate | 4,096 / 8,192 / 16,384 / 32,768 | 38.77 / 39.39 / 41.59 / 44.30, at 4e-3 / 1.5e-3 / 1.5e-3 / 7e-4 |
+
+With a stable learning rate, F tokens in flight cost about as much as synchronous rounds of F tokens. What counts is
+the number of serial feedback loops, planned tokens divided by F.
+
+The rest uses shuffled batches, first beta 0.7, 10% warm-up and clipping at 0.5, each at its best tried rate.
+Variants are in `experiments/stale_gradient_optimizers.py`.
+
+| Optimizer | Synchronous | 4,096 | 8,192 | 16,384 |
+| --- | --- | --- | --- | --- |
+| Adam, second beta 0.99 | 37.62 | 37.97 | 39.47 | |
+| Adam, second beta 0.9 (**chosen**) | | 37.99 | 38.93 | |
+| A learns at 5% of B's rate | 37.76 | 38.26 | 38.72 | 41.14 |
+| Adam on gradients whitened along 32 leading axes | 37.83 | 37.94 | 37.93 | 40.15 |
+| The same with half the exponent | | 37.52 | 38.17 | |
+| The update whitened a second time | 44.9 to 53.8 | | 45.2 to 54.0 | 46.4 to 54.7 |
+
+The last row was meant as a Newton step. It fails because the leading axes hold the signal, not only the curvature.
+
+**Whitening is the best lead.** It doubles the tokens that may be in flight, removes most spikes (largest gradient
+norm 1.9 against 10.9), and was also the best stale variant on SmolLM2 (29.45 against 29.71). It was not adopted: its
+state is four times the adapter's size in every round, and it amplifies the directions in which the codecs put their
+noise, so every codec setting would need to be measured again.
+
+## The chosen defaults
+
+- **In flight: 1% of the plan**, and at least two steps. This is the smallest share that gives each of 5,000 phones
+  a step at 20 million messages with some margin. The original goal of 32 busy single-threaded cores on a
+  million-token run needs 3%, and was given up: `simulate` gives each step several threads instead.
+- **A round is half of that**, so gradients are 1.5 to 1.7 rounds stale in real runs. Rounds of a quarter at 2e-3 gave
+  37.37 against 37.23, and a rate of 5e-3 gave 37.30 (real runs, 200 phones, 966,000 tokens).
+- **Halving the limit gains 2%** in the same runs (36.50 against 37.23) and took 20% longer on 8 cores.
+- **Damping.** Past 2.5 rounds of staleness the rate falls in proportion. It follows the rates that were stable above,
+  and covers a backlog after an outage and a raised limit.
+
+## The learning rate by model
+
+| Model and plan | Synchronous | 4,096 tokens in flight | Default |
+| --- | --- | --- | --- |
+| distilgpt2, 360,000 tokens | flat from 3e-3 to 6e-3 | 38.32, 37.99, 38.00 at 2e-3, 3e-3, 5e-3 | 3e-3 |
+| SmolLM2-135M, 240,000 and 180,000 tokens | 29.74, 29.60, 30.03, 33.86 at 1.5e-3, 3e-3, 6e-3, 1.2e-2 | 30.00, **37.2**, 29.71 at 1.5e-3, 2.2e-3, 3e-3 | 2.3e-3 |
+| pythia-1b, packed, 80,000 tokens | 19.11, 18.98, 21.44 at 1e-3, 2.5e-3, 6e-3 | 19.38, 22.53 at 1.2e-3, 3e-3 | 0.8e-3 |
+
+The rule `3e-3 x (768 / width) x (6 / blocks)^(1/3)` is a fit to these three models, set on the stable side. The
+default for pythia-1b is below the lowest rate in the table.
+
+With two steps in flight instead of four, eight SmolLM2 runs of 180,000 tokens gave 29.22 to 29.37.
