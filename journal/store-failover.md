@@ -42,6 +42,21 @@ A second gap: when it creates a store in quorum mode, Patroni writes `synchronou
 PostgreSQL rejects the value and keeps its previous one. From the source, Patroni also removes the setting when it
 promotes a member that had no voters. A base configuration of `ANY 1 (*)` covers both.
 
+## A resumed primary can take a free leader key
+
+The fence guards promotions, and a primary that resumes needs none. It wakes with a cached view in which it still
+leads, and Patroni's renewal creates the leader key if it is missing, with no timeline check. The other two members
+then find their timeline diverged, delete their data and clone the old one. The key is free whenever the new primary's
+lease lapses or is revoked. This lost confirmed commits once in the fault suite ([promise-check.md](promise-check.md)).
+
+`test_deposed_primary_that_resumes_while_the_leader_key_is_free_does_not_take_it` deletes the key at that moment. Stock
+Patroni lost confirmed commits in two runs of two. `replication/patroni_launcher.py` removes the creation from the
+renewal, and keeps a running primary out of elections; it lost none in two runs. The price is that a healthy primary
+whose key vanishes demotes itself, and that the launcher replaces two of Patroni's methods, so its version is pinned.
+
+Not chosen: a check of the time since the last renewal, because a pause can fall between the check and the write; and
+refusing to clone an older timeline, which keeps the data but leaves the store down with the old primary as leader.
+
 ## Cloning beats pg_rewind
 
 The first version used `pg_rewind`. Rejoining took 7.7 to 29.1 s, growing with the retained WAL, which

@@ -1,3 +1,4 @@
+import base64
 import shutil
 import signal
 import ssl
@@ -50,13 +51,17 @@ def find_processes(store, index, title):
     return [process for process in processes if title in " ".join(process.cmdline())]
 
 
+def create_api_client(member):
+    return ApiClient(
+        TlsFiles(*(member.directory / f"{name}.pem" for name in ("authority", "certificate", "key")))
+    )
+
+
 def get_leader_name(store, index):
     """Return the holder of Patroni's leader key, as member `index` sees it."""
     member = store.members[index]
-    client = ApiClient(
-        TlsFiles(*(member.directory / f"{name}.pem" for name in ("authority", "certificate", "key")))
-    )
-    entries = (client.request_json(f"{member.address.patroni_url}/cluster") or {}).get("members", [])
+    reply = create_api_client(member).request_json(f"{member.address.patroni_url}/cluster")
+    entries = (reply or {}).get("members", [])
     return next((entry["name"] for entry in entries if entry["role"] == "leader"), None)
 
 
@@ -156,6 +161,30 @@ def test_commits_of_a_primary_that_resumes_after_the_election_survive(store, loa
         for processes in startups.values():
             signal_processes(processes, signal.SIGCONT)
     store.resume_member(primary)
+
+
+def test_deposed_primary_that_resumes_while_the_leader_key_is_free_does_not_take_it(store, load):
+    primary, standbys = store.find_primary(), find_standbys(store)
+    load.wait_for_commits()
+    # The pause then finds Patroni with a view in which it still leads, and with the standbys as voters.
+    time.sleep(3)
+    store.pause_member(primary)
+    assert store.find_primary() != primary
+    load.wait_for_commits()
+    # The key disappears like this when a resumed etcd leader revokes the lease of the new primary.
+    others = [process for index in standbys for process in find_processes(store, index, "patroni.yaml")]
+    signal_processes(others, signal.SIGSTOP)
+    try:
+        member, key = store.members[standbys[0]], base64.b64encode(b"/service/splittune/leader").decode()
+        reply = create_api_client(member).request_json(
+            f"{member.address.etcd_client_url}/v3/kv/deleterange", {"key": key}
+        )
+        assert (reply["deleted"], len(others)) == ("1", 2)
+        store.resume_member(primary)
+        time.sleep(5)
+    finally:
+        signal_processes(others, signal.SIGCONT)
+    time.sleep(10)
 
 
 def test_fence_holds_while_the_other_standby_follows_the_primary(store):

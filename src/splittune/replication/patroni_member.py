@@ -24,6 +24,7 @@ from splittune.replication.credentials import (
     derive_password,
 )
 from splittune.replication.processes import (
+    PATRONI_LAUNCHER_NAME,
     create_service_directory,
     find_member_processes,
     find_patroni_interpreter,
@@ -64,6 +65,7 @@ class PatroniMember:
         self._program_directory = find_postgres_directory()
         self._data_directory = create_service_directory(settings.directory / "postgres") / "data"
         self._configuration_path = self._write_configuration(tls_files)
+        self._launcher_path = self._copy_script(PATRONI_LAUNCHER_NAME)
         self._stall: tuple[object, float] | None = None
 
     def has_data(self) -> bool:
@@ -74,7 +76,7 @@ class PatroniMember:
         if not self.has_data():
             # Patroni does not start on the remains of an interrupted clone.
             shutil.rmtree(self._data_directory, ignore_errors=True)
-        command: list[str | Path] = [*self._interpreter, "-m", "patroni", self._configuration_path]
+        command: list[str | Path] = [*self._interpreter, self._launcher_path, self._configuration_path]
         return start_program(command, self._settings.directory)
 
     def reclone_if_stalled(self, now_seconds: float) -> None:
@@ -173,10 +175,13 @@ class PatroniMember:
         path = write_service_file(self._settings.directory / "bootstrap.sql", script.encode())
         return shlex.join([str(self._program_directory / "psql"), "--set=ON_ERROR_STOP=1", f"--file={path}"])
 
+    def _copy_script(self, name: str) -> Path:
+        return write_service_file(self._settings.directory / name, _RESOURCES.joinpath(name).read_bytes())
+
     def _write_fence_script(self) -> str:
         """Return the command that Patroni runs before a promotion."""
         directory = self._settings.directory
         members = json.dumps(build_superuser_options(self._settings)).encode()
-        script_path = write_service_file(directory / "fence.py", _RESOURCES.joinpath("fence.py").read_bytes())
+        script_path = self._copy_script("fence.py")
         members_path = write_service_file(directory / "fence.json", members)
         return shlex.join([*self._interpreter, str(script_path), self._name, str(members_path)])

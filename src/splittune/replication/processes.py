@@ -17,6 +17,8 @@ import psutil
 from splittune.errors import ConfigurationError
 from splittune.files import replace_file
 
+PATRONI_LAUNCHER_NAME = "patroni_launcher.py"
+
 
 @functools.cache
 def get_service_user() -> pwd.struct_passwd | None:
@@ -125,7 +127,7 @@ def find_member_processes(directory: Path) -> list[psutil.Process]:
         with contextlib.suppress(psutil.Error):
             if Path(process.cwd()).is_relative_to(directory) and (
                 process.name() in ("etcd", "postgres", "pg_basebackup")
-                or process.cmdline()[-3:-1] == ["-m", "patroni"]
+                or any(argument.endswith(PATRONI_LAUNCHER_NAME) for argument in process.cmdline()[-2:-1])
             ):
                 processes.update([process, *process.children(recursive=True)])
     return list(processes)
