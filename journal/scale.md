@@ -43,6 +43,13 @@ in the first second as later.
 - A keyframe budget of 12 MB/s was chosen so that it would bind after the loss of a shard. It refused only 791 of
   675,000 steps: moved phones wait in the same queue as all others, so their keyframes cannot arrive as a burst.
 
+## Goodput at 10 times the load
+
+On the load-test model, 80 phones were compared with 8 four times. With 500 messages a phone in both, 80 phones kept 94% and,
+on another machine and a later commit, 82%; but the 8-phone runs lasted under 9 s. With 2,500 messages for the 8 phones, they kept 84% and 86%.
+The shard was fully busy in every run, so the loss is work and not idle time: refusals, joins, and the small last batches
+of small phones. They were not separated.
+
 ## Left as it is
 
 - Under overload a step is refused 1.5 to 1.8 times. One refusal gives the step its turn; the rest are mostly attempts
