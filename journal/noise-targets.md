@@ -88,3 +88,8 @@ gradient's own sampling noise just as much, so the ratio of the two stays. The t
 Skipping the cut gradient in random steps was not built. At about equal bits it adds more variance than a coarser unbiased code, whose cost already falls with the
 inverse of its noise energy: a quarter of the steps at noise 1.5 has the energy 12, and all steps at noise 3 have 9. A low-rank prediction of the cut
 gradient from the previous visit was not built either: the earlier copy is mostly noise.
+
+## pythia-1b misses 100x
+With the same defaults, one real pair of runs gave 79x at +0.35% perplexity. The target needs 21% fewer bytes. The activation's later visits are 36% of the traffic,
+and that run's learning rate was about twice the model's default, so the default rate should leave less change to code; this was not measured. The spare accuracy suggests
+that coarser targets could also reach 100x. One seed was too little evidence for a rule that depends on the model's size.
