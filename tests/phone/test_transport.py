@@ -118,9 +118,11 @@ def test_counters_equal_the_bytes_that_a_relay_forwards(server):
     forwarded = {"uplink": 0, "downlink": 0}
 
     def forward_bytes(source, destination, direction):
-        while data := source.recv(65536):
-            forwarded[direction] += len(data)
-            destination.sendall(data)
+        # The other direction's thread closes both sockets when it ends.
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                forwarded[direction] += len(data)
+                destination.sendall(data)
 
     def run_relay():
         with listener.accept()[0] as phone, socket.create_connection(server.server_address) as shard:

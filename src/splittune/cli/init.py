@@ -36,14 +36,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             "phones x tokens per phone x epochs"
         )
 
-    import torch
-
     from splittune.cli.progress import open_progress_display
     from splittune.files import lock_directory
-    from splittune.processes import count_usable_cores
     from splittune.server.initialization import OperatorCertificates, initialize_run
 
-    torch.set_num_threads(count_usable_cores())
     with lock_directory(arguments.run_directory), open_progress_display() as observer:
         run = initialize_run(
             arguments.run_directory,

@@ -80,11 +80,17 @@ def flush_denormals() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def use_single_thread() -> Iterator[None]:
-    """Keep PyTorch from starting its OpenMP pool, on which a forked child would deadlock."""
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
+def use_threads(thread_count: int) -> Iterator[None]:
+    previous_thread_count = torch.get_num_threads()
+    torch.set_num_threads(thread_count)
     try:
         yield
     finally:
-        torch.set_num_threads(thread_count)
+        torch.set_num_threads(previous_thread_count)
+
+
+@contextlib.contextmanager
+def use_single_thread() -> Iterator[None]:
+    """Keep PyTorch from starting its OpenMP pool, on which a forked child would deadlock."""
+    with use_threads(1):
+        yield

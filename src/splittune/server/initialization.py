@@ -1,6 +1,7 @@
 """Creation of a run: its codec profile, first adapter version, secrets and certificates."""
 
 import hashlib
+import math
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -15,9 +16,11 @@ from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.files import read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
+from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
+from splittune.processes import count_usable_cores
 from splittune.protocol.manifest import PhoneBundle, RunManifest, encode_manifest, write_phone_bundle
 from splittune.server.certificates import (
     create_authority,
@@ -28,6 +31,9 @@ from splittune.server.certificates import (
 from splittune.server.credentials import hash_secret
 from splittune.server.run_directory import RunDirectory, ServerConfiguration
 from splittune.store.ledger import create_run
+
+MIN_COLUMNS_PER_THREAD = 64
+"""In calibration. On a narrow model, more threads only wait for each other."""
 
 
 @dataclass(frozen=True)
@@ -102,7 +108,8 @@ def initialize_run(
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     authority_pem = _install_certificates(run, host_names, certificates)
 
-    profile = build_profile(settings.codec, spec, on_progress)
+    with use_threads(min(count_usable_cores(), math.ceil(spec.hidden_size / MIN_COLUMNS_PER_THREAD))):
+        profile = build_profile(settings.codec, spec, on_progress)
     manifest = RunManifest(
         run_id=secrets.token_hex(16),
         model_digest=spec.digest.hex(),

@@ -55,8 +55,6 @@ def simulate(
     spec = inspect_model(settings.model)
     settings = plan_training(settings, population, spec)
 
-    # For the calibration of the codec.
-    torch.set_num_threads(count_usable_cores())
     with lock_directory(output_directory), reserve_shard_urls(settings.cluster.shards) as shard_urls:
         run = open_run(
             output_directory,
