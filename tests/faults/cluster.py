@@ -2,8 +2,9 @@
 
 import contextlib
 import dataclasses
+import fcntl
+import os
 import re
-import sqlite3
 import time
 
 from splittune.audit.verification import verify_run
@@ -134,8 +135,9 @@ class FaultCluster(contextlib.ExitStack):
         """Pause a server outside its transactions: the embedded store's write lock would stop all others."""
         with contextlib.ExitStack() as stack:
             if self.store is None:
-                connection = sqlite3.connect(self.run.path / "store.sqlite", timeout=TIMEOUT_SECONDS)
-                stack.enter_context(contextlib.closing(connection)).execute("BEGIN IMMEDIATE")
+                descriptor = os.open(self.run.path, os.O_RDONLY)
+                stack.callback(os.close, descriptor)
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
             process.pause()
 
     def read_events(self, phone_index, event_type):
