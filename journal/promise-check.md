@@ -51,9 +51,10 @@ to a factor of 2.
    primary took the leader key while it was free, and the others cloned it. The key was probably freed by the resumed etcd
    leader revoking leases, which three attempts did not reproduce. Deleting the key at that moment lost
    commits in two runs of two, and in none after the fix ([store-failover.md](store-failover.md)).
-8. **No failover just after a standby joins.** Twice, a primary was paused within about a second of a new store's second
-   standby joining, and no standby was promoted in 90 s. Patroni's record of the voters was probably still incomplete. This
-   costs availability until the primary returns, and no data. Not fixed.
+8. **No failover just after a standby joins.** Five times, the primary of a store that had just reported ready was lost, and no
+   standby was promoted in 90 s. Standbys confirm commits before Patroni records them as voters; that took 3.6 s in one
+   start. The local store now reports ready only after that. The interval itself remains: a primary lost in it must
+   return, or an operator must promote a standby.
 
 ## Runs on virtual machines
 

@@ -9,10 +9,9 @@ import pytest
 import urllib3
 
 from splittune.replication import fence
-from splittune.replication.api_client import ApiClient
-from splittune.replication.credentials import TlsFiles
 from splittune.replication.patroni_member import build_superuser_options
 from splittune.replication.processes import find_member_processes, signal_processes
+from splittune.simulation.replicated_store import create_api_client
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
@@ -49,12 +48,6 @@ def find_standbys(store):
 def find_processes(store, index, title):
     processes = find_member_processes(store.members[index].directory)
     return [process for process in processes if title in " ".join(process.cmdline())]
-
-
-def create_api_client(member):
-    return ApiClient(
-        TlsFiles(*(member.directory / f"{name}.pem" for name in ("authority", "certificate", "key")))
-    )
 
 
 def get_leader_name(store, index):

@@ -19,7 +19,8 @@ import psycopg
 from splittune.config.replicated_store import MEMBER_COUNT, PORTS_PER_MEMBER, MemberAddress, MemberSettings
 from splittune.errors import StoreUnavailableError
 from splittune.files import lock_directory, replace_file
-from splittune.replication.credentials import build_store_url
+from splittune.replication.api_client import ApiClient
+from splittune.replication.credentials import TlsFiles, build_store_url
 from splittune.replication.patroni_member import build_superuser_options
 from splittune.replication.processes import find_member_processes, kill_member_processes, signal_processes
 
@@ -188,9 +189,20 @@ class ReplicatedStore:
         query = "SELECT FROM pg_stat_replication WHERE state = 'streaming' AND sync_state = 'quorum'"
         try:
             with psycopg.connect(**options, target_session_attrs="primary") as connection:
-                return connection.execute(query).rowcount
+                streaming_count = connection.execute(query).rowcount
         except psycopg.OperationalError:
             return 0
+        # A standby confirms commits up to seconds before Patroni records it as one that may be promoted.
+        reply = create_api_client(member).request_json(f"{member.address.patroni_url}/cluster") or {}
+        roles = [entry["role"] for entry in reply.get("members", [])]
+        return min(streaming_count, roles.count("quorum_standby"))
+
+
+def create_api_client(member: MemberSettings) -> ApiClient:
+    """Return a client that presents the certificate of a member that has started."""
+    return ApiClient(
+        TlsFiles(*(member.directory / f"{name}.pem" for name in ("authority", "certificate", "key")))
+    )
 
 
 def _find_free_ports() -> int:
