@@ -56,7 +56,10 @@ noise, so every codec setting would need to be measured again.
   million-token run needs 3%, and was given up: `simulate` gives each step several threads instead.
 - **A round is half of that**, so gradients are 1.5 to 1.7 rounds stale in real runs. Rounds of a quarter at 2e-3 gave
   37.37 against 37.23, and a rate of 5e-3 gave 37.30 (real runs, 200 phones, 966,000 tokens).
-- **Halving the limit gains 2%** in the same runs (36.50 against 37.23) and took 20% longer on 8 cores.
+- **The limit misses the 1% goal against centralized training** (docs/accuracy.md has the runs). The emulation had
+  suggested 1% at this limit; against tuned PEFT on shuffled samples it is 3.5 to 4.3%. A quarter of the limit
+  reaches 1.02%, takes 65% longer on 8 cores, and at 20 million messages leaves a step in flight on only 2,000 of
+  5,000 phones. The default keeps the concurrency, and the miss is documented.
 - **Damping.** Past 2.5 rounds of staleness the rate falls in proportion. It follows the rates that were stable above,
   and covers a backlog after an outage and a raised limit.
 
@@ -72,3 +75,24 @@ The rule `3e-3 x (768 / width) x (6 / blocks)^(1/3)` is a fit to these three mod
 default for pythia-1b is below the lowest rate in the table.
 
 With two steps in flight instead of four, eight SmolLM2 runs of 180,000 tokens gave 29.22 to 29.37.
+
+## The collapse on SmolLM2: the BOS row
+
+The 37.2 in the table was not noise. It recurred in a real run (+22%), and without any codec. During the spikes only
+the loss of each message's first token rose, from 6 to 12 or more: that token is predicted from the BOS row, which
+block 11 amplifies into the attention sink.
+
+SmolLM2-135M, 180,000 tokens, 4,096 in flight, rate 2.3e-3:
+
+| Change | Perplexity (seed 0, seed 1) | Largest gradient norm |
+| --- | --- | --- |
+| None | 30.34 | 163 |
+| Blocks 0 and 1 learn at a fifth of the rate | 29.68, **42.96** | 17, 20 |
+| The rate falls with the square root of the gradient norm | 29.87, **46.33** | 40, 42 |
+| A is orthogonal to the BOS row's input in blocks 0 and 1 | 29.79 | 23 |
+| The same in blocks 0 to 11 (**chosen**) | 30.06 | 0.58 |
+| The same in blocks 0 to 26 | 30.38 | 0.66 |
+
+Both kinds of damping were wrong guesses. With the constraint (`model/bos_constraint.py`), the row reaches the
+amplifying block exactly as in the base model, and the later blocks still learn the first token. It costs about 1%
+against an unconstrained run that happens to survive.
