@@ -39,4 +39,8 @@ missing the limit, and the default codec is more than ten times smaller than any
   fewer, which was noise. Tuning needs the deterministic trainer; only the final figures need the cluster.
 - One SmolLM2 run with single messages ended 22% above its baseline. The first suspect was the lattice: training sees quantized phone adapters, and the export has the exact ones.
   On a converged run, 30% noise on the phone's weights changed the first token's loss by at most 0.05 nats, so it was not that. Under `none` too, the first token's loss jumps from 6 to 16 at the
-  end of the warm-up while the other tokens are unaffected. The benchmark now records each run's largest gradient norm.
+  end of the warm-up while the other tokens are unaffected. Halving the learning rate only shortened the spikes. The fix keeps early adapters off the BOS row ([staleness.md](staleness.md)). All
+  SmolLM2 runs were then repeated once: the three seeds went from +0.3%, +22% and -1.5% to +0.4%, +0.3% and +0.5%, and the packed baseline's perplexity rose from 19.37 to 19.53. The benchmark now records
+  each run's largest gradient norm.
+- The unseen text was measured twice, because a training default changed. The first time gave -1.1%, -1.5% and +1.8% on single messages, and +1.3%, +2.0% and -24% packed. Both times one
+  packed run of `none` ended above 100 instead of near 79, so a run of 14,000 tokens is still not stable.
