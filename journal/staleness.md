@@ -96,3 +96,15 @@ SmolLM2-135M, 180,000 tokens, 4,096 in flight, rate 2.3e-3:
 Both kinds of damping were wrong guesses. With the constraint (`model/bos_constraint.py`), the row reaches the
 amplifying block exactly as in the base model, and the later blocks still learn the first token. It costs about 1%
 against an unconstrained run that happens to survive.
+
+The three paired seeds of real SmolLM2 runs were then repeated, and none collapsed (docs/compression.md).
+
+The constraint does not help distilgpt2, where it covers blocks 0 and 1: 38.77 against 37.99 at 4,096 tokens in
+flight, and 40.12 at 8,192, with the spikes still there. It therefore applies to the Llama family only. It was not
+tried on pythia-1b, whose gradient norms also spike, or on any other Llama model.
+
+## What is still missed
+
+With 512 active phones the defaults end 2.9% above synchronous training with the same round size (36.25 against
+35.24), so staleness itself costs more than the 1% that the short emulations showed. Whitening with half the exponent
+is the first thing to try: in the emulation it matched synchronous Adam at the default staleness.
