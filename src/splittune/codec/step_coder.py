@@ -1,4 +1,4 @@
-"""The part of a `StepCoder` that is common to codecs which send all four tensors in every attempt."""
+"""The parts of a `StepCoder` that codecs share."""
 
 import abc
 from collections.abc import Callable
@@ -11,10 +11,8 @@ from splittune.codec.interface import StepContext, TensorKind
 from splittune.errors import FrameError
 
 
-class FourTensorCoder(abc.ABC):
+class FramingCoder(abc.ABC):
     """Adds the frame header and the checks around a subclass's payloads."""
-
-    exchanges_head_tensors = True
 
     def __init__(self, context: StepContext, hidden_size: int) -> None:
         self.context = context
@@ -23,8 +21,13 @@ class FourTensorCoder(abc.ABC):
         self.frames: dict[TensorKind, bytes] = {}
 
     @abc.abstractmethod
-    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
-        """Return the payload, the tensor that it decodes to, and whether it is a keyframe."""
+    def encode_payload(
+        self, kind: TensorKind, tensor: torch.Tensor
+    ) -> tuple[bytes, torch.Tensor | None, bool]:
+        """Return the payload, the tensor that it decodes to, and whether it is a keyframe.
+
+        The decoded tensor is required for the cut activation only.
+        """
 
     @abc.abstractmethod
     def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor: ...
@@ -35,6 +38,7 @@ class FourTensorCoder(abc.ABC):
         require_finite(tensor, kind.name)
         payload, decoded, is_keyframe = self.encode_payload(kind, tensor)
         if kind == TensorKind.CUT_ACTIVATION:
+            assert decoded is not None
             self.max_activation_error = float(
                 compute_sample_errors(decoded, tensor, self.context.layout).max()
             )
@@ -46,6 +50,12 @@ class FourTensorCoder(abc.ABC):
         tensor = self.decode_payload(kind, payload, header.is_keyframe)
         self.frames[kind] = frame
         return tensor
+
+
+class FourTensorCoder(FramingCoder):
+    """For codecs that send all four tensors in every attempt."""
+
+    exchanges_head_tensors = True
 
     def resolve_head_gradient(
         self,

@@ -11,10 +11,10 @@ from splittune.codec.calibrated.expected_rows import pack_expected_rows, subtrac
 from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
-from splittune.codec.error_bound import compute_sample_errors, require_finite
-from splittune.codec.frames import build_frame, open_frame, pack_link, split_frame, unpack_link
+from splittune.codec.frames import pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.step_coder import FramingCoder
 from splittune.config.codec import CodecSettings
 from splittune.errors import FrameError
 
@@ -25,30 +25,27 @@ _DERIVED_NOISE_FRACTION = 0.25
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
-class CalibratedStepCoder:
+class CalibratedStepCoder(FramingCoder):
     """A link holds the cut activation's frame. The first also holds those of the two head tensors."""
 
     def __init__(
         self, context: StepContext, profile: Profile, settings: CodecSettings, epoch_count: int
     ) -> None:
+        super().__init__(context, profile.bases[TensorKind.CUT_ACTIVATION].means.shape[1])
         self._epoch_count = epoch_count
-        self._context = context
         self._profile = profile
         self._settings = settings
         self._coders = {kind: TensorCoder(profile.bases[kind], context.layout) for kind in TensorKind}
-        self._frames: dict[TensorKind, bytes] = {}
         self._derived = context.reference.derived
-        self.max_activation_error = 0.0
 
     @property
     def exchanges_head_tensors(self) -> bool:
-        return not (self._profile.predicts_head_gradient and self._context.reference.version)
+        return not (self._profile.predicts_head_gradient and self.context.reference.version)
 
-    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
-        coder = self._coders[kind]
-        assert tensor.shape == coder.shape, f"{kind.name} has shape {tensor.shape}; expected {coder.shape}"
-        tensor = tensor.detach().contiguous()
-        require_finite(tensor, kind.name)
+    def encode_payload(
+        self, kind: TensorKind, tensor: torch.Tensor
+    ) -> tuple[bytes, torch.Tensor | None, bool]:
+        coder, tensor = self._coders[kind], tensor.contiguous()
         stream, decoded, is_keyframe = None, None, True
         with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
             if kind == TensorKind.CUT_ACTIVATION:
@@ -59,21 +56,14 @@ class CalibratedStepCoder:
         if stream is None or len(stream) > count_half_precision_bytes(*coder.shape):
             payload = coder.build_verbatim_payload(tensor.numpy())
             stream, decoded, is_keyframe = serialize_payload(payload), coder.decode([payload]), True
-        if kind == TensorKind.CUT_ACTIVATION:
-            assert decoded is not None
-            self.max_activation_error = float(compute_sample_errors(decoded, tensor, coder.layout).max())
-        self._frames[kind] = build_frame(kind, stream, None if is_keyframe else self._context.reference)
-        return self._frames[kind]
+        return stream, decoded, is_keyframe
 
-    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
-        header, stream = open_frame(frame, kind, self._context.reference)
-        if not header.is_keyframe and kind != TensorKind.CUT_ACTIVATION:
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+        if not is_keyframe and kind != TensorKind.CUT_ACTIVATION:
             raise FrameError(f"the {kind.name} frame is a residual frame; expected a keyframe")
-        earlier_payloads = [] if header.is_keyframe else self._parse_activation_chain()
+        earlier_payloads = [] if is_keyframe else self._parse_activation_chain()
         with np.errstate(all="ignore"):
-            tensor = self._coders[kind].decode([*earlier_payloads, self._coders[kind].parse(stream)])
-        self._frames[kind] = frame
-        return tensor
+            return self._coders[kind].decode([*earlier_payloads, self._coders[kind].parse(payload)])
 
     def resolve_head_gradient(
         self,
@@ -88,7 +78,7 @@ class CalibratedStepCoder:
 
         def compute_expected_rows(hidden: torch.Tensor) -> torch.Tensor:
             rows = expect_rows(hidden)
-            rows[0] *= self._context.layout.sample_count
+            rows[0] *= self.context.layout.sample_count
             return rows
 
         coder = self._coders[TensorKind.HEAD_GRADIENT]
@@ -111,23 +101,23 @@ class CalibratedStepCoder:
         with np.errstate(all="ignore"):
             noise_variance = relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy()))
             self._derived = pack_expected_rows(
-                coder, first_rows, noise_variance, self._context.random_generator
+                coder, first_rows, noise_variance, self.context.random_generator
             )
         return gradient - first_rows + compute_expected_rows(final_hidden)
 
     def build_link(self) -> tuple[bytes, bytes]:
         holds_head_tensors = self._profile.predicts_head_gradient and self.exchanges_head_tensors
         kinds = _LINKED_KINDS if holds_head_tensors else _LINKED_KINDS[:1]
-        return pack_link([self._frames[kind] for kind in kinds]), self._derived
+        return pack_link([self.frames[kind] for kind in kinds]), self._derived
 
     def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
-        encoder = ActivationEncoder(coder, tensor, settings.error_bound, self._context.random_generator)
+        encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
         targets = settings.calibrated
-        is_refined_later = self._context.epoch_index == 0 and self._epoch_count > 1
+        is_refined_later = self.context.epoch_index == 0 and self._epoch_count > 1
         noise_nats = targets.first_epoch_noise_nats if is_refined_later else targets.activation_noise_nats
         noise_variance = noise_nats / coder.basis.sensitivity
-        if self._context.reference.version:
+        if self.context.reference.version:
             reference = coder.sum_layers(self._parse_activation_chain())
             if residual := encoder.encode_residual(reference, noise_variance):
                 return *residual, False
@@ -146,7 +136,7 @@ class CalibratedStepCoder:
         return self._coders[kind].encode_keyframe(
             coefficients,
             relative_noise**2 * compute_mean_energy(coefficients),
-            self._context.random_generator,
+            self.context.random_generator,
             is_unbiased=kind != TensorKind.FINAL_HIDDEN,
             # At the low rates of the other two tensors, no rotation saves its own bits.
             rotates_rows=kind == TensorKind.HEAD_GRADIENT,
@@ -155,7 +145,7 @@ class CalibratedStepCoder:
     def _parse_activation_chain(self) -> list[Payload]:
         """Return the reference's payloads from its last keyframe on."""
         kind, payloads = TensorKind.CUT_ACTIVATION, []
-        for link in reversed(self._context.reference.links):
+        for link in reversed(self.context.reference.links):
             header, stream = split_frame(unpack_link(link)[kind], kind)
             payloads.append(self._coders[kind].parse(stream))
             if header.is_keyframe:
@@ -163,6 +153,6 @@ class CalibratedStepCoder:
         raise FrameError(f"the reference has no {kind.name} keyframe")
 
     def _parse_first_visit(self, kind: TensorKind) -> Payload:
-        links = self._context.reference.links
-        frame = unpack_link(links[0])[kind] if links else self._frames[kind]
+        links = self.context.reference.links
+        frame = unpack_link(links[0])[kind] if links else self.frames[kind]
         return self._coders[kind].parse(split_frame(frame, kind)[1])
