@@ -37,7 +37,7 @@ from splittune.server.initialization import initialize_run
 from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.server.run_directory import RunDirectory
 from splittune.simulation.fleet import Fleet
-from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, allocate_shard_urls
+from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
 
 BATCH_TOKEN_COUNT = 1024
@@ -194,10 +194,8 @@ def main() -> None:
     words, random_generator = " ".join(texts).split(), random.Random(0)
     lines = [" ".join(random_generator.sample(words, 11)) for _ in range(CALIBRATION_LINE_COUNT)]
     calibration_path.write_text("\n".join(lines), encoding="utf-8")
-    settings, shard_urls = (
-        build_run_settings(arguments, calibration_path),
-        allocate_shard_urls(arguments.shards),
-    )
+    with reserve_shard_urls(arguments.shards) as shard_urls:
+        settings = build_run_settings(arguments, calibration_path)
     run = RunDirectory(Path(tempfile.mkdtemp(prefix="run-", dir=arguments.output_dir)))
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         samples, visits, result = pool.submit(

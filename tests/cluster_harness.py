@@ -13,7 +13,7 @@ from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.trainer import train_phone
 from splittune.server.initialization import initialize_run
 from splittune.server.monitoring import METRICS_FILE_NAME
-from splittune.simulation.local_cluster import LocalCluster, allocate_shard_urls
+from splittune.simulation.local_cluster import LocalCluster, reserve_shard_urls
 from splittune.store.records import RunState
 from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
@@ -60,13 +60,13 @@ def read_events(directory, event_type):
 
 
 class Harness:
-    def __init__(self, directory, cluster, values, shard_count):
+    def __init__(self, directory, cluster, values, shard_urls):
         self.directory, self.cluster = directory, cluster
         model_directory = create_tiny_model("gpt_neox", directory / "model")
         values = {"model.name": str(model_directory), "training.planned_token_count": 100_000} | values
         self.settings = build_settings(SMALL_SETTINGS | values)
         self.config_path = write_config_file(directory / "settings.toml", values)
-        self.shard_urls = allocate_shard_urls(shard_count)
+        self.shard_urls = shard_urls
         self.run = initialize_run(
             directory / "run",
             self.settings.get_run_settings(),
@@ -116,8 +116,8 @@ class Harness:
 
 @contextlib.contextmanager
 def start_harness(directory, values=None, *, shard_count=1, has_aggregator=True):
-    with LocalCluster(directory / "logs") as cluster:
-        harness = Harness(directory, cluster, values or {}, shard_count)
+    with LocalCluster(directory / "logs") as cluster, reserve_shard_urls(shard_count) as shard_urls:
+        harness = Harness(directory, cluster, values or {}, shard_urls)
         with contextlib.closing(harness.ledger):
             for index in range(shard_count):
                 harness.start_shard(index)

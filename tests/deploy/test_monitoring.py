@@ -11,7 +11,7 @@ import urllib3
 from prometheus_client.parser import text_string_to_metric_families
 
 from splittune import load_phone_runtime, train_phone
-from splittune.simulation.local_cluster import allocate_shard_urls
+from splittune.simulation.local_cluster import reserve_shard_urls
 from tests.cluster_harness import create_messages, start_harness
 from tests.polling import wait_until
 
@@ -39,8 +39,14 @@ def scrape_samples(address):
     }
 
 
-def test_every_named_metric_is_exported(tmp_path):
-    shard_url, *monitoring_urls = allocate_shard_urls(3)
+@pytest.fixture
+def reserved_urls():
+    with reserve_shard_urls(3) as urls:
+        yield urls
+
+
+def test_every_named_metric_is_exported(tmp_path, reserved_urls):
+    shard_url, *monitoring_urls = reserved_urls
     shard_address, aggregator_address = (urlsplit(url).netloc for url in monitoring_urls)
     with start_harness(tmp_path, {"codec.name": "svd"}, has_aggregator=False) as harness:
         options = ["--url", shard_url, "--listen", "127.0.0.1", "--state-dir", tmp_path / "shard"]

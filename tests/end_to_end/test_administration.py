@@ -4,7 +4,7 @@ import pytest
 
 from splittune.errors import RefusalError
 from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
-from splittune.simulation.local_cluster import allocate_shard_urls
+from splittune.simulation.local_cluster import reserve_shard_urls
 from splittune.store.records import RunState
 from tests.cluster_harness import create_messages, read_events, run_command, start_harness
 from tests.polling import wait_until
@@ -44,9 +44,8 @@ def test_pause_resume_and_finish(tmp_path):
 
 
 def test_a_new_shard_moves_nobody_and_draining_moves_phones_to_it(tmp_path):
-    with start_harness(tmp_path) as harness:
+    with start_harness(tmp_path) as harness, reserve_shard_urls(1) as (new_url,):
         harness.train_phone(0, MESSAGES, max_epochs=1)
-        new_url = allocate_shard_urls(1)[0]
         run_admin(harness, "renew-certificate", "127.0.0.1")
         harness.start_shard(1, new_url)
         harness.wait_for_shards(2)
@@ -59,6 +58,26 @@ def test_a_new_shard_moves_nobody_and_draining_moves_phones_to_it(tmp_path):
 
         assert result.acknowledged_step_count == result.planned_step_count
         assert read_events(tmp_path, GrantEvent)[-1].shard_id == "shard-1"
+
+
+def test_a_draining_shard_refers_a_waiting_phone_to_a_shard_that_the_phone_does_not_know(tmp_path):
+    with (
+        start_harness(tmp_path) as harness,
+        reserve_shard_urls(1) as (new_url,),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        run_admin(harness, "pause")
+        future = executor.submit(harness.train_phone, 0, MESSAGES)
+        wait_until(lambda: "run_paused" in {event.code for event in read_events(tmp_path, RefusalEvent)})
+        harness.start_shard(1, new_url)
+        harness.wait_for_shards(2)
+
+        run_admin(harness, "drain-shard", "shard-0")
+        assert harness.cluster.processes["shard-0"].wait() == 0
+        harness.ledger.set_run_state(RunState.OPEN)
+
+        assert future.result().is_finished
+        assert {event.shard_id for event in read_events(tmp_path, GrantEvent)} == {"shard-1"}
 
 
 def test_references_are_deleted_and_a_revoked_phone_is_refused(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -75,6 +76,8 @@ class HttpApi:
     admin_secret_hash: str
     counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
     connections: ConnectionDeadlines = field(default_factory=ConnectionDeadlines)
+    hint_end_time: float = -math.inf
+    """When the last phone that was given a retry hint is due back, on the monotonic clock."""
     _receiving_bytes: int = 0
 
     def build_application(self) -> web.Application:
@@ -112,6 +115,8 @@ class HttpApi:
                 if refusal.code is RefusalCode.UNAUTHORIZED:
                     self.connections.restart_deadline(request.protocol)
                 hint_seconds = refusal.retry_after_seconds
+                if hint_seconds:
+                    self.hint_end_time = max(self.hint_end_time, time.monotonic() + hint_seconds)
                 body = encode_message(
                     Refusal(refusal.code, math.ceil(hint_seconds * 1000), refusal.detail[:500])
                 )

@@ -41,7 +41,8 @@ class MembershipService:
         return EnrolReply(phone_id, self.signer.issue_credential(phone_id))
 
     async def discover_shards(self, request: DiscoverRequest) -> DiscoverReply:
-        self.tracker.require_current()
+        # The phone keeps the reply as its fallbacks, so the reply must include a shard that has just started.
+        await self.tracker.catch_up()
         leases = self.tracker.view.shards
         if all(lease.shard_id != request.preferred_shard_id for lease in leases):
             self.tracker.require_settled()

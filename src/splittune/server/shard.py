@@ -57,6 +57,8 @@ from splittune.server.worker_pool import WorkerPool
 
 MAX_ADMISSION_WAIT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 5.0
+DRAIN_GRACE_SECONDS = 10.0
+"""How long a drained shard still answers `discover`, since its phones may know no other shard."""
 METRICS_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
@@ -201,9 +203,16 @@ class Shard:
         self._stop_deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
 
     async def _wait_until_stopped(self) -> None:
-        """Return once the shard is draining and has no step left, or at the deadline of a stop request."""
-        while not (self._steps.is_draining and self._steps.attempts.admission.in_flight_token_count == 0):
-            if self._stop_deadline is not None and time.monotonic() > self._stop_deadline:
+        """Return once the shard is drained, or after a stop request once its steps or its deadline end."""
+        busy_time = time.monotonic()
+        while True:
+            now = time.monotonic()
+            is_idle = self._steps.is_draining and self._steps.attempts.admission.in_flight_token_count == 0
+            if self._stop_deadline is not None and (is_idle or now > self._stop_deadline):
+                return
+            if not is_idle:
+                busy_time = now
+            elif now > max(busy_time, self._api.hint_end_time) + DRAIN_GRACE_SECONDS:
                 return
             await asyncio.sleep(0.1)
 

@@ -187,10 +187,10 @@ class StepService:
         view = self.tracker.view
         if view.run_state in (RunState.DRAINING, RunState.SEALED):
             raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")
-        if view.run_state is RunState.PAUSED:
-            raise build_retryable_refusal(RefusalCode.RUN_PAUSED)
         if self.is_draining:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING)
+        if view.run_state is RunState.PAUSED:
+            raise build_retryable_refusal(RefusalCode.RUN_PAUSED)
         if view.unclaimed_token_count > self.bundle.manifest.settings.training.max_unclaimed_token_count:
             raise build_retryable_refusal(RefusalCode.AGGREGATION_BACKLOG)
 

@@ -37,12 +37,6 @@ def reserve_shard_urls(shard_count: int) -> Iterator[list[str]]:
         yield urls
 
 
-def allocate_shard_urls(shard_count: int) -> list[str]:
-    """Return loopback URLs on ports that are free now."""
-    with reserve_shard_urls(shard_count) as urls:
-        return urls
-
-
 class LocalCluster:
     """Runs `splittune` commands as child processes, each with a log file, and stops them all on exit."""
 
