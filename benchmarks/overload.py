@@ -2,8 +2,8 @@
 
     python -m benchmarks.overload --model load-test-model --data messages.jsonl --output-dir runs/overload
 
-Each fleet size is one complete run of real processes on mixed links, in which every phone starts in the same
-second. The shard has one worker, so give the benchmark four cores or more.
+Each number of active phones is one complete run of real processes on mixed links, with the same text. The
+first phones start in the same second. The shard has one worker, so give the benchmark four cores or more.
 """
 
 import argparse
@@ -33,13 +33,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--model", required=True)
     parser.add_argument("--data", type=Path, required=True)
     parser.add_argument("--output-dir", type=Path, required=True)
-    parser.add_argument("--phones", type=int, nargs="+", default=[2, 4, 8, 16, 80, 400])
+    parser.add_argument("--active-phones", type=int, nargs="+", default=[8, 16, 80])
     parser.add_argument("--messages-per-phone", type=int, default=500)
     return parser.parse_args()
 
 
-def run_fleet(arguments: argparse.Namespace, phone_count: int) -> Timeline:
-    directory = arguments.output_dir / str(phone_count)
+def run_fleet(arguments: argparse.Namespace, active_phone_count: int) -> Timeline:
+    directory, phone_count = arguments.output_dir / str(active_phone_count), max(arguments.active_phones)
     values = {
         "model.name": arguments.model,
         "compute.threads_per_step": 1,
@@ -50,7 +50,7 @@ def run_fleet(arguments: argparse.Namespace, phone_count: int) -> Timeline:
         "cluster.shards": 1,
         "shard.worker_count": 1,
         "fleet.phones": phone_count,
-        "fleet.active_phones": phone_count,
+        "fleet.active_phones": active_phone_count,
         "fleet.link": "mixed",
         "fleet.mean_messages_per_phone": arguments.messages_per_phone,
         "fleet.start_time": time.time() + START_DELAY_SECONDS + START_DELAY_SECONDS_PER_PHONE * phone_count,
@@ -71,6 +71,8 @@ def summarize_fleet(timeline: Timeline) -> dict[str, Any]:
         "phones_started_in_first_second": int(timeline.count_running_phones(np.array([start_time + 1]))[0]),
         "finished_phones": totals["finished_phones"],
         **summarize_window(timeline, start_time, end_time),
+        "steps": len(timeline.steps["time"]),
+        "uplink_bytes": totals["uplink_bytes"],
         "refusals": sum(count for name, count in totals.items() if name.startswith("refusals:")),
         "refusals_without_hint": totals["refusals_without_hint"],
         "refused_uplink_fraction": round(totals["refused_uplink_bytes"] / totals["uplink_bytes"], 4),
@@ -83,8 +85,9 @@ def main() -> None:
     # The profile is cached, so that calibration does not use up the first fleet's start delay.
     settings = build_settings({"model.name": arguments.model})
     build_profile(settings.codec, inspect_model(settings.model), lambda task, fraction: None)
-    for phone_count in arguments.phones:
-        print(json.dumps(summarize_fleet(run_fleet(arguments, phone_count))), flush=True)
+    for count in arguments.active_phones:
+        summary = summarize_fleet(run_fleet(arguments, count))
+        print(json.dumps({"active_phones": count, **summary}), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ Run from the repository root: python -m experiments.admission_policies
 import contextlib
 import dataclasses
 import statistics
-from random import Random
 from unittest import mock
 
 from splittune.errors import RefusalCode, RefusalError
@@ -25,31 +24,21 @@ WORKLOADS = {
     "1.5x mixed": Workload(load_factor=1.5, steps_per_phone=100),
     "10x, 30 s outage": Workload(outage=(100, 130)),
     "10x, 120 s outage": Workload(outage=(100, 220)),
+    "10x, 80 moved phones": Workload(moved_phone_count=80),
 }
 
 
-def replace_hints(create_hint):
-    random = Random(0)
-    return mock.patch.object(VirtualQueue, "schedule_retry", lambda *_: create_hint(random))
-
-
-def scale_return_rate(factor):
-    schedule_retry = VirtualQueue.schedule_retry
-    return mock.patch.object(
-        VirtualQueue,
-        "schedule_retry",
-        lambda queue, amount, rate, now: schedule_retry(queue, amount, factor * rate, now),
-    )
+def create_position_without_priority(was_admitted, arrival_number, position_type=admission._Position):
+    return position_type(True, arrival_number)
 
 
 POLICIES = {
     "chosen": contextlib.nullcontext,
-    "random hint of 0.5 to 1.5 s": lambda: replace_hints(lambda random: random.uniform(0.5, 1.5)),
-    "random hint of 0 to 60 s": lambda: replace_hints(lambda random: random.uniform(0, 60)),
-    "return rate 0.6": lambda: scale_return_rate(0.6),
-    "return rate 0.8": lambda: scale_return_rate(0.8),
-    "return rate 1.2": lambda: scale_return_rate(1.2),
-    "no waiting queue": lambda: mock.patch.object(admission, "MAX_WAITING_COUNT", 0),
+    "no hint in the grant": lambda: mock.patch.object(
+        AdmissionController, "schedule_next_step", lambda *_: None
+    ),
+    "no priority": lambda: mock.patch.object(admission, "_Position", create_position_without_priority),
+    "hints without a lead": lambda: mock.patch.multiple(admission, _HINT_FRACTION=1, _HINT_LEAD_SECONDS=0),
     "outages in the mean": lambda: mock.patch.object(admission, "_OUTAGE_DURATION_RATIO", 1e9),
 }
 
@@ -88,7 +77,7 @@ def print_admission_row(name, workload):
     for seed in SEEDS:
         seeded = dataclasses.replace(workload, seed=seed)
         peak = AdmissionSimulation(UnboundedQueue(), seeded)
-        run = AdmissionSimulation(AdmissionController(10_000, 2.0), seeded)
+        run = AdmissionSimulation(AdmissionController(10_000), seeded)
         rows.append(
             (
                 run.compute_goodput(0.9) / peak.compute_goodput(0.9),
@@ -96,18 +85,19 @@ def print_admission_row(name, workload):
                 len(run.refusals) / len(run.completions),
                 statistics.quantiles(run.latencies, n=100)[-1],
                 statistics.quantiles(peak.latencies, n=100)[-1],
+                max(run.failover_latencies, default=0),
             )
         )
-    early, whole, refusals, latency, peak_latency = zip(*rows, strict=True)
+    early, whole, refusals, latency, peak_latency, failover_latency = zip(*rows, strict=True)
     print(
         f"| {name} | {min(early):.2f} | {min(whole):.2f} | {max(refusals):.2f} "
-        f"| {max(latency):.0f} ({max(peak_latency):.0f}) |"
+        f"| {max(latency):.0f} ({max(peak_latency):.0f}) | {max(failover_latency):.0f} |"
     )
 
 
 def print_phone_cap_row(factor):
     with mock.patch.object(admission, "_PHONE_RETURN_FACTOR", factor):
-        runs = [AdmissionSimulation(AdmissionController(32, 2.0), Workload(seed=seed)) for seed in SEEDS]
+        runs = [AdmissionSimulation(AdmissionController(32), Workload(seed=seed)) for seed in SEEDS]
     print(
         f"| {factor} | {min(statistics.mean(run.active_counts) for run in runs) / 32:.2f} "
         f"| {max(len(run.refusals) / run.phone_count for run in runs):.1f} |"
@@ -124,7 +114,8 @@ def print_keyframe_row(name, create_budget, share, **options):
 
 
 def main():
-    print("Worst seed: goodput to 90% of steps, whole-run goodput, refusals per step, p99 seconds (peak's)")
+    print("Worst seed: goodput to 90% of steps, whole-run goodput, refusals per step, p99 seconds (peak's),")
+    print("and the seconds until the last moved phone's first step is complete")
     for workload_name, workload in WORKLOADS.items():
         for policy_name, create_patch in POLICIES.items():
             with create_patch():

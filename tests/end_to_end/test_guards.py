@@ -69,7 +69,6 @@ class ManualPhone:
             bytes(32),
             self.version,
             None,
-            False,
             True,
             0,
         )

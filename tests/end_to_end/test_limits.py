@@ -2,11 +2,16 @@
 
 import itertools
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 
-from splittune.phone.history import CommitEvent, GrantEvent, RefusalEvent
+from splittune.phone.client import ShardClient
+from splittune.phone.history import CommitEvent, GrantEvent, JoinEvent, ReceiptEvent, RefusalEvent
+from splittune.phone.step import PhoneHooks
+from splittune.protocol.messages import Grant
 from splittune.simulation.link import create_link
 from tests.cluster_harness import create_messages, read_events, start_harness
 from tests.polling import wait_until
@@ -18,20 +23,48 @@ def assert_all_finished(results):
 
 def test_overload_is_refused_before_the_upload_and_every_phone_finishes(tmp_path):
     values = {"training.epochs": 2, "training.in_flight_token_count": 600, "training.active_phone_limit": 12}
+    # The first steps hold their slots until other phones have been refused for both limits.
+    may_continue, expected_codes = threading.Event(), {"overloaded", "too_many_phones"}
+    hooks = PhoneHooks(observe_stage=lambda stage: may_continue.wait())
     with start_harness(tmp_path, values) as harness, ThreadPoolExecutor(24) as executor:
         links = [create_link("wifi" if index else "3g", random.Random(index)) for index in range(24)]
         futures = [
-            executor.submit(harness.train_phone, index, create_messages(20, index), link=link)
+            executor.submit(harness.train_phone, index, create_messages(20, index), link=link, hooks=hooks)
             for index, link in enumerate(links)
         ]
+        try:
+            wait_until(
+                lambda: {event.code for event in read_events(tmp_path, RefusalEvent)} >= expected_codes
+            )
+        finally:
+            may_continue.set()
         assert_all_finished([future.result() for future in futures])
 
     refusals = [event for event in read_events(tmp_path, RefusalEvent) if event.code != "store_unavailable"]
-    assert {event.code for event in refusals} >= {"overloaded", "too_many_phones"}
     assert all(event.request == "admit" and event.retry_after_seconds > 0 for event in refusals)
     metrics = harness.read_metrics(0)
     assert 0 < max(sample["in_flight_tokens"] for sample in metrics) <= 600
     assert 0 < max(sample["active_phones"] for sample in metrics) <= 12
+
+
+def test_delay_in_a_grant_postpones_the_next_admission_past_the_receipt(tmp_path, monkeypatch):
+    send_request = ShardClient.send_request
+
+    def add_delay(*arguments, **options):
+        reply = send_request(*arguments, **options)
+        if isinstance(reply, Grant):
+            return msgspec.structs.replace(reply, next_step_delay_milliseconds=next(delays))
+        return reply
+
+    delays = itertools.cycle([500, 0])
+    monkeypatch.setattr(ShardClient, "send_request", add_delay)
+    with start_harness(tmp_path, {"training.epochs": 1}) as harness:
+        assert_all_finished([harness.train_phone(0, create_messages(200))])
+
+    events = read_events(tmp_path, GrantEvent | ReceiptEvent)
+    steps = [(event.step_index, isinstance(event, ReceiptEvent)) for event in events]
+    assert len(steps) >= 6 and steps == sorted(steps)
+    assert events[2].time - read_events(tmp_path, JoinEvent)[0].time >= 0.5
 
 
 def test_steps_are_refused_while_no_aggregator_runs(tmp_path):

@@ -32,15 +32,13 @@ class RefusedError(Exception):
 
 
 def retry_refusals(request):
-    is_returning = False
     while True:
         try:
-            return request(is_returning)
+            return request()
         except RefusedError as refusal:
             if refusal.status not in (429, 503):
                 raise
             time.sleep(refusal.retry_after_seconds)
-            is_returning = True
 
 
 def encode_payload(matrix):
@@ -111,7 +109,7 @@ class MinimalClient:
         return fields
 
     def join_run(self):
-        retry_refusals(lambda is_returning: self._request_membership())
+        retry_refusals(self._request_membership)
 
     def _request_membership(self):
         self.open_connection(self.first_url)
@@ -134,9 +132,9 @@ class MinimalClient:
 
     def train_step(self, samples, epoch_index):
         """Train on one batch until it is acknowledged. Return the loss sum and the adapter gradient."""
-        return retry_refusals(lambda is_returning: self._run_attempt(samples, epoch_index, is_returning))
+        return retry_refusals(lambda: self._run_attempt(samples, epoch_index))
 
-    def _run_attempt(self, samples, epoch_index, is_returning):
+    def _run_attempt(self, samples, epoch_index):
         attempt_id = os.urandom(8)
         step_index = self.last_receipt[0] + 1 if self.last_receipt else 0
         batch_id = hmac.digest(self.batch_key, msgpack.encode(samples), "sha256")[:16]
@@ -144,7 +142,7 @@ class MinimalClient:
         reference = [0, b"", hmac.digest(self.batch_key, batch_id, "sha256")]
         versions = [self.highest_version, self.held_version_number]
         step = [attempt_id, step_index, epoch_index, batch_id, row_counts]
-        self._apply_grant(*self.send_request("admit", [*step, *reference, *versions, is_returning, True, 0]))
+        self._apply_grant(*self.send_request("admit", [*step, *reference, *versions, True, 0]))
 
         activation = self._compute_cut_activation(samples)
         frame = encode_frame(CUT_ACTIVATION, activation.detach())

@@ -9,6 +9,8 @@ from random import Random
 
 from splittune.errors import RefusalError
 
+FAILOVER_TIME = 100.0
+
 
 class EventLoop:
     """Runs generators. A generator yields seconds to sleep, or None to block until it is resumed."""
@@ -43,6 +45,8 @@ class Workload:
     slow_link_seconds: float = 6.0
     shard_seconds: float = 0.03
     outage: tuple[float, float] = (0.0, 0.0)
+    moved_phone_count: int = 0
+    """Phones of a lost shard, which arrive at `FAILOVER_TIME`."""
     seed: int = 0
 
 
@@ -61,9 +65,12 @@ class UnboundedQueue:
     def set_capacity(self, token_count):
         self._capacity = token_count
 
-    def request_slot(self, ticket, phone_id, token_count, *, is_returning, may_wait, now):
+    def request_slot(self, ticket, phone_id, token_count, *, may_wait, now):
         self._waiting.append((ticket, token_count))
         return ticket in self.release_slot(None, now, completed=False)
+
+    def schedule_next_step(self, phone_id, now):
+        return None
 
     def release_slot(self, ticket, now, *, completed):
         self.in_flight_token_count -= self._in_flight.pop(ticket, 0)
@@ -88,11 +95,13 @@ class AdmissionSimulation:
     def __init__(self, controller, workload):
         self.controller = controller
         self.workload = workload
-        self.phone_count = round(workload.load_factor * workload.capacity_step_count)
+        self._initial_phone_count = round(workload.load_factor * workload.capacity_step_count)
+        self.phone_count = self._initial_phone_count + workload.moved_phone_count
         self.finished_count = self.max_waiting_count = self.max_in_flight_token_count = 0
         self.completions = []
         self.refusals = []
         self.latencies = []
+        self.failover_latencies = []
         self.refusals_by_step = collections.Counter()
         self.active_counts = []  # Sampled while some phone has not started.
         self._started_phone_ids = set()
@@ -101,8 +110,9 @@ class AdmissionSimulation:
         controller.set_capacity(workload.capacity_step_count * 1024)
         self._processes = [self._run_phone(phone_id) for phone_id in range(self.phone_count)]
         random = Random(workload.seed)
-        for process in self._processes:
-            self._loop.resume(process, random.random())
+        for phone_id, process in enumerate(self._processes):
+            start_time = FAILOVER_TIME if phone_id >= self._initial_phone_count else 0.0
+            self._loop.resume(process, start_time + random.random())
         self._loop.resume(self._run_poller())
         self._loop.run()
 
@@ -131,9 +141,14 @@ class AdmissionSimulation:
         random = Random(f"{workload.seed}/{phone_id}")
         is_slow = random.random() < workload.slow_fraction
         link_seconds = workload.slow_link_seconds if is_slow else workload.fast_link_seconds
+        round_trip_seconds, is_pipelined, hint_end_time = 0.3 if is_slow else 0.05, False, 0.0
         for step_index in range(workload.steps_per_phone):
             ticket, token_count, started_at = (phone_id, step_index), random.randint(700, 1024), loop.now
-            yield from self._wait_for_admission(ticket, token_count, 0.3 if is_slow else 0.05)
+            if step_index and not is_pipelined:
+                yield max(hint_end_time - loop.now, 0.0) + round_trip_seconds
+            yield from self._wait_for_admission(ticket, token_count, is_pipelined, round_trip_seconds)
+            hint_seconds = self.controller.schedule_next_step(phone_id, loop.now)
+            is_pipelined, hint_end_time = hint_seconds is None, loop.now + (hint_seconds or 0.0)
             self._started_phone_ids.add(phone_id)
             yield link_seconds * random.uniform(0.3, 0.7)
             if workload.outage[0] <= loop.now < workload.outage[1]:
@@ -142,24 +157,19 @@ class AdmissionSimulation:
             yield self._shard_free_at - loop.now + link_seconds * random.uniform(0.3, 0.7)
             self.completions.append((loop.now, token_count))
             self.latencies.append(loop.now - started_at)
+            if phone_id >= self._initial_phone_count and step_index == 0:
+                self.failover_latencies.append(loop.now - started_at)
             admitted = self.controller.release_slot(ticket, loop.now, completed=True)
             self._resume_tickets([(admitted_ticket, None) for admitted_ticket in admitted])
         self.controller.remove_phone(phone_id)
         self.finished_count += 1
 
-    def _wait_for_admission(self, ticket, token_count, round_trip_seconds):
-        controller, (phone_id, step_index) = self.controller, ticket
-        is_returning = False
+    def _wait_for_admission(self, ticket, token_count, is_pipelined, round_trip_seconds):
+        controller, (phone_id, _) = self.controller, ticket
         while True:
-            may_wait = is_returning or step_index == 0  # Otherwise the request is part of the last commit.
             try:
                 is_admitted = controller.request_slot(
-                    ticket,
-                    phone_id,
-                    token_count,
-                    is_returning=is_returning,
-                    may_wait=may_wait,
-                    now=self._loop.now,
+                    ticket, phone_id, token_count, may_wait=not is_pipelined, now=self._loop.now
                 )
                 self.max_waiting_count = max(self.max_waiting_count, controller.waiting_count)
                 refusal = None if is_admitted else (yield None)
@@ -172,7 +182,7 @@ class AdmissionSimulation:
                 return
             self.refusals.append(refusal)
             self.refusals_by_step[ticket] += 1
-            is_returning = True
+            is_pipelined = False
             yield refusal.retry_after_seconds + round_trip_seconds
 
 

@@ -16,11 +16,9 @@ def create_controller(capacity=2000, max_active_phones=100_000, max_wait_seconds
     return controller
 
 
-def request_step(controller, phone_id, token_count=1000, now=0.0, is_returning=False, may_wait=True):
+def request_step(controller, phone_id, token_count=1000, now=0.0, may_wait=True):
     """The ticket is the phone's identifier."""
-    return controller.request_slot(
-        phone_id, phone_id, token_count, is_returning=is_returning, may_wait=may_wait, now=now
-    )
+    return controller.request_slot(phone_id, phone_id, token_count, may_wait=may_wait, now=now)
 
 
 def get_refusal(controller, phone_id, **options):
@@ -75,24 +73,57 @@ def test_step_that_waits_too_long_is_refused_with_a_hint():
     assert refusal.retry_after_seconds > 0
 
 
-def test_step_waits_for_one_step_duration_when_steps_are_slow():
+def complete_steps(controller, ticket, now=0.0):
+    """Complete `ticket` and each step that this admits in turn. Return the tickets in order of admission."""
+    tickets = [ticket]
+    for admitted_ticket in tickets:
+        tickets += controller.release_slot(admitted_ticket, now, completed=False)
+    return tickets[1:]
+
+
+def test_refused_phone_keeps_its_position():
     controller = create_controller(capacity=1000)
-    request_step(controller, "measured")
-    controller.release_slot("measured", 12.0, completed=True)
-    assert [request_step(controller, phone_id, now=12.0) for phone_id in "ab"] == [True, False]
-    assert controller.poll_queue(23.9) == ([], [])
-    assert [ticket for ticket, _ in controller.poll_queue(24.0)[1]] == ["b"]
+    request_step(controller, "in flight")
+    get_refusal(controller, "refused", may_wait=False)
+    for phone_id in ("later", "refused"):
+        assert not request_step(controller, phone_id)
+    assert complete_steps(controller, "in flight") == ["refused", "later"]
 
 
-def test_returning_phone_is_queued_when_a_new_request_is_refused():
-    controller = create_controller()
-    for phone_id in "abcd":
+def test_phone_that_does_not_return_loses_its_position():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "in flight")
+    get_refusal(controller, "absent", may_wait=False)
+    for phone_id in ("later", "absent"):
+        assert not request_step(controller, phone_id, now=10.0)
+    assert complete_steps(controller, "in flight", 10.0) == ["later", "absent"]
+
+
+def test_next_step_is_queued_at_the_grant_only_while_other_steps_wait():
+    controller = create_controller(capacity=1000)
+    request_step(controller, "later")
+    controller.release_slot("later", 0.0, completed=False)
+    request_step(controller, "granted")
+    assert controller.schedule_next_step("granted", 0.0) is None
+    request_step(controller, "waiting")
+    assert controller.schedule_next_step("granted", 0.0) > 0
+    request_step(controller, "later")
+    assert controller.release_slot("granted", 0.0, completed=False) == ["waiting"]
+    request_step(controller, "granted")
+    assert complete_steps(controller, "waiting") == ["granted", "later"]
+
+
+def test_new_phones_have_priority_but_do_not_starve_the_others():
+    controller = create_controller(capacity=1000, max_wait_seconds=100)
+    for phone_id in "ab":
         request_step(controller, phone_id)
-    get_refusal(controller, "new")
-    assert request_step(controller, "returning", is_returning=True) is False
+        controller.release_slot(phone_id, 0.0, completed=False)
+    for phone_id in ("in flight", "a", "b", *range(8)):
+        request_step(controller, phone_id)
+    assert complete_steps(controller, "in flight") == [0, 1, 2, "a", 3, 4, 5, "b", 6, 7]
 
 
-def test_hints_are_spaced_at_the_measured_completion_rate():
+def test_hints_are_spaced_just_below_the_measured_step_interval():
     controller = create_controller(capacity=1000)
     request_step(controller, "measured")
     controller.release_slot("measured", 1.5, completed=True)
@@ -100,7 +131,7 @@ def test_hints_are_spaced_at_the_measured_completion_rate():
     hints = [
         get_refusal(controller, index, now=1.5, may_wait=False).retry_after_seconds for index in range(5)
     ]
-    assert hints == pytest.approx([1.5, 3, 4.5, 6, 7.5])
+    assert hints == pytest.approx([0.05, 0.6, 1.95, 3.3, 4.65])
 
 
 def test_hints_lengthen_only_as_an_overload_lasts():
@@ -118,11 +149,14 @@ def test_hints_lengthen_only_as_an_overload_lasts():
 
 
 def test_early_retries_do_not_lengthen_the_hints_of_other_phones():
-    controller = create_controller(capacity=1000)
-    request_step(controller, "in flight")
-    hints = {get_refusal(controller, "early", may_wait=False).retry_after_seconds for _ in range(50)}
-    assert hints == {1.0}
-    assert get_refusal(controller, "other", may_wait=False).retry_after_seconds == pytest.approx(2.0)
+    def get_other_hint(retry_count):
+        controller = create_controller(capacity=1000)
+        request_step(controller, "in flight")
+        for phone_id in [*"abc"] * retry_count:
+            get_refusal(controller, phone_id, may_wait=False)
+        return get_refusal(controller, "other", may_wait=False).retry_after_seconds
+
+    assert get_other_hint(50) == get_other_hint(1) > 1
 
 
 def test_hints_at_the_maximum_stay_spread():
@@ -135,15 +169,15 @@ def test_hints_at_the_maximum_stay_spread():
 
 def test_phone_stops_being_active_when_removed_or_idle_but_not_while_busy_or_deferred():
     controller = create_controller(capacity=1000, max_active_phones=4)
-    for phone_id in ("removed", "idle"):
-        request_step(controller, phone_id)
-        controller.release_slot(phone_id, 0.0, completed=False)
+    request_step(controller, "removed", now=-7.0)
+    controller.release_slot("removed", 0.0, completed=True)
     request_step(controller, "busy")
-    assert get_refusal(controller, "deferred", token_count=50_000, may_wait=False).retry_after_seconds > 40
+    assert get_refusal(controller, "idle", may_wait=False).retry_after_seconds < 1
+    assert get_refusal(controller, "deferred", may_wait=False).retry_after_seconds > 5
     assert get_refusal(controller, "fifth").code == RefusalCode.TOO_MANY_PHONES
     controller.remove_phone("removed")
     counts = []
-    for now in (29.0, 40.0, 100.0):
+    for now in (29.0, 35.0, 100.0):
         controller.poll_queue(now)
         counts.append(controller.active_phone_count)
     assert counts == [3, 2, 1]
@@ -155,7 +189,7 @@ def test_memory_does_not_grow_with_refused_phones():
     def request_steps(phone_ids):
         for phone_id in phone_ids:
             try:
-                request_step(controller, phone_id, is_returning=True)
+                request_step(controller, phone_id)
             except RefusalError as refusal:
                 assert refusal.retry_after_seconds > 0
 
@@ -177,29 +211,37 @@ def test_memory_does_not_grow_with_refused_phones():
 def test_overload_keeps_goodput_and_every_phone_finishes(options, seed):
     workload = Workload(seed=seed, **options)
     peak = AdmissionSimulation(UnboundedQueue(), workload)
-    run = AdmissionSimulation(AdmissionController(10_000, max_wait_seconds=2.0), workload)
+    run = AdmissionSimulation(AdmissionController(10_000), workload)
     assert len(run.completions) == run.phone_count * workload.steps_per_phone
     assert run.compute_goodput() > 0.9 * peak.compute_goodput()
     assert 0 < len(run.refusals) < 1.5 * len(run.completions)
     assert max(run.refusals_by_step.values()) <= 8
+    assert max(run.latencies) < 1.25 * max(peak.latencies)
     assert all(refusal.retry_after_seconds > 0 for refusal in run.refusals)
     assert run.max_in_flight_token_count <= workload.capacity_step_count * 1024
     assert run.max_waiting_count <= MAX_WAITING_COUNT
     assert run.controller.in_flight_token_count == run.controller.active_phone_count == 0
 
 
+def test_steady_overload_refuses_few_steps_and_admits_moved_phones_first():
+    run = AdmissionSimulation(AdmissionController(10_000), Workload(moved_phone_count=80))
+    assert len(run.refusals) < 0.1 * len(run.completions)
+    assert len(run.failover_latencies) == 80
+    assert max(run.failover_latencies) < statistics.median(run.latencies)
+
+
 @pytest.mark.parametrize("outage_seconds", [30, 120])
 def test_goodput_recovers_after_an_outage(outage_seconds):
     workload = Workload(outage=(100, 100 + outage_seconds))
     peak = AdmissionSimulation(UnboundedQueue(), workload)
-    run = AdmissionSimulation(AdmissionController(10_000, max_wait_seconds=2.0), workload)
+    run = AdmissionSimulation(AdmissionController(10_000), workload)
     assert run.count_tokens(110, 130) == 0
     assert run.compute_goodput() > 0.9 * peak.compute_goodput()
     assert len(run.refusals) < 1.5 * len(run.completions)
 
 
 def test_cap_on_active_phones_holds_and_stays_in_use():
-    run = AdmissionSimulation(AdmissionController(32, max_wait_seconds=2.0), Workload())
+    run = AdmissionSimulation(AdmissionController(32), Workload())
     assert run.finished_count == 320
     assert max(run.active_counts) == 32
     assert statistics.mean(run.active_counts) > 0.9 * 32

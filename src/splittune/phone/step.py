@@ -54,6 +54,8 @@ class Attempt:
     batch: TokenBatch
     reference: Reference
     adapters: torch.Tensor
+    next_step_time: float | None
+    """Monotonic time at which the next step is due, or None if the shard has no queue."""
 
 
 class _CpuTimer:
@@ -98,7 +100,6 @@ class StepRunner:
         connection: Connection,
         step: Step,
         *,
-        is_returning: bool,
         may_wait: bool,
         expired_attempt_count: int,
     ) -> Attempt:
@@ -123,12 +124,13 @@ class StepRunner:
             reference_key=key,
             highest_version=progress.highest_version,
             held_version_number=progress.held_version_number,
-            is_returning=is_returning,
             may_wait=may_wait,
             expired_attempt_count=expired_attempt_count,
             position=step.position,
         )
         grant = self.client.send_request(connection, "admit", request, Grant)
+        delay_milliseconds = grant.next_step_delay_milliseconds
+        next_step_time = None if delay_milliseconds is None else time.monotonic() + delay_milliseconds / 1000
         self.history.record_event(
             GrantEvent(
                 step_index=step.index,
@@ -148,7 +150,12 @@ class StepRunner:
         adapters = self._sync_adapters(grant)
         self.hooks.observe_stage(StepStage.ADMITTED)
         return Attempt(
-            step=step, attempt_id=request.attempt_id, batch=batch, reference=reference, adapters=adapters
+            step=step,
+            attempt_id=request.attempt_id,
+            batch=batch,
+            reference=reference,
+            adapters=adapters,
+            next_step_time=next_step_time,
         )
 
     def _sync_adapters(self, grant: Grant) -> torch.Tensor:

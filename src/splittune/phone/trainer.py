@@ -1,7 +1,6 @@
 """A phone's whole run: joining, pipelining its steps and recovering from failures."""
 
 import contextlib
-import math
 import random
 import time
 from collections import deque
@@ -111,7 +110,7 @@ class _Trainer:
         self._steps = plan_steps(runner.snapshot, run_settings.training.epochs, run_settings.seed)
         self._first_attempt_times: dict[int, float] = {}
         self._needs_shard = self._needs_join = True
-        self._hint_end_time = math.inf
+        self._next_step_time: float | None = None
         self._retries = RetryPolicy(settings.offline_timeout_seconds, random.Random())
 
     def train_epochs(self, max_epochs: int | None) -> PhoneResult:
@@ -178,7 +177,7 @@ class _Trainer:
     def _run_pipeline(self, steps: Sequence[Step]) -> None:
         """Admit steps while earlier ones run. They commit in order, so a failure fails all later ones."""
         in_flight: deque[tuple[Step, Future[Receipt]]] = deque()
-        depth = self._settings.pipeline_depth
+        depth, self._next_step_time = self._settings.pipeline_depth, None
         thread_count = self._runner.runtime.compute.threads_per_step or torch.get_num_threads()
         with ThreadPoolExecutor(
             depth, initializer=torch.set_num_threads, initargs=(thread_count,)
@@ -186,6 +185,7 @@ class _Trainer:
             for step in steps:
                 while in_flight and (
                     len(in_flight) >= depth
+                    or self._next_step_time is not None
                     or in_flight[0][1].done()
                     or any(other.batch_id == step.batch_id for other, _ in in_flight)
                 ):
@@ -195,7 +195,8 @@ class _Trainer:
                 except RefusalError as refusal:
                     if not in_flight:
                         raise
-                    self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
+                    if refusal.code is RefusalCode.OVERLOADED:
+                        self._next_step_time = time.monotonic() + refusal.retry_after_seconds
                     # The shard has no spare slot. Waiting for one while holding another could deadlock.
                     while in_flight:
                         in_flight.popleft()[1].result()
@@ -210,16 +211,17 @@ class _Trainer:
         start_time = time.monotonic()
         if previous is None:
             self._first_attempt_times.setdefault(step.index, start_time)
+        if self._next_step_time is not None:
+            time.sleep(max(self._next_step_time - start_time, 0.0))
         with contextlib.ExitStack() as stack:
             connection = stack.enter_context(self._client.borrow_connection())
             attempt = self._runner.request_admission(
                 connection,
                 step,
-                is_returning=start_time >= self._hint_end_time,
                 may_wait=previous is None,
                 expired_attempt_count=self._retries.expired_attempt_count,
             )
-            self._hint_end_time = math.inf
+            self._next_step_time = attempt.next_step_time
             self._first_attempt_times.setdefault(step.index, start_time)
             return executor.submit(self._finish_step, stack.pop_all(), connection, attempt, previous)
 

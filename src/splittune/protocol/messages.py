@@ -101,8 +101,6 @@ class AdmitRequest(Message, frozen=True):
     highest_version: VersionStamp
     held_version_number: Count | None
     """Version of the adapters that the phone holds."""
-    is_returning: bool
-    """The phone has waited for the hint of a refusal."""
     may_wait: bool
     """False while the phone has another step in flight: the shard then answers at once."""
     expired_attempt_count: Count
@@ -121,6 +119,8 @@ class Grant(Message, frozen=True):
     """Version of the reference that the shard will decode against. 0 asks for keyframes."""
     reference_digest: bytes
     turn_timeout_milliseconds: Count
+    next_step_delay_milliseconds: Count | None
+    """Set if other steps wait. The next `admit` then follows both this delay and the phone's last receipt."""
 
 
 class FrameReply(Message, frozen=True):

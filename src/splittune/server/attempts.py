@@ -66,8 +66,11 @@ class AttemptTable:
         """By phone ID, then attempt ID."""
         self._waiters: dict[object, asyncio.Future[None]] = {}
 
-    async def admit_attempt(self, attempt: Attempt) -> None:
-        """Take a slot, after a short wait if the phone allows one, or refuse with a hint."""
+    async def admit_attempt(self, attempt: Attempt) -> float | None:
+        """Take a slot, after a short wait if the phone allows one, or refuse with a hint.
+
+        Return the seconds until the phone's next request is due, or None if no step is waiting.
+        """
         request = attempt.request
         for other in list(self._attempts.get(attempt.phone_id, {}).values()):
             # A phone that starts a step again has given up that step and those after it.
@@ -84,12 +87,12 @@ class AttemptTable:
                 attempt,
                 attempt.phone_id,
                 attempt.layout.token_count,
-                is_returning=request.is_returning,
                 may_wait=request.may_wait,
                 now=time.monotonic(),
             ):
                 self._waiters[attempt] = asyncio.get_running_loop().create_future()
                 await self._waiters[attempt]
+        return self.admission.schedule_next_step(attempt.phone_id, time.monotonic())
 
     def claim_attempt(self, phone_id: bytes, attempt_id: bytes, name: RequestName) -> Attempt:
         """Take the turn from the phone, if the attempt is in time and `name` is its next request."""

@@ -55,7 +55,6 @@ from splittune.server.store_client import StoreClient
 from splittune.server.update_clipping import UpdateClipper
 from splittune.server.worker_pool import WorkerPool
 
-MAX_ADMISSION_WAIT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 5.0
 DRAIN_GRACE_SECONDS = 10.0
 """How long a drained shard still answers `discover`, since its phones may know no other shard."""
@@ -120,9 +119,7 @@ class Shard:
         tracker = RunTracker(store, lambda: self._limits.build_lease(), references.delete_phone)
         thread_count = options.compute.threads_per_step or 1
         worker_count = settings.worker_count or max(1, count_usable_cores() // thread_count)
-        admission = AdmissionController(
-            self._run_settings.training.active_phone_limit, MAX_ADMISSION_WAIT_SECONDS
-        )
+        admission = AdmissionController(self._run_settings.training.active_phone_limit)
         keyframes = KeyframeBudget(initial_bytes_per_token=count_half_precision_bytes(2, spec.hidden_size))
         self._steps = StepService(
             bundle=bundle,

@@ -96,7 +96,7 @@ class StepService:
             turn_timeout_seconds=timeout_seconds,
             is_connected=is_connected,
         )
-        await self.attempts.admit_attempt(attempt)
+        delay_seconds = await self.attempts.admit_attempt(attempt)
         with self.attempts.remove_on_error(attempt):
             reference = await self._select_reference(phone_id, request)
             if reference.version == 0:
@@ -125,6 +125,7 @@ class StepService:
             reference_version=reference.version,
             reference_digest=reference.digest,
             turn_timeout_milliseconds=round(timeout_seconds * 1000),
+            next_step_delay_milliseconds=None if delay_seconds is None else round(delay_seconds * 1000),
         )
 
     async def forward(self, attempt: Attempt, activation_frame: bytes) -> FrameReply:
