@@ -3,8 +3,8 @@
     python benchmarks/gpu_shard.py --output-dir gpu-run --codec calibrated --shards 14 --workers 2
 
 Without `--model`, the model has the shape of pythia-1b and random weights. Phones replay the recorded
-frames of one packed batch (replayed_phone.py) and run on the shards' cores. The clock runs from the first
-phone's start to the last one's exit. The last line of output is a JSON object.
+frames of one packed batch (replayed_phone.py) and run on the shards' cores. Each repeat brings new phones
+to the same shards, is timed from the first phone's start to the last one's exit, and prints a JSON object.
 """
 
 import argparse
@@ -18,21 +18,25 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from unittest import mock
 from urllib.parse import urlsplit
 
 import torch
 from replayed_phone import RecordedVisit, record_visits, replace_computation
 
 from splittune import example
+from splittune.codec.calibrated import calibration
 from splittune.config.loading import Settings, build_settings, format_settings
 from splittune.config.model import ComputeSettings
 from splittune.model.adapters import initialize_adapters
+from splittune.model.backend import use_threads
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data_file import read_messages
 from splittune.phone.dataset import tokenize_messages
 from splittune.phone.runtime import PhoneRuntime
+from splittune.processes import count_usable_cores
 from splittune.server.initialization import initialize_run
 from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.server.run_directory import RunDirectory
@@ -53,7 +57,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--codec", choices=["none", "calibrated"], default="calibrated")
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--workers", type=int, default=2, help="of each shard")
-    parser.add_argument("--phones", type=int, default=64)
+    parser.add_argument("--phones", type=int, default=64, help="of each repeat")
+    parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--batches", type=int, default=4, help="of each phone")
     parser.add_argument("--epochs", type=int, default=5)
     parser.add_argument(
@@ -108,7 +113,8 @@ def measure_model(
         "model_only_tokens_per_second": step_count * BATCH_TOKEN_COUNT / (time.perf_counter() - start_time)
     }
     if compares:
-        expected_outputs = run_step(ShardModel(spec, ComputeSettings(precision="float32")))
+        with use_threads(count_usable_cores()):
+            expected_outputs = run_step(ShardModel(spec, ComputeSettings(precision="float32")))
         names = ("final_hidden", "expected_rows", "cut_gradient", "adapter_gradient")
         for name, actual, expected in zip(names, outputs, expected_outputs, strict=True):
             result[f"{name}_error"] = float((actual - expected).norm() / expected.norm())
@@ -121,7 +127,8 @@ def prepare_run(
     """Create the run and record its frames. This initializes CUDA, so it needs a process that never forks."""
     if settings.model.name.endswith("random-model") and not Path(settings.model.name).exists():
         create_random_model(Path(settings.model.name), texts, settings.compute.device)
-    initialize_run(run.path, settings.get_run_settings(), settings.store, shard_urls=shard_urls)
+    with mock.patch.object(calibration, "ComputeSettings", lambda: settings.compute):
+        initialize_run(run.path, settings.get_run_settings(), settings.store, shard_urls=shard_urls)
     spec = inspect_model(settings.model)
     samples = tokenize_messages(texts, load_tokenizer(spec), spec, settings.samples)
     samples = samples[: BATCH_TOKEN_COUNT // settings.samples.max_sample_tokens]
@@ -154,15 +161,43 @@ def wait_for_shards(cluster: LocalCluster, shard_urls: list[str]) -> None:
 
 
 def sum_shard_metrics(run: RunDirectory) -> Counter[str]:
-    time.sleep(METRICS_DELAY_SECONDS)
     totals = Counter[str]()
     for path in run.path.glob(f"shards/*/{METRICS_FILE_NAME}"):
         totals.update(json.loads(path.read_text().splitlines()[-1]))
     return totals
 
 
+def count_acknowledged_tokens(run: RunDirectory) -> int:
+    with run.open_ledger() as ledger:
+        return ledger.read_status().token_count
+
+
+def measure_phones(fleet: Fleet, run: RunDirectory, phone_indexes: range) -> dict[str, float]:
+    initial_token_count, initial_metrics = count_acknowledged_tokens(run), sum_shard_metrics(run)
+    initial_usage, start_time = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
+    fleet.run_phones(phone_indexes)
+    seconds, usage = time.perf_counter() - start_time, resource.getrusage(resource.RUSAGE_CHILDREN)
+    token_count = count_acknowledged_tokens(run) - initial_token_count
+    time.sleep(METRICS_DELAY_SECONDS)
+    metrics, step_count = sum_shard_metrics(run) - initial_metrics, token_count // BATCH_TOKEN_COUNT
+    problem_prefixes = ("refusals", "audits", "audit_violations", "reference_mismatches", "recomputed")
+    return {
+        "acknowledged_tokens_per_second": token_count / seconds,
+        "seconds": seconds,
+        "shard_cpu_seconds_per_step": metrics["cpu_seconds_total"] / step_count,
+        "model_cpu_seconds_per_step": metrics["model_cpu_seconds_total"] / step_count,
+        "phone_cpu_seconds_per_step": (sum(usage[:2]) - sum(initial_usage[:2])) / step_count,
+        "uplink_bytes_per_step": metrics["uplink_body_bytes_total"] / step_count,
+        "downlink_bytes_per_step": metrics["downlink_body_bytes_total"] / step_count,
+    } | {name: value for name, value in metrics.items() if name.startswith(problem_prefixes)}
+
+
+def print_result(result: dict[str, float]) -> None:
+    print(json.dumps({name: round(value, 4) for name, value in result.items()}), flush=True)
+
+
 def build_run_settings(arguments: argparse.Namespace, calibration_path: Path) -> Settings:
-    step_count = arguments.phones * arguments.batches * arguments.epochs
+    step_count = arguments.repeats * arguments.phones * arguments.batches * arguments.epochs
     return build_settings(
         {
             "model.name": arguments.model or str(arguments.output_dir.resolve() / "random-model"),
@@ -170,7 +205,7 @@ def build_run_settings(arguments: argparse.Namespace, calibration_path: Path) ->
             "codec.name": arguments.codec,
             "codec.calibrated.calibration_file": str(calibration_path),
             "samples.pack": True,
-            "fleet.phones": arguments.phones,
+            "fleet.phones": arguments.repeats * arguments.phones,
             "fleet.active_phones": arguments.phones,
             "shard.worker_count": arguments.workers,
             "shard.keyframe_bytes_per_second": 10**10,
@@ -201,7 +236,7 @@ def main() -> None:
         samples, visits, result = pool.submit(
             prepare_run, settings, run, shard_urls, texts, arguments.compare
         ).result()
-    print(json.dumps(result), flush=True)
+    print_result(result)
 
     with LocalCluster(run.path / "logs") as cluster:
         start_servers(cluster, run, settings, shard_urls)
@@ -211,27 +246,11 @@ def main() -> None:
             runtime, Population(messages, settings.fleet), run.path / "phones", settings.fleet, settings.phone
         )
         wait_for_shards(cluster, shard_urls)
-        initial_metrics, initial_usage = sum_shard_metrics(run), resource.getrusage(resource.RUSAGE_CHILDREN)
-        start_time = time.perf_counter()
-        fleet.run_phones(range(arguments.phones))
-        seconds, usage = time.perf_counter() - start_time, resource.getrusage(resource.RUSAGE_CHILDREN)
-        metrics = sum_shard_metrics(run) - initial_metrics
-    with run.open_ledger() as ledger:
-        token_count = ledger.read_status().token_count
+        time.sleep(METRICS_DELAY_SECONDS)
+        for start in range(0, settings.fleet.phones, arguments.phones):
+            print_result(measure_phones(fleet, run, range(start, start + arguments.phones)))
+    token_count = count_acknowledged_tokens(run)
     assert token_count == settings.training.planned_token_count, f"the ledger holds {token_count} tokens"
-    step_count = token_count // BATCH_TOKEN_COUNT
-    result |= {
-        "acknowledged_tokens_per_second": token_count / seconds,
-        "seconds": seconds,
-        "shard_cpu_seconds_per_step": metrics["cpu_seconds_total"] / step_count,
-        "model_cpu_seconds_per_step": metrics["model_cpu_seconds_total"] / step_count,
-        "phone_cpu_seconds_per_step": (sum(usage[:2]) - sum(initial_usage[:2])) / step_count,
-        "uplink_bytes_per_step": metrics["uplink_body_bytes_total"] / step_count,
-        "downlink_bytes_per_step": metrics["downlink_body_bytes_total"] / step_count,
-    }
-    problem_prefixes = ("refusals", "audits", "audit_violations", "reference_mismatches", "recomputed")
-    result |= {name: value for name, value in metrics.items() if name.startswith(problem_prefixes)}
-    print(json.dumps({name: round(value, 4) for name, value in result.items()}))
 
 
 if __name__ == "__main__":
