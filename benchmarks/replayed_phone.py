@@ -26,6 +26,7 @@ class RecordedVisit:
     head_gradient_frame: bytes | None
     adapter_gradient_frame: bytes
     loss_sum: float
+    extends_reference: bool
 
 
 def record_visits(
@@ -58,6 +59,7 @@ def record_visits(
         )
         cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
         phone_gradient = phone_pass.backward(cut_gradient)
+        link = shard_coder.build_link()
         visits.append(
             RecordedVisit(
                 activation=phone_pass.output.numpy().copy(),
@@ -65,11 +67,12 @@ def record_visits(
                 head_gradient_frame=head_frame,
                 adapter_gradient_frame=codec.adapters.encode_gradient(phone_gradient, random_generator),
                 loss_sum=loss_sum,
+                extends_reference=link is not None,
             )
         )
         weights.grad = torch.cat([phone_gradient, shard_gradient])
         optimizer.step()
-        if link := shard_coder.build_link():
+        if link is not None:
             reference = extend_reference(reference, *link)
     return visits
 
@@ -79,15 +82,15 @@ class _ReplayedCoder:
 
     max_activation_error = 0.0
 
-    def __init__(self, visit: RecordedVisit, reference: Reference, keeps_references: bool) -> None:
+    def __init__(self, visit: RecordedVisit, reference: Reference) -> None:
         self.exchanges_head_tensors = visit.head_gradient_frame is not None
-        self._visit, self._reference, self._keeps_references = visit, reference, keeps_references
+        self._visit, self._reference = visit, reference
         self._frames: list[bytes] = []
 
     def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
         is_activation = kind == TensorKind.CUT_ACTIVATION
         frame = self._visit.activation_frame if is_activation else self._visit.head_gradient_frame
-        if self._keeps_references:
+        if self._visit.extends_reference:
             header, payload = split_frame(frame, kind)
             frame = build_frame(kind, payload, None if header.is_keyframe else self._reference)
         self._frames.append(frame)
@@ -99,7 +102,7 @@ class _ReplayedCoder:
         return torch.zeros(1)
 
     def build_link(self) -> tuple[bytes, bytes] | None:
-        return (pack_link(self._frames), b"") if self._keeps_references else None
+        return (pack_link(self._frames), b"") if self._visit.extends_reference else None
 
 
 def replace_computation(
@@ -111,11 +114,10 @@ def replace_computation(
 
     def open_step(context: StepContext) -> _ReplayedCoder:
         current.visit = visits[context.reference.version]
-        return _ReplayedCoder(current.visit, context.reference, codec.keeps_references)
+        return _ReplayedCoder(current.visit, context.reference)
 
     runtime.codec = SimpleNamespace(
         open_step=open_step,
-        keeps_references=codec.keeps_references,
         adapters=SimpleNamespace(
             decode_sync=codec.adapters.decode_sync,
             dequantize=lambda canonical: torch.zeros(1),
