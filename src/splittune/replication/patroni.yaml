@@ -6,10 +6,11 @@ bootstrap:
   initdb: [data-checksums, {encoding: UTF8}, {locale: C}]
   # Copied to etcd when the store is created. Change it afterwards with `patronictl edit-config`.
   dcs:
-    # Patroni raises a lower ttl to 20, and requires loop_wait + 2 * retry_timeout <= ttl.
-    ttl: 20
+    # Patroni requires loop_wait + 2 * retry_timeout <= ttl. Without patroni_launcher.py it raises ttl to 20.
+    ttl: 11
     loop_wait: 1
-    retry_timeout: 9
+    # A primary that gets no reply from etcd for this long demotes itself.
+    retry_timeout: 5
     # A commit waits for either standby, and is never confirmed without one.
     synchronous_mode: quorum
     synchronous_mode_strict: true
@@ -31,7 +32,8 @@ bootstrap:
         wal_buffers: 64MB
         wal_retrieve_retry_interval: 200ms
         wal_sender_timeout: 15s
-        wal_receiver_timeout: 15s
+        # Below ttl, so that the standbys have disconnected from a silent primary before the election.
+        wal_receiver_timeout: 7s
         # Rows of several MB hardly compress, and are deleted within seconds.
         default_toast_compression: lz4
         autovacuum_naptime: 2s
