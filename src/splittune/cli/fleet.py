@@ -1,6 +1,7 @@
 """Run many simulated phones, one process each."""
 
 import argparse
+import dataclasses
 import os
 
 from splittune.cli import options
@@ -36,7 +37,9 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.simulation.population import Population
 
     population = Population(read_messages(arguments.data, settings.data), settings.fleet)
-    runtime = load_phone_runtime(arguments.bundle_directory, settings.compute, arguments.model)
+    # Phones are forked, and a forked process cannot use its parent's CUDA context.
+    compute = dataclasses.replace(settings.compute, device="cpu")
+    runtime = load_phone_runtime(arguments.bundle_directory, compute, arguments.model)
     fleet = Fleet(runtime, population, arguments.state_dir, settings.fleet, settings.phone)
     part_index, part_count = arguments.part
     outcomes = fleet.run_phones(range(part_index, population.phone_count, part_count))

@@ -40,7 +40,7 @@ class ComputeSettings:
     """Local to a process, and not part of a run's identity."""
 
     device: str = "cpu"
-    """`cpu`, `cuda` or `cuda:INDEX`."""
+    """`cpu`, `cuda` or `cuda:INDEX`. The phones of a simulated fleet always use the CPU."""
     precision: Precision = "auto"
     """Type of the matrix products. `auto` is bfloat16 where the device supports it natively, else float32."""
     threads_per_step: int | None = None
