@@ -5,8 +5,8 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import select_backend
 from splittune.model.batch import build_token_batch
-from splittune.model.blocks import FrozenNorm
 from splittune.model.checkpoint import Checkpoint
+from splittune.model.layers import FrozenNorm
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import ModelSpec
 

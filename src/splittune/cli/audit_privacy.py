@@ -2,10 +2,10 @@
 
 import argparse
 import dataclasses
-import json
 from pathlib import Path
 
 from splittune.cli import options
+from splittune.cli.output import print_json
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,7 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="public text, JSON Lines or CSV (default: a bundled example)",
     )
-    parser.add_argument("--json", action="store_true", help="print the result as JSON")
+    options.add_json_option(parser)
     options.add_setting_options(
         parser, "--model", "--codec", "--error-bound", "--pack", "--seed", "--device", *options.COLUMN_OPTIONS
     )
@@ -41,7 +41,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         results = measure_token_recovery(observer, fit_batches, test_batches, progress.report_task)
 
     if arguments.json:
-        print(json.dumps([dataclasses.asdict(result) for result in results], indent=2))
+        print_json([dataclasses.asdict(result) for result in results])
         return
     print(f"{settings.model.name}, cut after block {settings.model.cut_block}, codec {settings.codec.name}")
     print(f"{'Tensor':<18}{'Tokens':>8}{'Recovered':>11}{'Control':>9}{'Whole samples':>15}")

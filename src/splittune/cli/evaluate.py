@@ -5,6 +5,7 @@ import dataclasses
 
 from splittune.cli import options
 from splittune.cli.output import print_json, print_rows
+from splittune.config.model import ComputeSettings
 
 EVALUATION_FORMAT_VERSION = 1
 
@@ -20,8 +21,8 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     import torch
 
+    from splittune.report.evaluation import Evaluator
     from splittune.report.held_out import build_evaluation_batches, read_held_out
-    from splittune.report.results import create_exact_evaluator
     from splittune.server.run_directory import RunDirectory
 
     run = RunDirectory(arguments.run_directory)
@@ -30,7 +31,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     messages = read_held_out(run, arguments.eval_data, settings.data)
     spec = run.bundle.inspect_model(arguments.model)
     batches = build_evaluation_batches(messages, spec, run.bundle.manifest.settings.samples)
-    evaluator = create_exact_evaluator(spec, settings.compute.device)
+    evaluator = Evaluator(spec, ComputeSettings(device=settings.compute.device))
     base, tuned = (
         evaluator.evaluate(None, batches),
         evaluator.evaluate(torch.tensor(version.weights), batches),

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from splittune.config.replicated_store import DEFAULT_PORT, MemberSettings, parse_address
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file
+from splittune.files import read_text_file, replace_file
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,7 +31,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             address=parse_address(arguments.host),
             peers=tuple(map(parse_address, arguments.peers)),
             directory=directory,
-            secret=_read_secret(arguments.secret_file),
+            secret=read_text_file(arguments.secret_file).strip(),
         )
         run_member(settings, threading.Event())
     elif any(member_options):
@@ -43,10 +43,3 @@ def run_command(arguments: argparse.Namespace) -> None:
             replace_file(directory / "url", f"{store.url}\n".encode())
             print(f"The store is ready. Its URL is in {directory / 'url'}. Press Ctrl-C to stop.", flush=True)
             signal.pause()
-
-
-def _read_secret(path: Path) -> str:
-    try:
-        return path.read_text(encoding="utf-8-sig").strip()
-    except (OSError, UnicodeError) as error:
-        raise ConfigurationError(f"cannot read --secret-file {path} as text: {error}") from error

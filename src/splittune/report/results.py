@@ -25,11 +25,6 @@ SUMMARY_FILE_NAME = "summary.json"
 REPORT_FILE_NAME = "report.html"
 
 
-def create_exact_evaluator(spec: ModelSpec, device: str = "cpu") -> Evaluator:
-    """Use float32, so that stock PEFT reproduces the figures."""
-    return Evaluator(spec, ComputeSettings(device=device, precision="float32"))
-
-
 def _is_foreign_history(path: Path, version_digests: set[str]) -> bool:
     """Version digests are bound to their run."""
     joins = (event for event in read_history(path) if isinstance(event, JoinEvent))
@@ -57,16 +52,13 @@ def write_report(
         weights = torch.tensor(version.weights)
         rounds = [(item.number, item.loss, item.digest.hex()) for item in ledger.iterate_rounds()]
         on_progress("Evaluating", 0.0)
-        evaluator = create_exact_evaluator(spec, device)
+        evaluator = Evaluator(spec, ComputeSettings(device=device))
         base = evaluator.evaluate(None, batches)
         on_progress("Evaluating", 0.35)
         final = evaluator.evaluate(weights, batches)
         suggestions = build_suggestions(evaluator, spec, weights, held_out)
         on_progress("Evaluating", 0.7)
-        del evaluator
-        curve = evaluate_versions(
-            Evaluator(spec, ComputeSettings(device=device)), ledger, version.number, batches
-        )
+        curve = evaluate_versions(evaluator, ledger, version.number, batches)
     digests = {digest for _, _, digest in rounds}
     traffic = sum_histories(
         path
