@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import torch
 
+from splittune.codec.calibrated.thread_pool import map_in_threads
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import flush_denormals, select_backend
 from splittune.model.batch import TokenBatch, build_token_batch
@@ -33,7 +34,6 @@ _MESSAGE_BOUNDARY = re.compile(r"\n|(?<=[.!?]) ")
 
 
 @torch.no_grad()
-@flush_denormals()
 def generate_messages(spec: ModelSpec, token_count: int, on_progress: Callable[[float], None]) -> list[str]:
     """Sample about `token_count` tokens from the base model, and split them into sentences."""
     from transformers import AutoModelForCausalLM
@@ -47,21 +47,29 @@ def generate_messages(spec: ModelSpec, token_count: int, on_progress: Callable[[
     head = (head.float() - head.float().mean(0)).to(dtype)
     tokenizer, generator = load_tokenizer(spec), torch.Generator().manual_seed(0)
     sequence_count = math.ceil(token_count / _CONTINUATION_TOKEN_COUNT / len(_PROMPTS))
-    messages = []
-    for prompt_index, prompt in enumerate(_PROMPTS):
+    all_quantiles = torch.rand(
+        len(_PROMPTS), _CONTINUATION_TOKEN_COUNT, sequence_count, 1, generator=generator
+    )
+
+    @torch.no_grad()
+    @flush_denormals()
+    def sample_continuations(prompt: str, quantiles: torch.Tensor) -> list[list[int]]:
         prompt_ids = [spec.bos_token_id, *tokenizer.encode(prompt).ids][: spec.max_position_count // 2]
         output = model.base_model(torch.tensor([prompt_ids]), use_cache=True)
         cache, hidden = output.cache, output.last_hidden_state[:, -1].expand(sequence_count, -1)
         cache.batch_repeat_interleave(sequence_count)
         columns = []
-        for _ in range(min(_CONTINUATION_TOKEN_COUNT, spec.max_position_count - len(prompt_ids))):
+        for quantile in quantiles[: spec.max_position_count - len(prompt_ids)]:
             logits = (hidden @ head.T).float()
             logits[:, spec.eos_token_id] = -math.inf
             totals = logits.softmax(1).cumsum_(1)
-            thresholds = torch.rand(sequence_count, 1, generator=generator) * totals[:, -1:]
-            columns.append(torch.searchsorted(totals, thresholds))
+            columns.append(torch.searchsorted(totals, quantile * totals[:, -1:]))
             hidden = model.base_model(columns[-1], cache=cache, use_cache=True).last_hidden_state[:, -1]
-        for token_ids in torch.cat(columns, dim=1).tolist():
+        return torch.cat(columns, dim=1).tolist()
+
+    messages = []
+    for prompt_index, sequences in enumerate(map_in_threads(sample_continuations, _PROMPTS, all_quantiles)):
+        for token_ids in sequences:
             messages += _MESSAGE_BOUNDARY.split(tokenizer.decode(token_ids))
         on_progress((prompt_index + 1) / len(_PROMPTS))
     return messages

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import torch
 
 from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.calibrated.thread_pool import map_in_threads
 from splittune.codec.interface import TensorKind
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch
@@ -65,22 +66,28 @@ def measure_statistics(
     activation_changes, hidden_changes = RowMoments(spec.hidden_size), RowMoments(spec.hidden_size)
     side_sizes = [spec.phone_layout.value_count, spec.shard_layout.value_count]
     generator = torch.Generator().manual_seed(0)
-    for index, batch in enumerate(batches):
-        adapters = initialize_adapters(spec, seed=index)
-        phone_adapters, shard_adapters = adapters.split(side_sizes)
+    perturbed_adapters = [initialize_adapters(spec, seed=index) for index in range(len(batches))]
+    for adapters in perturbed_adapters:
+        for up_matrix in spec.full_layout.split_matrices(adapters)[1::2]:
+            up_matrix.normal_(0, _PERTURBATION_DEVIATION, generator=generator)
+
+    def compute_tensors(index: int, batch: TokenBatch) -> tuple[torch.Tensor, ...]:
+        """Return the four tensors of a step, then the changes of the two activations."""
+        phone_adapters, shard_adapters = initialize_adapters(spec, seed=index).split(side_sizes)
         activation = phone.compute_output(batch, phone_adapters)
         shard_pass = shard.forward(activation, batch.layout, shard_adapters)
         head_gradient = shard.head.compute_loss_gradient(shard_pass.output, batch)[1]
         tensors = (activation, shard_pass.output, head_gradient, shard_pass.backward(head_gradient)[0])
-        for kind, tensor in zip(TensorKind, tensors, strict=True):
-            values[kind].add(tensor)
 
-        for up_matrix in spec.full_layout.split_matrices(adapters)[1::2]:
-            up_matrix.normal_(0, _PERTURBATION_DEVIATION, generator=generator)
+        phone_adapters, shard_adapters = perturbed_adapters[index].split(side_sizes)
         changed_activation = phone.compute_output(batch, phone_adapters)
-        activation_changes.add(changed_activation - activation)
         changed_hidden = shard.compute_output(changed_activation, batch.layout, shard_adapters)
-        hidden_changes.add(changed_hidden - shard_pass.output)
+        return *tensors, changed_activation - activation, changed_hidden - shard_pass.output
+
+    all_moments = [*values.values(), activation_changes, hidden_changes]
+    for index, tensors in enumerate(map_in_threads(compute_tensors, range(len(batches)), batches)):
+        for moments, tensor in zip(all_moments, tensors, strict=True):
+            moments.add(tensor)
         on_progress((index + 1) / len(batches))
     sensitivities = {
         TensorKind.CUT_ACTIVATION: values[TensorKind.CUT_GRADIENT],
