@@ -138,16 +138,23 @@ class Replay:
         frame = call_timed("phone", "ADAPTER_GRADIENT", adapters.encode_gradient, *arguments)
         call_timed("shard", "ADAPTER_GRADIENT", adapters.decode_gradient, frame)
         for index, (side, coder) in enumerate(zip(("phone", "shard"), coders, strict=True)):
-            reference = self._references[index] = extend_reference(self._references[index], *coder.build_link())
+            reference = self._references[index] = extend_reference(
+                self._references[index], *coder.build_link()
+            )
             byte_count = sum(map(len, reference.links)) + len(reference.derived)
             self.byte_counts[f"{side} reference"][epoch_index] = byte_count
 
 
 def print_table(title: str, tables: list[dict[str, np.ndarray]], decimal_count: int) -> None:
-    print(f"{title:28}" + "".join(f"{f'epoch {index + 1}':>10}" for index in range(EPOCH_COUNT)) + "       sum")
+    print(
+        f"{title:28}" + "".join(f"{f'epoch {index + 1}':>10}" for index in range(EPOCH_COUNT)) + "       sum"
+    )
     for name in sorted(tables[0]):
         values = np.median([table[name] for table in tables], axis=0)
-        print(f"{name.lower():28}" + "".join(f"{value:10.{decimal_count}f}" for value in (*values, values.sum())))
+        print(
+            f"{name.lower():28}"
+            + "".join(f"{value:10.{decimal_count}f}" for value in (*values, values.sum()))
+        )
 
 
 def main() -> None:

@@ -50,7 +50,7 @@ def test_block_quantizer_is_near_the_gaussian_limit_for_any_distribution(rate, d
     blocks /= blocks.std(axis=1, keepdims=True)
     quantized = quantize_blocks(blocks, np.full(16, rate * 4096), False, random_generator)
     noise = np.square(dequantize_blocks(quantized, 4096) - blocks).mean()
-    assert len(quantized.paths) == rate * blocks.size
+    assert 8 * len(quantized.paths) == rate * blocks.size
     assert 0.86 < -np.log2(noise) / 2 / rate < 1
 
 

@@ -12,7 +12,6 @@ import numpy as np
 
 from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE, expand_levels, round_to_levels
 from splittune.codec.calibrated.stages import MIN_GAIN, search_stages, sum_stages
-from splittune.codec.calibrated.trellis import LABELS
 from splittune.codec.dither import SEED_BYTES, generate_dither
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.errors import FrameError
@@ -35,7 +34,7 @@ class QuantizedBlocks:
     boost_levels: np.ndarray | None
     """int32 [blocks with several stages], in unbiased mode: their gains are multiplied by 1 plus this."""
     paths: np.ndarray
-    """uint8, one bit in each: the paths of all stages, block by block."""
+    """uint8: the bits of the paths of all stages, block by block."""
 
 
 def count_block_bits(size_codes: np.ndarray) -> np.ndarray:
@@ -58,8 +57,8 @@ def quantize_blocks(
     seed = random_generator.bytes(SEED_BYTES)
     signs = _generate_signs(seed, int(stage_counts.max()), block_size)
     gains = np.zeros((stage_counts.max(), len(blocks)))
-    paths = np.empty(bit_counts.sum(), np.uint8)
-    boosts = search_stages(blocks, bit_counts, stage_counts, signs, LABELS, is_unbiased, gains, paths)
+    paths = np.zeros(-(-bit_counts.sum() // 8), np.uint8)
+    boosts = search_stages(blocks, bit_counts, stage_counts, signs, is_unbiased, gains, paths)
     offsets, boost_levels = np.full(gains.shape, 0.5), None
     if is_unbiased:
         # A single gain takes the boost itself. Rounding several gains again would undo the later stages.
@@ -76,11 +75,11 @@ def dequantize_blocks(quantized: QuantizedBlocks, block_size: int) -> np.ndarray
     """Return float32 [block_count, block_size]."""
     bit_counts = count_block_bits(quantized.size_codes)
     signs = _generate_signs(quantized.seed, len(quantized.gain_levels), block_size)
-    blocks = np.zeros((len(bit_counts), block_size), np.float32)
+    blocks = np.empty((len(bit_counts), block_size), np.float32)
     gains, stage_counts = expand_levels(quantized.gain_levels), _count_stages(bit_counts, block_size)
     if quantized.boost_levels is not None:
         gains[:, stage_counts > 1] *= 1 + expand_levels(quantized.boost_levels)
-    sum_stages(bit_counts, stage_counts, signs, LABELS, gains, quantized.paths, blocks)
+    sum_stages(bit_counts, stage_counts, signs, gains, quantized.paths, blocks)
     return blocks
 
 
@@ -92,7 +91,7 @@ def write_blocks(writer: SymbolWriter, quantized: QuantizedBlocks, block_size: i
     writer.write_uniform(quantized.boost_levels is not None, 2)
     if quantized.boost_levels is not None:
         writer.write(np.diff(quantized.boost_levels, prepend=0))
-    writer.write_uniform(np.packbits(quantized.paths), 256)
+    writer.write_uniform(quantized.paths, 256)
 
 
 def read_blocks(reader: SymbolReader, block_count: int, block_size: int) -> QuantizedBlocks:
@@ -106,8 +105,7 @@ def read_blocks(reader: SymbolReader, block_count: int, block_size: int) -> Quan
     gain_levels[is_used] = _read_levels(reader, int(is_used.sum()))
     has_boosts = reader.read_uniform(1, 2)[0]
     boost_levels = _read_levels(reader, int(is_used[1:2].sum())) if has_boosts else None
-    bit_count = int(bit_counts.sum())
-    paths = np.unpackbits(reader.read_uniform(-(-bit_count // 8), 256).astype(np.uint8), count=bit_count)
+    paths = reader.read_uniform(-(-int(bit_counts.sum()) // 8), 256).astype(np.uint8)
     return QuantizedBlocks(seed, size_codes, gain_levels, boost_levels, paths)
 
 
@@ -128,6 +126,9 @@ def _mark_used_stages(bit_counts: np.ndarray, block_size: int) -> np.ndarray:
 
 
 def _generate_signs(seed: bytes, stage_count: int, block_size: int) -> np.ndarray:
-    """Row 0 is an extra rotation before the first stage. One rotation leaves a sparse block non-Gaussian."""
+    """Return uint16 masks of the negative signs.
+
+    Row 0 is an extra rotation before the first stage. One rotation leaves a sparse block non-Gaussian.
+    """
     is_negative = generate_dither(seed, (stage_count + 1, block_size)) < 0
-    return np.where(is_negative, np.float32(-1), np.float32(1))
+    return np.packbits(is_negative, axis=1, bitorder="little").view("<u2")

@@ -3,70 +3,59 @@
 import numba
 import numpy as np
 
-_TILE_SIZE = 32
+_TILE_COLUMN_COUNT = 128
 
 
 def sort_entries(
     matrix: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray, values: np.ndarray
 ) -> None:
     """Fill the start of float32 `values` with the entries of `matrix`."""
-    rows, class_starts, column_keys = _group_rows(row_classes, column_classes)
-    columns = np.empty(matrix.shape[::-1], np.float32)
-    _copy_transposed(matrix, rows, columns, False)
-    _copy_runs(columns, class_starts, column_keys, values, False)
+    _copy_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values, False)
 
 
 def restore_entries(values: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray) -> np.ndarray:
     """Invert `sort_entries`."""
-    rows, class_starts, column_keys = _group_rows(row_classes, column_classes)
-    columns = np.empty((len(column_classes), len(rows)), np.float32)
-    _copy_runs(columns, class_starts, column_keys, values, True)
-    matrix = np.empty(columns.shape[::-1], np.float32)
-    _copy_transposed(matrix, rows, columns, True)
+    matrix = np.empty((len(row_classes), len(column_classes)), np.float32)
+    _copy_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values, True)
     return matrix
 
 
-def _group_rows(
-    row_classes: np.ndarray, column_classes: np.ndarray
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the rows by ascending class, where each class starts, and the columns' classes from 0."""
-    class_starts = np.concatenate([[0], np.cumsum(np.bincount(row_classes - row_classes.min()))])
-    column_keys = (column_classes - column_classes.min()).astype(np.int64)
-    return np.argsort(row_classes, kind="stable"), class_starts, column_keys
+def _rank_classes(classes: np.ndarray) -> np.ndarray:
+    """Return keys that ascend from 0 as the classes descend."""
+    return (classes.max() - classes).astype(np.int64)
 
 
 @numba.njit(cache=True, nogil=True)
-def _copy_transposed(matrix: np.ndarray, rows: np.ndarray, columns: np.ndarray, is_inverse: bool) -> None:
-    """Make `columns` equal `matrix[rows].T`, or the inverse. Tiles keep both arrays in the cache."""
-    for start in range(0, len(columns), _TILE_SIZE):
-        tile = columns[start : start + _TILE_SIZE]
-        for index in range(len(rows)):
-            entries = matrix[rows[index], start : start + _TILE_SIZE]
-            if is_inverse:
-                for offset in range(len(entries)):
-                    entries[offset] = tile[offset, index]
-            else:
-                for offset in range(len(entries)):
-                    tile[offset, index] = entries[offset]
+def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
+    """A column's rows of one key are contiguous in the sorted order. Return their starts, [row key, column]."""
+    positions = np.zeros(len(row_counts) + column_keys.max() + 1, np.int64)
+    for column_key in column_keys:
+        for row_key, row_count in enumerate(row_counts):
+            positions[row_key + column_key + 1] += row_count
+    positions = np.cumsum(positions)
+    starts = np.empty((len(row_counts), len(column_keys)), np.uint32)
+    for column, column_key in enumerate(column_keys):
+        for row_key, row_count in enumerate(row_counts):
+            starts[row_key, column] = positions[row_key + column_key]
+            positions[row_key + column_key] += row_count
+    return starts
 
 
 @numba.njit(cache=True, nogil=True)
-def _copy_runs(
-    columns: np.ndarray,
-    class_starts: np.ndarray,
-    column_keys: np.ndarray,
-    values: np.ndarray,
-    is_inverse: bool,
+def _copy_entries(
+    matrix: np.ndarray, row_keys: np.ndarray, column_keys: np.ndarray, values: np.ndarray, is_inverse: bool
 ) -> None:
-    """Copy `columns` to `values`, or the inverse. A column's rows of one class are contiguous in both."""
-    class_count, position = len(class_starts) - 1, 0
-    for class_sum in range(class_count + column_keys.max() - 1, -1, -1):
-        for column in range(len(columns)):
-            row_class = class_sum - column_keys[column]
-            if 0 <= row_class < class_count:
-                run = columns[column, class_starts[row_class] : class_starts[row_class + 1]]
-                sorted_run = values[position : position + len(run)]
-                source, destination = (sorted_run, run) if is_inverse else (run, sorted_run)
-                for index in range(len(run)):
-                    destination[index] = source[index]
-                position += len(run)
+    """Copy `matrix` to `values`, or the inverse. The runs of one tile of columns stay in the cache."""
+    entries, column_count = matrix.reshape(-1), len(column_keys)
+    for row_key, starts in enumerate(_locate_runs(np.bincount(row_keys), column_keys)):
+        rows = np.flatnonzero(row_keys == row_key)
+        for first in range(0, column_count, _TILE_COLUMN_COUNT):
+            tile = starts[first : first + _TILE_COLUMN_COUNT]
+            for index, row in enumerate(rows):
+                offset = row * column_count + first
+                if is_inverse:
+                    for column in range(len(tile)):
+                        entries[np.uint64(offset + column)] = values[np.uint64(tile[column] + index)]
+                else:
+                    for column in range(len(tile)):
+                        values[np.uint64(tile[column] + index)] = entries[np.uint64(offset + column)]

@@ -4,24 +4,49 @@ import numba
 import numpy as np
 
 from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE
-from splittune.codec.calibrated.trellis import expand_path, search_path
+from splittune.codec.calibrated.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    broadcast_value,
+    interleave_vectors,
+    load_vector,
+    negate_lanes,
+    store_vector,
+)
+from splittune.codec.calibrated.trellis import add_codeword, align_labels, search_path
 
 MIN_GAIN = 2.0**-100
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
-def _transform_hadamard(values: np.ndarray, scratch: np.ndarray) -> None:
-    """Orthonormal Sylvester-Hadamard transform in place. The length is a power of 4."""
-    half = len(values) // 2
-    remaining_length = len(values)
+@numba.njit(cache=True, nogil=True)
+def _transform_hadamard(values: np.ndarray, scratch: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Apply the unnormalized Sylvester-Hadamard transform. The length is a power of 4, and at least 64.
+
+    Both arrays are overwritten. Return the one that holds the result, then the other.
+    """
+    quarter, remaining_length = len(values) // 4, len(values)
     while remaining_length > 1:
-        for index in range(half):
-            scratch[index] = values[2 * index] + values[2 * index + 1]
-            scratch[half + index] = values[2 * index] - values[2 * index + 1]
-        for index in range(half):
-            values[index] = np.float32(0.5) * (scratch[2 * index] + scratch[2 * index + 1])
-            values[half + index] = np.float32(0.5) * (scratch[2 * index] - scratch[2 * index + 1])
+        for index in range(0, quarter, LANE_COUNT):
+            first, second = load_vector(values, index), load_vector(values, index + quarter)
+            third, fourth = load_vector(values, index + 2 * quarter), load_vector(values, index + 3 * quarter)
+            left = interleave_vectors(first + third, first - third)
+            right = interleave_vectors(second + fourth, second - fourth)
+            for half in range(2):
+                low, high = interleave_vectors(left[half] + right[half], left[half] - right[half])
+                store_vector(scratch, 4 * index + 2 * half * LANE_COUNT, low)
+                store_vector(scratch, 4 * index + (2 * half + 1) * LANE_COUNT, high)
+        values, scratch = scratch, values
         remaining_length //= 4
+    return values, scratch
+
+
+@numba.njit(cache=True, nogil=True)
+def _apply_signs(source: np.ndarray, signs: np.ndarray, destination: np.ndarray) -> None:
+    """Copy with `signs` and with the factor that makes one Hadamard transform orthonormal."""
+    factor = broadcast_value(np.float32(1 / np.sqrt(len(source))))
+    for index in range(len(signs)):
+        vector = factor * load_vector(source, LANE_COUNT * index)
+        store_vector(destination, LANE_COUNT * index, negate_lanes(vector, signs[index]))
 
 
 @numba.njit(cache=True, nogil=True, fastmath=True)
@@ -33,28 +58,14 @@ def _compute_inner_product(left: np.ndarray, right: np.ndarray) -> float:
 
 
 @numba.njit(cache=True, nogil=True, fastmath=True)
-def _rotate(values: np.ndarray, signs: np.ndarray, scratch: np.ndarray) -> None:
-    for index in range(len(values)):
-        values[index] *= signs[index]
-    _transform_hadamard(values, scratch)
-
-
-@numba.njit(cache=True, nogil=True, fastmath=True)
-def _unrotate(values: np.ndarray, signs: np.ndarray, scratch: np.ndarray) -> None:
-    _transform_hadamard(values, scratch)
-    for index in range(len(values)):
-        values[index] *= signs[index]
-
-
-@numba.njit(cache=True, nogil=True, fastmath=True)
 def _add_scaled(values: np.ndarray, gain: float, addend: np.ndarray) -> None:
     for index in range(len(values)):
         values[index] += np.float32(gain) * addend[index]
 
 
 @numba.njit(cache=True, nogil=True)
-def _slice_stage_path(paths: np.ndarray, start: int, bit_count: int, stage: int, count: int) -> np.ndarray:
-    return paths[start + stage * bit_count // count : start + (stage + 1) * bit_count // count]
+def _locate_stage_path(start: int, bit_count: int, stage: int, stage_count: int) -> tuple[int, int]:
+    return start + stage * bit_count // stage_count, start + (stage + 1) * bit_count // stage_count
 
 
 @numba.njit(cache=True, nogil=True)
@@ -63,29 +74,34 @@ def search_stages(
     bit_counts: np.ndarray,
     stage_counts: np.ndarray,
     signs: np.ndarray,
-    labels: np.ndarray,
     is_unbiased: bool,
     gains: np.ndarray,
     paths: np.ndarray,
 ) -> np.ndarray:
     """Fill `gains` and `paths`. Return by how much each block must grow for its error to be orthogonal."""
-    block_size, boosts = blocks.shape[1], np.zeros(len(blocks))
-    codeword, scratch = np.empty(block_size, np.float32), np.empty(block_size, np.float32)
+    block_size, boosts, labels = blocks.shape[1], np.zeros(len(blocks)), align_labels()
+    remainder, original, scratch = [allocate_aligned(block_size) for _ in range(3)]
     start = 0
     for block in range(len(blocks)):
         stage_count = stage_counts[block]
         if stage_count == 0:
             continue
-        remainder = blocks[block].copy()
-        _rotate(remainder, signs[0], scratch)
-        original = remainder.copy()
+        _apply_signs(blocks[block], signs[0], remainder)
+        remainder, scratch = _transform_hadamard(remainder, scratch)
         for stage in range(stage_count):
-            _rotate(remainder, signs[stage + 1], scratch)
-            if is_unbiased:
-                _rotate(original, signs[stage + 1], scratch)
-            path = _slice_stage_path(paths, start, bit_counts[block], stage, stage_count)
-            search_path(remainder, labels, path)
-            expand_path(path, labels, codeword)
+            _apply_signs(remainder, signs[stage + 1], remainder)
+            remainder, scratch = _transform_hadamard(remainder, scratch)
+            if is_unbiased and stage == 0:
+                for index in range(block_size):
+                    original[index] = remainder[index]
+            elif is_unbiased:
+                _apply_signs(original, signs[stage + 1], original)
+                original, scratch = _transform_hadamard(original, scratch)
+            path_start, path_end = _locate_stage_path(start, bit_counts[block], stage, stage_count)
+            search_path(remainder, labels, paths, path_start, path_end)
+            codeword = scratch
+            codeword[:] = 0
+            add_codeword(codeword, 1.0, paths, path_start, path_end)
             gain = _compute_inner_product(remainder, codeword) / block_size
             # Rounded as its level will be, so that later stages absorb the rounding error.
             step = 2.0 ** np.floor(np.log2(max(gain, MIN_GAIN))) / LEVELS_PER_OCTAVE
@@ -105,21 +121,24 @@ def sum_stages(
     bit_counts: np.ndarray,
     stage_counts: np.ndarray,
     signs: np.ndarray,
-    labels: np.ndarray,
     gains: np.ndarray,
     paths: np.ndarray,
     blocks: np.ndarray,
 ) -> None:
-    codeword, scratch = np.empty(blocks.shape[1], np.float32), np.empty(blocks.shape[1], np.float32)
+    """Fill `blocks`."""
+    values, scratch = allocate_aligned(blocks.shape[1]), allocate_aligned(blocks.shape[1])
     start = 0
     for block in range(len(blocks)):
         stage_count = stage_counts[block]
+        if stage_count == 0:
+            blocks[block] = 0
+            continue
+        values[:] = 0
         for stage in range(stage_count - 1, -1, -1):
-            expand_path(
-                _slice_stage_path(paths, start, bit_counts[block], stage, stage_count), labels, codeword
-            )
-            _add_scaled(blocks[block], gains[stage, block], codeword)
-            _unrotate(blocks[block], signs[stage + 1], scratch)
-        if stage_count:
-            _unrotate(blocks[block], signs[0], scratch)
+            path_start, path_end = _locate_stage_path(start, bit_counts[block], stage, stage_count)
+            add_codeword(values, gains[stage, block], paths, path_start, path_end)
+            values, scratch = _transform_hadamard(values, scratch)
+            _apply_signs(values, signs[stage + 1], values)
+        values, scratch = _transform_hadamard(values, scratch)
+        _apply_signs(values, signs[0], blocks[block])
         start += bit_counts[block]

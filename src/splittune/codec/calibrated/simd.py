@@ -1,0 +1,118 @@
+"""A vector of 16 float32 lanes for numba kernels. LLVM lowers it to the registers that the processor has.
+
+numba vectorizes plain loops, but it neither keeps an array in registers nor permutes lanes efficiently. The
+trellis search and the Hadamard transform need both (journal/codec-speed.md). No index is checked.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+import numba
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.extending import intrinsic, models, overload, register_model
+
+LANE_COUNT = 16
+_LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_ARRAY = types.float32[::1]
+
+
+class _VectorType(types.Type):
+    pass
+
+
+_VECTOR = _VectorType("float32x16")
+register_model(_VectorType)(lambda manager, kind: models.PrimitiveModel(manager, kind, _LLVM_VECTOR))
+
+
+def _define_intrinsic(signature: Any) -> Callable[[Callable], Callable]:
+    """Turn `emit(builder, *llvm_values)` into a function that kernels call without `builder`."""
+
+    def decorate(emit: Callable) -> Callable:
+        result = signature, lambda context, builder, _, arguments: emit(builder, *arguments)
+        typers = (
+            lambda context, first: result,
+            lambda context, first, second: result,
+            lambda context, first, second, third: result,
+        )
+        return intrinsic(typers[len(signature.args) - 1])
+
+    return decorate
+
+
+def _get_vector_pointer(builder: Any, array: Any, index: Any) -> Any:
+    data = builder.extract_value(
+        array, numba.core.datamodel.default_manager[_ARRAY].get_field_position("data")
+    )
+    return builder.bitcast(builder.gep(data, [index]), _LLVM_VECTOR.as_pointer())
+
+
+def _select_lanes(builder: Any, left: Any, right: Any, lanes: list[int]) -> Any:
+    return builder.shuffle_vector(left, right, ir.VectorType(ir.IntType(32), LANE_COUNT)(lanes))
+
+
+@_define_intrinsic(_VECTOR(_ARRAY, types.intp))
+def load_vector(builder: Any, array: Any, index: Any) -> Any:
+    return builder.load(_get_vector_pointer(builder, array, index), align=4)
+
+
+@_define_intrinsic(types.void(_ARRAY, types.intp, _VECTOR))
+def store_vector(builder: Any, array: Any, index: Any, vector: Any) -> None:
+    builder.store(vector, _get_vector_pointer(builder, array, index), align=4)
+
+
+@_define_intrinsic(_VECTOR(types.float32))
+def broadcast_value(builder: Any, value: Any) -> Any:
+    vector = builder.insert_element(_LLVM_VECTOR(None), value, ir.IntType(32)(0))
+    return _select_lanes(builder, vector, vector, [0] * LANE_COUNT)
+
+
+@_define_intrinsic(types.UniTuple(_VECTOR, 2)(_VECTOR, _VECTOR))
+def interleave_vectors(builder: Any, left: Any, right: Any) -> Any:
+    """Return `left[0], right[0], left[1], right[1], ...` as two vectors."""
+    lanes = [index // 2 + LANE_COUNT * (index % 2) for index in range(2 * LANE_COUNT)]
+    halves = [_select_lanes(builder, left, right, half) for half in (lanes[:LANE_COUNT], lanes[LANE_COUNT:])]
+    return numba.core.cgutils.pack_array(builder, halves)
+
+
+@_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))
+def select_maxima(builder: Any, left: Any, right: Any) -> Any:
+    return builder.select(builder.fcmp_ordered(">", left, right), left, right)
+
+
+@_define_intrinsic(types.uint16(_VECTOR, _VECTOR))
+def compare_greater(builder: Any, left: Any, right: Any) -> Any:
+    """Return a mask whose bit `i` is set if `left[i] > right[i]`."""
+    return builder.bitcast(builder.fcmp_ordered(">", left, right), ir.IntType(LANE_COUNT))
+
+
+@_define_intrinsic(_VECTOR(_VECTOR, types.uint16))
+def negate_lanes(builder: Any, vector: Any, mask: Any) -> Any:
+    """Negate lane `i` if bit `i` of `mask` is set."""
+    is_negated = builder.bitcast(mask, ir.VectorType(ir.IntType(1), LANE_COUNT))
+    return builder.select(is_negated, builder.fneg(vector), vector)
+
+
+def _define_operator(function: Callable, instruction: str) -> None:
+    @_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))
+    def apply_operator(builder: Any, left: Any, right: Any) -> Any:
+        return getattr(builder, instruction)(left, right, flags=["contract"])
+
+    overload(function)(
+        lambda left, right: (lambda left, right: apply_operator(left, right)) if left == _VECTOR else None
+    )
+
+
+_define_operator(operator.add, "fadd")
+_define_operator(operator.sub, "fsub")
+_define_operator(operator.mul, "fmul")
+
+
+@numba.njit(cache=True, nogil=True)
+def allocate_aligned(value_count: int) -> np.ndarray:
+    """Return uninitialized float32 [value_count] in which no vector straddles two cache lines."""
+    values = np.empty(value_count + LANE_COUNT, np.float32)
+    start = -(np.int64(values.ctypes.data) // 4) % LANE_COUNT
+    return values[start : start + value_count]
