@@ -23,8 +23,8 @@ def install_recorders(directory):
     """Patch the codec and the ledger of this process to save their tensors under `directory`."""
     create_codec, commit_group = PhoneBundle.create_codec, Ledger.commit_group
 
-    def create_recorded_codec(bundle, spec):
-        codec = create_codec(bundle, spec)
+    def create_recorded_codec(bundle, *arguments):
+        codec = create_codec(bundle, *arguments)
         open_step = codec.open_step
         codec.open_step = lambda context: _open_recorded_step(open_step, context, directory)
         return codec

@@ -5,6 +5,9 @@ import torch
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 
+_CHUNK_VALUE_COUNT = 1 << 15
+"""The float64 copy of a chunk stays in the cache."""
+
 
 def require_finite(tensor: torch.Tensor, name: str) -> None:
     if tensor.numel() and not all(torch.isfinite(extreme) for extreme in torch.aminmax(tensor)):
@@ -18,7 +21,8 @@ def compute_row_samples(layout: BatchLayout) -> torch.Tensor:
 
 def compute_sample_norms(tensor: torch.Tensor, layout: BatchLayout) -> torch.Tensor:
     """Return float64 [sample_count]: each sample's Frobenius norm in a [row_count, width] tensor."""
-    row_energies = torch.linalg.vector_norm(tensor[1:], dim=1, dtype=torch.float64).square()
+    chunks = tensor[1:].split(max(_CHUNK_VALUE_COUNT // tensor.shape[1], 1))
+    row_energies = torch.cat([chunk.double().square().sum(dim=1) for chunk in chunks])
     energies = torch.zeros(layout.sample_count, dtype=torch.float64)
     return energies.index_add_(0, compute_row_samples(layout), row_energies).sqrt()
 

@@ -7,7 +7,9 @@ from splittune.codec.lattice_adapters import LatticeAdapterCodec
 from splittune.codec.svd import SvdCodec
 from splittune.codec.uncompressed import UncompressedCodec
 from splittune.config.codec import CodecSettings
+from splittune.config.model import ComputeSettings
 from splittune.config.training import TrainingSettings
+from splittune.model.backend import select_backend
 from splittune.model.spec import ModelSpec
 
 
@@ -24,12 +26,18 @@ def build_profile(
 
 
 def create_codec(
-    settings: CodecSettings, spec: ModelSpec, profile: bytes, training: TrainingSettings
+    settings: CodecSettings,
+    spec: ModelSpec,
+    profile: bytes,
+    training: TrainingSettings,
+    compute: ComputeSettings | None = None,
 ) -> Codec:
+    """`compute` gives the device and the precision of the codec's matrix products."""
     adapter_value_count = spec.phone_layout.value_count
     if settings.name == "calibrated":
         # Imported here because numba takes time and memory that the other codecs do not need.
         from splittune.codec.calibrated.codec import CalibratedCodec
+        from splittune.codec.calibrated.products import PLAIN_BACKEND
 
         return CalibratedCodec(
             settings,
@@ -37,6 +45,7 @@ def create_codec(
             profile,
             training.epochs,
             LatticeAdapterCodec(spec.phone_layout.shapes),
+            PLAIN_BACKEND if spec.architecture.is_narrow else select_backend(compute or ComputeSettings()),
         )
     if settings.name == "svd":
         return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)

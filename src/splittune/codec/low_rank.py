@@ -41,17 +41,24 @@ class LowRankFactors:
 
     def multiply(self) -> torch.Tensor:
         """Return float32 [row_count, column_count]."""
-        return torch.from_numpy(self.left).float() @ _scale_right_factor(self.right, self.gain_levels)
+        return torch.from_numpy(self.left).float() @ self.scale_right_factor()
+
+    def scale_right_factor(self) -> torch.Tensor:
+        """Return float32 `diag(gains) @ right`."""
+        return _scale_right_factor(self.right, self.gain_levels)
 
 
 def compute_truncated_svd(matrix: torch.Tensor, rank: int) -> TruncatedSvd:
-    """Approximate the leading `rank` components by subspace iteration. The result is deterministic."""
+    """Approximate the leading `rank` components by subspace iteration. The result is deterministic.
+
+    The products with `matrix` have its type, float32 or bfloat16.
+    """
     rank = min(rank, *matrix.shape)
     width = min(rank + _OVERSAMPLING, *matrix.shape)
     basis = torch.randn(matrix.shape[0], width, generator=torch.Generator().manual_seed(0))
     for _ in range(_POWER_ITERATION_COUNT):
-        basis = torch.linalg.qr(matrix @ (matrix.T @ basis)).Q
-    projection = (basis.T @ matrix).double()
+        basis = torch.linalg.qr((matrix @ (basis.T.to(matrix.dtype) @ matrix).T).float()).Q
+    projection = (basis.T.to(matrix.dtype) @ matrix).double()
     energies, rotation = torch.linalg.eigh(projection @ projection.T)
     singular_values = energies.flip(0)[:rank].clamp_min(0).sqrt()
     right_vectors = torch.nn.functional.normalize(rotation.flip(1)[:, :rank].T @ projection, dim=1)

@@ -21,7 +21,7 @@ class PhoneRuntime:
         self.spec = bundle.inspect_model(model_name)
         self.compute = compute or ComputeSettings()
         self.model = PhoneModel(self.spec, self.compute)
-        self.codec = bundle.create_codec(self.spec)
+        self.codec = bundle.create_codec(self.spec, self.compute)
         self.ssl_context = create_client_context(bundle.authority_pem)
         self._tokenizer = load_tokenizer(self.spec)
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError, ModelError
 from splittune.files import replace_file
@@ -73,11 +74,11 @@ class PhoneBundle:
             )
         return spec
 
-    def create_codec(self, spec: "ModelSpec") -> "Codec":
+    def create_codec(self, spec: "ModelSpec", compute: ComputeSettings | None = None) -> "Codec":
         from splittune.codec.factory import create_codec
 
         settings = self.manifest.settings
-        return create_codec(settings.codec, spec, self.profile, settings.training)
+        return create_codec(settings.codec, spec, self.profile, settings.training, compute)
 
 
 def write_phone_bundle(bundle: PhoneBundle, directory: Path) -> None:

@@ -131,7 +131,7 @@ class Shard:
             attempts=AttemptTable(admission, keyframes),
             resources=ComputeResources(
                 model=ShardModel(spec, options.compute),
-                codec=bundle.create_codec(spec),
+                codec=bundle.create_codec(spec, options.compute),
                 phone_value_count=spec.phone_layout.value_count,
                 free_graph_bytes=settings.graph_budget_bytes,
             ),

@@ -7,6 +7,7 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from splittune.codec.calibrated.products import FLOAT32_BACKEND, PLAIN_BACKEND
 from splittune.codec.calibrated.profile import parse_profile
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.error_bound import compute_sample_errors
@@ -17,6 +18,7 @@ from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
 from splittune.errors import FrameError, ReferenceMismatchError
 from splittune.model.adapters import initialize_adapters
+from splittune.model.backend import select_backend
 from splittune.model.batch import BatchLayout, build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.references.chain import extend_reference
@@ -24,6 +26,7 @@ from tests.tiny_models import create_random_samples
 
 ACTIVATION, HIDDEN, HEAD_GRADIENT, CUT_GRADIENT = TensorKind
 BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))
+BFLOAT16_BACKEND = select_backend(ComputeSettings(precision="bfloat16"))
 
 
 class Visits:
@@ -32,9 +35,11 @@ class Visits:
     epoch_index = 0
     epoch_count = 1
 
-    def __init__(self, profile, layout, error_bound=0.2, predicts_head_gradient=True, **targets):
+    def __init__(
+        self, profile, layout, error_bound=0.2, predicts_head_gradient=True, backend=PLAIN_BACKEND, **targets
+    ):
         self.profile = dataclasses.replace(
-            parse_profile(profile, 64), predicts_head_gradient=predicts_head_gradient
+            parse_profile(profile, 64, backend), predicts_head_gradient=predicts_head_gradient
         )
         self.settings = CodecSettings(
             name="calibrated", error_bound=error_bound, calibrated=CalibratedSettings(**targets)
@@ -107,9 +112,10 @@ def draw_normal(seed, *shape):
     scale=st.sampled_from([0, 1e-42, 1e-20, 1e-4, 1, 1, 1, 1e4, 1e25, 1e33]),
     changes=st.lists(st.sampled_from(["none", "low_rank", "dense", "outlier", "zero", "shrink"]), max_size=4),
     seed=st.integers(0, 1000),
+    backend=st.sampled_from([PLAIN_BACKEND, FLOAT32_BACKEND, BFLOAT16_BACKEND]),
 )
-def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, changes, seed):
-    visits = Visits(profile, BatchLayout(tuple(row_counts)), error_bound)
+def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, changes, seed, backend):
+    visits = Visits(profile, BatchLayout(tuple(row_counts)), error_bound, backend=backend)
     row_count = visits.layout.row_count
     tensor = draw_normal(seed, row_count, 64)
     visits.visit_tensor(tensor * scale)
@@ -124,6 +130,18 @@ def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, c
         elif change != "none":
             tensor[rows] *= 0 if change == "zero" else 1e-3
         visits.visit_tensor(tensor * scale)
+
+
+@pytest.mark.parametrize("error_bound", [0.001, 0.2])
+def test_cut_activation_decodes_alike_in_both_precisions(profile, activation, error_bound):
+    phone, shard = (
+        Visits(profile, BATCH.layout, error_bound, backend=backend).open_step()
+        for backend in (BFLOAT16_BACKEND, PLAIN_BACKEND)
+    )
+    frame = phone.encode(ACTIVATION, activation)
+    decoded = shard.decode(ACTIVATION, frame)
+    assert compute_sample_errors(phone.decode(ACTIVATION, frame), decoded, BATCH.layout).max() < 5e-6
+    assert compute_sample_errors(decoded, activation, BATCH.layout).max() <= error_bound
 
 
 def test_later_visits_cost_what_changed(profile, activation):
@@ -206,8 +224,9 @@ def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
 
 
 @pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
-def test_gradient_frames_are_unbiased(profile, kind):
-    visits = Visits(profile, BatchLayout((3, 20)))
+@pytest.mark.parametrize("backend", [PLAIN_BACKEND, BFLOAT16_BACKEND])
+def test_gradient_frames_are_unbiased(profile, kind, backend):
+    visits = Visits(profile, BatchLayout((3, 20)), backend=backend)
     gradient, draw_count = 1e-3 * draw_normal(0, 24, 64), 300
     decoded = [
         visits.open_step().decode(kind, visits.open_step().encode(kind, gradient)) for _ in range(draw_count)

@@ -5,8 +5,9 @@ import torch
 
 from splittune.codec.calibrated.matrix_code import encode_matrix
 from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum, Payload
+from splittune.codec.calibrated.row_kernels import compute_row_energies
 from splittune.codec.calibrated.row_rotations import rotate_rows
-from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_mean_energy, compute_row_energies
+from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_mean_energy
 from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
 
 BOUND_MARGIN = 0.995
@@ -39,6 +40,7 @@ class ActivationEncoder:
         random_generator: np.random.Generator,
     ) -> None:
         self._coder = coder
+        self._backend = coder.basis.analysis.backend
         self._tensor = tensor
         self._random_generator = random_generator
         self._target = coder.basis.analyze(tensor)
@@ -46,10 +48,10 @@ class ActivationEncoder:
         self._layers: list[Layer] = []
         self._value_counts = coder.segment_row_counts * coder.shape[1]
 
-        row_energies = compute_row_energies(tensor)
+        row_energies = compute_row_energies(tensor, None)
         self._allowed_errors = (error_bound * BOUND_MARGIN) ** 2 * self._sum_segments(row_energies)
         self._allowed_errors[0] = np.inf
-        largest_energy = max(row_energies[1:].max(), compute_row_energies(coder.basis.means)[1])
+        largest_energy = max(row_energies[1:].max(), compute_row_energies(coder.basis.means, None)[1])
         min_errors = _MIN_RELATIVE_ERROR**2 * largest_energy * coder.segment_row_counts
         self._is_coded = self._allowed_errors > min_errors
 
@@ -65,10 +67,11 @@ class ActivationEncoder:
         """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer."""
         self._sum, self._layers = reference, []
         noise_variances = self._limit_noise(noise_variance)
-        if self._measure_noise_ratio(noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
+        if self._average_coded(self._measure_noise_variances() / noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
-            if self._measure_noise_ratio(noise_variances) > _MIN_DENSE_NOISE_RATIO:
-                remainder_energy = compute_mean_energy(self._target - self._sum.coefficients)
+            variances = self._measure_noise_variances()
+            if self._average_coded(variances / noise_variances) > _MIN_DENSE_NOISE_RATIO:
+                remainder_energy = np.average(variances[1:], weights=self._value_counts[1:])
                 if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * compute_mean_energy(self._target):
                     return None
                 self._add_dense_layer(noise_variances, self._is_coded)
@@ -86,13 +89,12 @@ class ActivationEncoder:
 
     def _measure_noise_variances(self) -> np.ndarray:
         return (
-            self._sum_segments(compute_row_energies(self._target - self._sum.coefficients))
+            self._sum_segments(compute_row_energies(self._target, self._sum.coefficients))
             / self._value_counts
         )
 
-    def _measure_noise_ratio(self, noise_variances: np.ndarray) -> float:
-        ratios = self._measure_noise_variances()[self._is_coded] / noise_variances[self._is_coded]
-        return float(np.average(ratios, weights=self._value_counts[self._is_coded]))
+    def _average_coded(self, segment_values: np.ndarray) -> float:
+        return float(np.average(segment_values[self._is_coded], weights=self._value_counts[self._is_coded]))
 
     def _append_layer(self, layer: Layer) -> None:
         self._layers.append(layer)
@@ -102,8 +104,9 @@ class ActivationEncoder:
         self, noise_variances: np.ndarray, is_covered: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray, bool]:
         """Return the scale levels, the matrix to code, and whether it is in the keyframe's rotated rows."""
-        residual = self._target - self._sum.coefficients
-        levels, matrix = self._coder.scale_rows(residual, noise_variances, is_covered)
+        levels, matrix = self._coder.scale_rows(
+            self._target, noise_variances, is_covered, self._sum.coefficients
+        )
         if self._sum.rotations is None or not is_covered.all():
             return levels, matrix, False
         rotate_rows(matrix, self._sum.rotations, False)
@@ -111,7 +114,9 @@ class ActivationEncoder:
 
     def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray) -> None:
         levels, matrix, is_rotated = self._prepare_residual(noise_variances, is_covered)
-        code = encode_matrix(matrix, self._random_generator, is_unbiased=False, rotates_rows=True)
+        code = encode_matrix(
+            matrix, self._random_generator, is_unbiased=False, rotates_rows=True, backend=self._backend
+        )
         self._append_layer(Layer(is_covered, levels, code, is_rotated))
 
     def _add_low_rank_layer(self, noise_variances: np.ndarray) -> None:
@@ -120,9 +125,11 @@ class ActivationEncoder:
             _SCALAR_STEP_VARIANCE * noise_variances, self._is_coded
         )
         residual = torch.from_numpy(matrix)
-        svd = compute_truncated_svd(residual, min(_MAX_RANK, min(matrix.shape) // 8 + 1))
+        svd = compute_truncated_svd(
+            residual.to(self._backend.matrix_dtype), min(_MAX_RANK, min(matrix.shape) // 8 + 1)
+        )
         energies = svd.singular_values.double().square()
-        bulk_variance = (compute_row_energies(matrix).sum() - float(energies.sum())) / matrix.size
+        bulk_variance = (compute_row_energies(matrix, None).sum() - float(energies.sum())) / matrix.size
         noise_edge = max(bulk_variance, 1 / _SCALAR_STEP_VARIANCE) * np.sqrt(matrix.shape).sum() ** 2
         rank = int((energies > _MIN_COMPONENT_ENERGY_RATIO * noise_edge).sum())
         if rank:
@@ -134,7 +141,7 @@ class ActivationEncoder:
         fraction = 1.0
         while True:
             decoded = self._coder.basis.synthesize(self._sum.coefficients)
-            errors = self._sum_segments(compute_row_energies(decoded - self._tensor))
+            errors = self._sum_segments(compute_row_energies(decoded, self._tensor))
             is_violated = self._is_coded & ~(errors <= self._allowed_errors)
             if not is_violated.any() or len(self._layers) == MAX_LAYER_COUNT:
                 payload = self._coder.build_payload(self._layers, self._tensor, is_violated | ~self._is_coded)

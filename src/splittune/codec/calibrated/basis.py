@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.calibrated.products import FixedProduct
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,10 +17,10 @@ class TensorBasis:
     """How much more an error in the BOS row matters than one in another row, as a ratio of amplitudes."""
     sensitivity: float
     """For an activation: the rise of the loss, in nats a token, per unit of coefficient noise variance."""
-    transposed_axes: np.ndarray
-    """float32 [hidden_size, hidden_size]."""
-    dual_axes: np.ndarray
-    """The inverse of `transposed_axes`. Only the encoder uses it."""
+    synthesis: FixedProduct
+    """The product with `axes`."""
+    analysis: FixedProduct
+    """The product with the inverse of `axes`. Only the encoder uses it."""
     axis_energy: float
     """The squared error of a row, in the model's coordinates, per unit of noise variance in a coefficient."""
 
@@ -28,10 +28,10 @@ class TensorBasis:
         """Return the coefficients of float32 [row_count, hidden_size]."""
         centered = tensor - self.means[1]
         centered[0] = (tensor[0] - self.means[0]) * self.bos_scale
-        return multiply_transposed(centered, self.dual_axes)
+        return self.analysis.multiply_rows(centered)
 
     def synthesize(self, coefficients: np.ndarray) -> np.ndarray:
-        tensor = multiply_transposed(coefficients, self.transposed_axes)
+        tensor = self.synthesis.multiply_rows(coefficients)
         tensor[0] = tensor[0] / self.bos_scale + self.means[0]
         tensor[1:] += self.means[1]
         return tensor

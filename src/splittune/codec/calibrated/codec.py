@@ -1,13 +1,20 @@
 """The `Codec` implementation."""
 
+import dataclasses
+
 import numpy as np
+import torch
 
 from splittune.codec.calibrated.matrix_code import decode_matrix, encode_matrix
 from splittune.codec.calibrated.profile import parse_profile
+from splittune.codec.calibrated.row_kernels import add_scaled_rows, compute_row_energies, divide_rows
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.interface import AdapterCodec, StepContext
 from splittune.config.codec import CodecSettings
-from splittune.model.backend import use_single_thread
+from splittune.model.backend import Backend, use_single_thread
+
+_MIN_BFLOAT16_ERROR_BOUND = 0.05
+"""A bfloat16 product has an error of about 0.003, which under a tighter bound would cost traffic."""
 
 
 class CalibratedCodec:
@@ -20,9 +27,12 @@ class CalibratedCodec:
         profile: bytes,
         epoch_count: int,
         adapters: AdapterCodec,
+        backend: Backend,
     ) -> None:
         self._settings = settings
-        self._profile = parse_profile(profile, hidden_size)
+        if settings.error_bound < _MIN_BFLOAT16_ERROR_BOUND:
+            backend = dataclasses.replace(backend, matrix_dtype=torch.float32)
+        self._profile = parse_profile(profile, hidden_size, backend)
         self._epoch_count = epoch_count
         self.adapters = adapters
         _compile_kernels()
@@ -36,4 +46,8 @@ def _compile_kernels() -> None:
     """Load every numba kernel now, so that forked phones share the machine code."""
     random_generator = np.random.default_rng(0)
     matrix = 4 * random_generator.standard_normal((4, 16), np.float32)
+    rows, scales = np.arange(4), np.ones(4, np.float32)
+    for subtrahend in (None, matrix):
+        compute_row_energies(matrix, subtrahend)
+        add_scaled_rows(matrix, rows, divide_rows(matrix, subtrahend, rows, scales, 1.0)[0], scales)
     decode_matrix(encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True))

@@ -27,7 +27,7 @@ def _rank_classes(classes: np.ndarray) -> np.ndarray:
 
 @numba.njit(cache=True, nogil=True)
 def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
-    """A column's rows of one key are contiguous in the sorted order. Return their starts, [row key, column]."""
+    """A column's rows of one key are contiguous once sorted. Return their starts, [row key, column]."""
     positions = np.zeros(len(row_counts) + column_keys.max() + 1, np.int64)
     for column_key in column_keys:
         for row_key, row_count in enumerate(row_counts):

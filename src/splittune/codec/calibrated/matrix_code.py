@@ -19,6 +19,13 @@ from splittune.codec.calibrated.block_quantizer import (
     write_blocks,
 )
 from splittune.codec.calibrated.entry_order import restore_entries, sort_entries
+from splittune.codec.calibrated.products import PLAIN_BACKEND
+from splittune.codec.calibrated.row_kernels import (
+    compute_column_variances,
+    compute_row_energies,
+    compute_weighted_column_energies,
+    compute_weighted_row_energies,
+)
 from splittune.codec.calibrated.row_rotations import (
     read_rotations,
     rotate_rows,
@@ -27,6 +34,7 @@ from splittune.codec.calibrated.row_rotations import (
 )
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.errors import FrameError
+from splittune.model.backend import Backend
 
 MAX_MAGNITUDE = 2.0**24
 """Larger entries exceed the precision of float32 at a noise variance of 1."""
@@ -47,16 +55,22 @@ class MatrixCode:
 
 
 def encode_matrix(
-    matrix: np.ndarray, random_generator: np.random.Generator, *, is_unbiased: bool, rotates_rows: bool
+    matrix: np.ndarray,
+    random_generator: np.random.Generator,
+    *,
+    is_unbiased: bool,
+    rotates_rows: bool,
+    backend: Backend = PLAIN_BACKEND,
 ) -> MatrixCode:
     """Encode a float32 matrix whose entries are below `MAX_MAGNITUDE`. `matrix` is overwritten."""
-    rotations = select_rotations(matrix, 1.0) if rotates_rows else np.zeros((0, 3), np.int32)
+    rotations = select_rotations(matrix, 1.0, backend) if rotates_rows else np.zeros((0, 3), np.int32)
     rotate_rows(matrix, rotations, False)
     row_classes, column_classes = _classify_variances(matrix)
     block_count, block_size = _select_block_shape(matrix.size)
-    blocks = np.zeros((block_count, block_size), np.float32)
+    blocks = np.empty((block_count, block_size), np.float32)
+    blocks[-1] = 0
     sort_entries(matrix, row_classes, column_classes, blocks.ravel())
-    variances = np.einsum("ij,ij->i", blocks, blocks).astype(np.float64) / block_size
+    variances = compute_row_energies(blocks, None) / block_size
     rates = compute_ideal_rates(variances, matrix.size / blocks.size, is_unbiased)
     bit_counts = rates * block_size / QUANTIZER_EFFICIENCY
     if is_unbiased:
@@ -96,11 +110,11 @@ def _select_block_shape(value_count: int) -> tuple[int, int]:
 
 
 def _classify_variances(matrix: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    energies = np.square(matrix)
-    floor = np.float32(0.02 * min(float(energies.mean()), 1.0) + 1e-20)
-    row_factors = np.einsum("ij,j->i", energies, 1 / (energies.mean(axis=0) + floor)) + np.float32(1e-20)
+    variances = compute_column_variances(matrix)
+    floor = np.float32(0.02 * min(float(variances.mean()), 1.0) + 1e-20)
+    row_factors = compute_weighted_row_energies(matrix, 1 / (variances + floor)) + np.float32(1e-20)
     row_weights = 1 / (row_factors + np.float32(0.1) * row_factors.mean())
-    column_factors = np.einsum("ij,i->j", energies, row_weights) + np.float32(1e-20)
+    column_factors = compute_weighted_column_energies(matrix, row_weights) + np.float32(1e-20)
     row_classes, column_classes = (
         np.clip(np.rint(_CLASSES_PER_OCTAVE * (logs - np.median(logs))), -_MAX_CLASS, _MAX_CLASS)
         for logs in (np.log2(row_factors), np.log2(column_factors))

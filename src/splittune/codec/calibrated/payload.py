@@ -6,6 +6,7 @@ The rows of a batch form segments: segment 0 is the BOS row, and segment `i + 1`
 from dataclasses import dataclass, field
 
 import numpy as np
+import torch
 
 from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE, expand_levels
 from splittune.codec.calibrated.matrix_code import (
@@ -14,6 +15,7 @@ from splittune.codec.calibrated.matrix_code import (
     read_matrix_code,
     write_matrix_code,
 )
+from splittune.codec.calibrated.row_kernels import add_scaled_rows
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
@@ -62,23 +64,29 @@ class LayerSum:
 
     def add(self, layer: Layer) -> None:
         code, covers_all = layer.code, layer.is_covered.all()
-        matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.multiply().numpy()
+        # Rotations and scales act on rows, so the left factor can stand in for a low-rank matrix.
+        matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.left.astype(np.float32, "C")
         if layer.reuses_rotations:
             if self.rotations is None or not covers_all:
                 raise FrameError("a layer reuses row rotations, but none apply to its rows")
             rotate_rows(matrix, self.rotations, True)
-        if self.rotations is None and covers_all and isinstance(code, MatrixCode):
-            self.rotations = code.rotations
-        matrix *= expand_row_scales(layer.scale_levels, self._segment_row_counts[layer.is_covered])
-        if covers_all:
-            self.coefficients += matrix
+        rows, scales = expand_row_scales(layer.is_covered, layer.scale_levels, self._segment_row_counts)
+        if isinstance(code, MatrixCode):
+            add_scaled_rows(self.coefficients, rows, matrix, scales)
+            if self.rotations is None and covers_all:
+                self.rotations = code.rotations
         else:
-            self.coefficients[np.repeat(layer.is_covered, self._segment_row_counts)] += matrix
+            left = torch.zeros(len(self.coefficients), code.rank)
+            add_scaled_rows(left.numpy(), rows, matrix, scales)
+            torch.from_numpy(self.coefficients).addmm_(left, code.scale_right_factor())
 
 
-def expand_row_scales(scale_levels: np.ndarray, row_counts: np.ndarray) -> np.ndarray:
-    """Return float32 [rows, 1]."""
-    return np.repeat(expand_levels(scale_levels), row_counts).astype(np.float32)[:, None]
+def expand_row_scales(
+    is_covered: np.ndarray, scale_levels: np.ndarray, segment_row_counts: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the indexes of the covered segments' rows, and their float32 scales."""
+    scales = np.repeat(expand_levels(scale_levels).astype(np.float32), segment_row_counts[is_covered])
+    return np.flatnonzero(np.repeat(is_covered, segment_row_counts)), scales
 
 
 def serialize_payload(payload: Payload) -> bytes:

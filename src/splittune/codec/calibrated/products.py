@@ -1,14 +1,46 @@
-"""Float32 matrix products."""
+"""The codec's matrix products, on the model's device and kernels. Operands and results are float32 arrays."""
+
+import dataclasses
 
 import numpy as np
 import torch
 
-_MIN_ONEDNN_OPERATION_COUNT = 1 << 24
+from splittune.config.model import ComputeSettings
+from splittune.model.backend import Backend, download_tensor, select_backend
+from splittune.model.linear import FrozenLinear, pad_rows, round_up
+
+PLAIN_BACKEND = Backend(torch.device("cpu"), torch.float32, uses_onednn=False, packs_weights=False)
+"""Compiles no kernel for a new shape, which makes it the fastest for small products."""
+FLOAT32_BACKEND = select_backend(ComputeSettings(precision="float32"))
+_ROW_MULTIPLE = 16
+"""Row counts are rounded up to a multiple of this, because oneDNN compiles a kernel for each shape."""
 
 
-def multiply_transposed(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    """Return `left @ right.T`. On AMD processors oneDNN is 2.4 times as fast as PyTorch's default."""
-    operands = [torch.from_numpy(np.ascontiguousarray(matrix, np.float32)) for matrix in (left, right)]
-    if left.size * len(right) < _MIN_ONEDNN_OPERATION_COUNT or not torch.backends.mkldnn.is_available():
-        return torch.nn.functional.linear(*operands).numpy()
-    return torch.nn.functional.linear(*(operand.to_mkldnn() for operand in operands)).to_dense().numpy()
+class FixedProduct:
+    """Multiplies rows by the transpose of a fixed matrix."""
+
+    def __init__(self, matrix: np.ndarray, backend: Backend) -> None:
+        self.backend = backend
+        self._linear = FrozenLinear(torch.from_numpy(matrix), None, backend)
+
+    def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
+        return _download_rows(self._linear.forward(_upload_rows(rows, self.backend))[: len(rows)])
+
+
+def multiply_transposed(
+    left: np.ndarray, right: np.ndarray, backend: Backend = FLOAT32_BACKEND
+) -> np.ndarray:
+    """Return `left @ right.T`."""
+    weight = _upload_rows(right, backend)
+    linear = FrozenLinear(weight, None, dataclasses.replace(backend, packs_weights=False))
+    product = linear.forward(weight if left is right else _upload_rows(left, backend))
+    return _download_rows(product[: len(left), : len(right)])
+
+
+def _upload_rows(rows: np.ndarray, backend: Backend) -> torch.Tensor:
+    row_count = round_up(len(rows), _ROW_MULTIPLE)
+    return pad_rows(torch.from_numpy(rows), row_count, backend.device, backend.matrix_dtype)
+
+
+def _download_rows(rows: torch.Tensor) -> np.ndarray:
+    return download_tensor(rows.float().contiguous()).numpy()

@@ -2,17 +2,18 @@
 
 import struct
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import torch
 
 from splittune.codec.calibrated.basis import TensorBasis
+from splittune.codec.calibrated.products import FLOAT32_BACKEND, FixedProduct
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.frames import pack_link, unpack_link
 from splittune.codec.interface import TensorKind
 from splittune.errors import FrameError
-from splittune.model.backend import use_single_thread
+from splittune.model.backend import Backend, use_single_thread
 
 PROFILE_FORMAT_VERSION = 1
 _MAGIC = b"STCP"
@@ -68,28 +69,34 @@ def validate_profile(data: bytes, hidden_size: int) -> None:
         raise FrameError("the codec profile does not match its checksum")
 
 
-def parse_profile(data: bytes, hidden_size: int) -> Profile:
+def parse_profile(data: bytes, hidden_size: int, backend: Backend = FLOAT32_BACKEND) -> Profile:
     validate_profile(data, hidden_size)
     sections = unpack_link(data[_HEADER.size :])
     bases = {
-        kind: _parse_basis(sections[2 * kind], sections[2 * kind + 1], hidden_size) for kind in TensorKind
+        kind: _parse_basis(kind, sections[2 * kind], sections[2 * kind + 1], hidden_size, backend)
+        for kind in TensorKind
     }
     return Profile(bases, bool(_HEADER.unpack_from(data)[2] & _PREDICTS_HEAD_GRADIENT))
 
 
 @use_single_thread()
-def _parse_basis(vector_bytes: bytes, stream: bytes, hidden_size: int) -> TensorBasis:
+def _parse_basis(
+    kind: TensorKind, vector_bytes: bytes, stream: bytes, hidden_size: int, backend: Backend
+) -> TensorBasis:
     values = np.frombuffer(vector_bytes, "<f4").astype(np.float32)
     vectors = values[2:].reshape(4, hidden_size)
     reader = SymbolReader(stream)
     symbols = reader.read((hidden_size, hidden_size))
     reader.finish()
     transposed_axes = np.ascontiguousarray((symbols.astype(np.float32) * vectors[2, :, None] * vectors[3]).T)
+    dual_axes = torch.linalg.inv(torch.from_numpy(transposed_axes).double()).float().numpy()
+    # The error bound is checked on the synthesized cut activation, so both sides must agree on it closely.
+    synthesis_dtype = torch.float32 if kind == TensorKind.CUT_ACTIVATION else backend.matrix_dtype
     return TensorBasis(
         means=vectors[:2],
         bos_scale=float(values[0]),
         sensitivity=float(values[1]),
-        transposed_axes=transposed_axes,
+        synthesis=FixedProduct(transposed_axes, replace(backend, matrix_dtype=synthesis_dtype)),
+        analysis=FixedProduct(dual_axes, backend),
         axis_energy=float(np.square(transposed_axes).sum(dtype=np.float64)),
-        dual_axes=torch.linalg.inv(torch.from_numpy(transposed_axes).double()).float().contiguous().numpy(),
     )

@@ -10,8 +10,10 @@ import math
 import numba
 import numpy as np
 
-from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.calibrated.products import PLAIN_BACKEND, multiply_transposed
+from splittune.codec.calibrated.row_kernels import compute_column_variances
 from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.model.backend import Backend
 
 _ANGLE_COUNT = 32
 _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
@@ -21,14 +23,17 @@ _MAX_GROUP_ROW_COUNT = 1536
 _MIN_SAVED_BITS = 24
 
 
-def select_rotations(matrix: np.ndarray, noise_variance: float) -> np.ndarray:
+def select_rotations(
+    matrix: np.ndarray, noise_variance: float, backend: Backend = PLAIN_BACKEND
+) -> np.ndarray:
     """Return int32 [rotation_count, 3]: two row indexes and an angle code, in order of application."""
     # With this weighting, the log-determinant of the Gram matrix's diagonal approximates the rate.
-    weights = 1 / (np.square(matrix).mean(axis=0) + noise_variance)
+    weights = 1 / (compute_column_variances(matrix) + noise_variance)
     min_correlation = 1 - 2.0 ** (-2 * _MIN_SAVED_BITS / matrix.shape[1])
     parts, start = [], 0
     for group in np.array_split(matrix, math.ceil(len(matrix) / _MAX_GROUP_ROW_COUNT)):
-        gram = multiply_transposed(group * weights, group)
+        weighted = group * np.sqrt(weights)
+        gram = multiply_transposed(weighted, weighted, backend)
         energies = gram.diagonal() + np.float32(noise_variance * weights.sum())
         np.fill_diagonal(gram, 0)
         rotations = _search_rotations(gram, energies, min_correlation, _MAX_ROTATIONS_PER_ROW * len(group))

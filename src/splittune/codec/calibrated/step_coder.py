@@ -99,7 +99,7 @@ class CalibratedStepCoder(FramingCoder):
         first_rows = compute_expected_rows(first_hidden)
         relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
         with np.errstate(all="ignore"):
-            noise_variance = relative_noise**2 * compute_mean_energy(coder.basis.analyze(gradient.numpy()))
+            noise_variance = relative_noise**2 * coder.decoded_energy
             self._derived = pack_expected_rows(
                 coder, first_rows, noise_variance, self.context.random_generator
             )

@@ -15,6 +15,7 @@ from splittune.codec.calibrated.payload import (
     expand_row_scales,
     parse_payload,
 )
+from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_rows
 from splittune.codec.error_bound import require_finite
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
 from splittune.model.batch import BatchLayout
@@ -29,7 +30,9 @@ class TensorCoder:
         self.basis = basis
         self.layout = layout
         self.segment_row_counts = count_segment_rows(layout)
-        self.shape = (layout.row_count, len(basis.dual_axes))
+        self.shape = (layout.row_count, basis.means.shape[1])
+        self.decoded_energy = 0.0
+        """`compute_mean_energy` of the coefficients in the last call of `decode`."""
 
     def parse(self, stream: bytes) -> Payload:
         return parse_payload(stream, self.segment_row_counts, self.shape[1])
@@ -42,9 +45,9 @@ class TensorCoder:
         return layer_sum
 
     def decode(self, payloads: list[Payload]) -> torch.Tensor:
-        tensor = self.apply_verbatim_rows(
-            self.basis.synthesize(self.sum_layers(payloads).coefficients), payloads[-1]
-        )
+        coefficients = self.sum_layers(payloads).coefficients
+        self.decoded_energy = compute_mean_energy(coefficients)
+        tensor = self.apply_verbatim_rows(self.basis.synthesize(coefficients), payloads[-1])
         require_finite(tensor, "the decoded tensor")
         return tensor
 
@@ -64,19 +67,22 @@ class TensorCoder:
         return self.build_payload([], tensor, np.ones(len(self.segment_row_counts), bool))
 
     def scale_rows(
-        self, coefficients: np.ndarray, noise_variances: np.ndarray, is_covered: np.ndarray
+        self,
+        coefficients: np.ndarray,
+        noise_variances: np.ndarray,
+        is_covered: np.ndarray,
+        subtrahend: np.ndarray | None = None,
     ) -> tuple[np.ndarray, np.ndarray]:
-        """Return the covered segments' scale levels, and their rows scaled to a noise variance of 1."""
+        """Return the covered segments' scale levels and `coefficients - subtrahend` at noise variance 1."""
         deviations = np.sqrt(noise_variances[is_covered])
         if not (np.isfinite(deviations).all() and deviations.min() > 0):
             raise UnrepresentableError
         scale_levels = round_to_levels(deviations)
         if np.abs(scale_levels).max() > MAX_SCALE_LEVEL:
             raise UnrepresentableError
-        if not is_covered.all():
-            coefficients = coefficients[np.repeat(is_covered, self.segment_row_counts)]
-        matrix = coefficients / expand_row_scales(scale_levels, self.segment_row_counts[is_covered])
-        if not max(matrix.max(), -matrix.min()) < MAX_MAGNITUDE:
+        rows, scales = expand_row_scales(is_covered, scale_levels, self.segment_row_counts)
+        matrix, is_in_range = divide_rows(coefficients, subtrahend, rows, scales, MAX_MAGNITUDE)
+        if not is_in_range:
             raise UnrepresentableError
         return scale_levels, matrix
 
@@ -94,16 +100,17 @@ class TensorCoder:
             return Payload()
         is_covered = np.ones(len(self.segment_row_counts), bool)
         levels, matrix = self.scale_rows(coefficients, np.full(len(is_covered), noise_variance), is_covered)
-        code = encode_matrix(matrix, random_generator, is_unbiased=is_unbiased, rotates_rows=rotates_rows)
+        code = encode_matrix(
+            matrix,
+            random_generator,
+            is_unbiased=is_unbiased,
+            rotates_rows=rotates_rows,
+            backend=self.basis.analysis.backend,
+        )
         return Payload([Layer(is_covered, levels, code)])
 
 
 def compute_mean_energy(coefficients: np.ndarray) -> float:
     """Return the mean square without the BOS row, which in a gradient is a sum over the samples."""
-    row_energies = compute_row_energies(coefficients)
+    row_energies = compute_row_energies(coefficients, None)
     return (row_energies[1:].mean() or row_energies[0]) / coefficients.shape[1]
-
-
-def compute_row_energies(matrix: np.ndarray) -> np.ndarray:
-    """Return float64 [row_count]."""
-    return torch.linalg.vector_norm(torch.from_numpy(matrix), dim=1, dtype=torch.float64).square().numpy()
