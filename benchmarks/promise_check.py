@@ -1,16 +1,21 @@
 """Check the record of a sealed run against docs/guarantees.md, independently of `splittune verify`.
 
-    python -m benchmarks.promise_check --store STORE --histories DIRECTORY --in-flight-tokens N --self-test
+    python -m benchmarks.promise_check --store STORE --histories DIRECTORY --self-test \\
+        --in-flight-tokens N --backlog-tokens N
 
-DIRECTORY holds every phone's history.jsonl and any shards' metrics.jsonl. The run's codec must keep
-references. A check yields (holds, subject) for each comparison, and fails if it yields none.
+DIRECTORY holds every phone's history.jsonl, the shards' metrics.jsonl, the disk_scan*.json files of
+`promise_disk_scan`, and admin.jsonl (see `Record.admin_actions`). The run's codec must keep references, and
+the run must include a pause and a revocation.
+A check yields (holds, subject) for each comparison, and fails if it yields none.
 """
 
 import argparse
+import bisect
 import collections
 import copy
 import hashlib
 import itertools
+import math
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -18,7 +23,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.promise_mutations import MUTATIONS
-from benchmarks.promise_record import Record, Row, read_record
+from benchmarks.promise_record import Limits, Record, Row, read_record
 
 Comparisons = Iterator[tuple[bool, object]]
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
@@ -30,6 +35,10 @@ MAX_HINT_SECONDS = 300
 MAX_WAITING_STEPS = 256
 SKETCH_TOLERANCE = 1e-5
 AUDIT_TOLERANCE = 0.0012
+PROPAGATION_SECONDS = 5.0
+"""The default `store.lease_seconds`: a shard that still grants steps has read the store within this time."""
+REFERENCE_MAGIC_DIGITS = 8
+REFERENCE_NONCE_DIGITS = 24
 
 
 def list_group_ids(row: Row) -> list[str]:
@@ -130,6 +139,26 @@ def check_epochs(record: Record) -> Comparisons:
             yield holds, (phone_id, epoch_index)
 
 
+def check_phone_identity(record: Record) -> Comparisons:
+    """A phone keeps its ID and its batches across restarts and power loss."""
+    first_joins: dict[str, Row] = {}
+    for phone_id, join in record.list_events("join"):
+        first_join = first_joins.setdefault(phone_id, join)
+        yield (
+            all(join[name] == first_join[name] for name in ("phone_id", "batch_count", "sample_count")),
+            join,
+        )
+
+
+def check_finished_phones(record: Record) -> Comparisons:
+    """A phone finishes only once all its steps are saved, or after `run_closed`."""
+    joins, epoch_count = dict(record.list_events("join")), record.manifest["settings"]["training"]["epochs"]
+    step_counts = collections.Counter(update["phone_id"] for update in record.tables["updates"])
+    for phone_id, event in record.list_events("exit"):
+        if event["is_finished"] and not record.has_refusal(phone_id, "run_closed"):
+            yield step_counts[phone_id] == epoch_count * joins[phone_id]["batch_count"], phone_id
+
+
 def check_version_order(record: Record) -> Comparisons:
     highest: dict[str, int] = collections.defaultdict(int)
     for phone_id, event in record.list_events("join", "grant"):
@@ -197,7 +226,11 @@ def check_audits(record: Record) -> Comparisons:
 
 
 def check_refusals(record: Record) -> Comparisons:
+    revocation_times = {row["target"]: row["start_time"] for row in record.list_admin_actions("revoke-phone")}
     for phone_id, event in record.list_events("refusal"):
+        if event["code"] == "unauthorized":
+            yield event["time"] > revocation_times.get(phone_id, math.inf), (phone_id, event)
+            continue
         has_hint = event["code"] in HINTED_CODES and 0 < event["retry_after_seconds"] <= MAX_HINT_SECONDS
         precedes_upload = event["code"] not in LOAD_CODES or event["request"] not in ("forward", "backward")
         yield (has_hint and precedes_upload) or event["code"] in OTHER_EXPECTED_CODES, (phone_id, event)
@@ -207,7 +240,7 @@ def check_shard_limits(record: Record) -> Comparisons:
     for sample in record.list_samples():
         holds = sample["waiting_steps"] <= MAX_WAITING_STEPS
         holds &= sample["active_phones"] <= record.manifest["settings"]["training"]["active_phone_limit"]
-        holds &= sample["in_flight_tokens"] <= record.in_flight_token_limit
+        holds &= sample["in_flight_tokens"] <= record.limits.in_flight_tokens
         yield holds, {name: sample[name] for name in ("time", "waiting_steps", "in_flight_tokens")}
 
 
@@ -220,15 +253,90 @@ def check_fleet_in_flight(record: Record) -> Comparisons:
     for time, change in sorted(changes):
         token_count += change
         if change > 0:
-            yield token_count <= record.in_flight_token_limit, (time, token_count)
+            yield token_count <= record.limits.in_flight_tokens, (time, token_count)
 
 
 def check_shard_memory(record: Record) -> Comparisons:
     for sample in record.list_samples():
         yield (
-            sample["resident_bytes"] <= record.resident_byte_limit,
+            sample["resident_bytes"] <= record.limits.resident_bytes,
             (sample["time"], sample["resident_bytes"]),
         )
+
+
+def check_backlog(record: Record) -> Comparisons:
+    """A grant's backlog is the tokens acknowledged `PROPAGATION_SECONDS` earlier, minus those in rounds."""
+    token_counts = {
+        (row["phone_id"], row["step_index"]): row["token_count"] for row in record.tables["updates"]
+    }
+    receipts = sorted(
+        (event["time"], token_counts.pop((phone_id, event["step_index"]), 0))
+        for phone_id, event in record.list_events("receipt")
+    )
+    acknowledged_totals = [0, *itertools.accumulate(token_count for _, token_count in receipts)]
+    rounds = record.tables["rounds"]
+    for _, grant in record.list_events("grant"):
+        receipt_count = bisect.bisect(receipts, (grant["time"] - PROPAGATION_SECONDS, 0))
+        round_count = bisect.bisect(rounds, grant["time"], key=lambda row: row["committed_at"])
+        backlog = acknowledged_totals[receipt_count] - rounds[round_count - 1]["total_token_count"]
+        yield backlog <= record.limits.backlog_tokens, (grant["time"], backlog)
+
+
+def check_pause(record: Record) -> Comparisons:
+    grant_times = [grant["time"] for _, grant in record.list_events("grant")]
+    for pause, resume in zip(
+        record.list_admin_actions("pause"), record.list_admin_actions("resume"), strict=True
+    ):
+        start_time, end_time = pause["time"] + PROPAGATION_SECONDS, resume["start_time"]
+        yield start_time < end_time < max(grant_times), "the pause is too short, or training did not resume"
+        violations = [time for time in grant_times if start_time < time < end_time]
+        yield not violations, violations
+
+
+def check_revocation(record: Record) -> Comparisons:
+    for action in record.list_admin_actions("revoke-phone"):
+        yield record.has_refusal(action["target"], "unauthorized"), action
+        for event in record.histories[action["target"]]:
+            if event["event"] in ("join", "grant"):
+                yield event["time"] < action["time"] + PROPAGATION_SECONDS, event
+
+
+def check_reference_deletion(record: Record) -> Comparisons:
+    deletion_times = {row["target"]: row["time"] for row in record.list_admin_actions("revoke-phone")}
+    for phone_id, event in record.list_events("exit"):
+        if event["is_finished"]:
+            deletion_times.setdefault(phone_id, event["time"])
+    for scan in record.disk_scans:
+        phone_ids = {file["phone_id"] for file in scan["files"] if "phone_id" in file}
+        if phone_ids and not scan["holds_phones"]:
+            for phone_id, time in deletion_times.items():
+                if time + PROPAGATION_SECONDS < scan["time"]:
+                    yield phone_id not in phone_ids, (phone_id, scan["time"])
+
+
+def check_reference_encryption(record: Record) -> Comparisons:
+    """Nonces are unique, and no byte of a ciphertext's start has one value in most files, as a header would.
+
+    A file that a power loss left empty or zeroed is skipped.
+    """
+    prefixes = [file["prefix"][REFERENCE_MAGIC_DIGITS:] for file in record.list_shard_references()]
+    prefixes = sorted({prefix for prefix in prefixes if prefix.strip("0")})
+    yield len({prefix[:REFERENCE_NONCE_DIGITS] for prefix in prefixes}) == len(prefixes) > 0, "nonces"
+    for offset, values in enumerate(zip(*map(bytes.fromhex, prefixes), strict=True)):
+        yield 2 * max(collections.Counter(values).values()) < len(values), offset
+
+
+def check_text_privacy(record: Record) -> Comparisons:
+    yield any(file["has_message"] for file in record.list_files(of_phones=True)), "no phone has the message"
+    yield bool(record.list_files(of_phones=False)), "no server was scanned"
+    for file in record.list_files(of_phones=False):
+        yield not file["has_message"], file["path"]
+
+
+def check_log_secrets(record: Record) -> Comparisons:
+    for file in record.list_files(of_phones=False) + record.list_files(of_phones=True):
+        if "has_secret" in file:
+            yield not (file["has_secret"] or file["has_message"]), file["path"]
 
 
 CHECKS: dict[str, Callable[[Record], Comparisons]] = {
@@ -247,12 +355,14 @@ def main() -> int:
     parser.add_argument("--store", required=True, help="PostgreSQL URL, or path of an SQLite file")
     parser.add_argument("--histories", type=Path, required=True)
     parser.add_argument("--in-flight-tokens", type=int, required=True, help="the run's fleet-wide limit")
+    parser.add_argument(
+        "--backlog-tokens", type=int, required=True, help="limit on tokens that await a round"
+    )
     parser.add_argument("--resident-bytes", type=int, default=2**30, help="limit on a shard's memory")
     parser.add_argument("--self-test", action="store_true", help="plant a violation of each check in a copy")
     arguments = parser.parse_args()
-    record = read_record(
-        arguments.store, arguments.histories, arguments.in_flight_tokens, arguments.resident_bytes
-    )
+    limits = Limits(arguments.in_flight_tokens, arguments.backlog_tokens, arguments.resident_bytes)
+    record = read_record(arguments.store, arguments.histories, limits)
     print(f"{len(record.histories)} histories, {len(record.metrics)} metrics files")
     has_failed = False
     for name in CHECKS:

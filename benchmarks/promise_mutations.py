@@ -55,6 +55,46 @@ def exceed_error_bound(record: Record, row: Row, name: str) -> None:
     row[name] = 1.01 * record.manifest["settings"]["codec"]["error_bound"]
 
 
+def delay_rounds(record: Record) -> None:
+    for row in record.tables["rounds"][1:]:
+        row["committed_at"] += 60
+
+
+def grant_during_pause(record: Record) -> None:
+    get_last_event(record, "grant")["time"] = record.list_admin_actions("resume")[0]["start_time"] - 0.1
+
+
+def grant_after_revocation(record: Record) -> None:
+    action = record.list_admin_actions("revoke-phone")[0]
+    record.histories[action["target"]].append({"event": "grant", "time": action["time"] + 6})
+
+
+def keep_revoked_reference(record: Record) -> None:
+    for scan in record.disk_scans:
+        scan["files"].append({"phone_id": record.list_admin_actions("revoke-phone")[0]["target"]})
+
+
+def add_plaintext_header(record: Record) -> None:
+    for file in record.list_shard_references():
+        if file["prefix"].strip("0"):
+            file["prefix"] = file["prefix"][:32] + "93" + file["prefix"][34:]
+
+
+def delete_finished_phone_update(record: Record) -> None:
+    phone_id = next(
+        phone_id
+        for phone_id, event in record.list_events("exit")
+        if event["is_finished"] and not record.has_refusal(phone_id, "run_closed")
+    )
+    record.tables["updates"].remove(
+        next(row for row in record.tables["updates"] if row["phone_id"] == phone_id)
+    )
+
+
+def log_secret(record: Record) -> None:
+    next(file for file in record.list_files(of_phones=False) if "has_secret" in file)["has_secret"] = True
+
+
 MUTATIONS: dict[str, Callable[[Record], None]] = {
     "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
     "receipts_saved": delete_acknowledged_update,
@@ -64,6 +104,10 @@ MUTATIONS: dict[str, Callable[[Record], None]] = {
     "round_counts": delete_acknowledged_update,
     "round_sketches": zero_update_sketch,
     "epochs": replace_batch_id,
+    "phone_identity": lambda record: record.histories[record.tables["updates"][0]["phone_id"]].append(
+        get_last_event(record, "join") | {"phone_id": "00"}
+    ),
+    "finished_phones": delete_finished_phone_update,
     "version_order": repeat_first_join,
     "shard_version_order": lambda record: get_last_sample(record).update(version=1),
     "version_digests": lambda record: get_last_event(record, "grant").update(version_digest="00"),
@@ -80,6 +124,13 @@ MUTATIONS: dict[str, Callable[[Record], None]] = {
     "shard_limits": lambda record: get_last_sample(record).update(waiting_steps=257),
     "fleet_in_flight": admit_all_steps_at_once,
     "shard_memory": lambda record: get_last_sample(record).update(
-        resident_bytes=record.resident_byte_limit + 1
+        resident_bytes=record.limits.resident_bytes + 1
     ),
+    "backlog": delay_rounds,
+    "pause": grant_during_pause,
+    "revocation": grant_after_revocation,
+    "reference_deletion": keep_revoked_reference,
+    "reference_encryption": add_plaintext_header,
+    "text_privacy": lambda record: record.list_files(of_phones=False)[0].update(has_message=True),
+    "log_secrets": log_secret,
 }

@@ -14,6 +14,13 @@ TABLE_NAMES = ("runs", "updates", "unclaimed_groups", "rounds", "versions", "opt
 
 
 @dataclass
+class Limits:
+    in_flight_tokens: int
+    backlog_tokens: int
+    resident_bytes: int
+
+
+@dataclass
 class Record:
     """Binary columns are hexadecimal strings, as in the histories."""
 
@@ -23,8 +30,10 @@ class Record:
     """Events by phone ID."""
     metrics: dict[str, list[Row]]
     """Samples by the path of a shard's file."""
-    in_flight_token_limit: int
-    resident_byte_limit: int
+    admin_actions: list[Row]
+    """Each has `action`, `target`, and the `start_time` and end `time` of its `splittune admin` command."""
+    disk_scans: list[Row]
+    limits: Limits
 
     def list_events(self, *names: str) -> list[tuple[str, Row]]:
         return [
@@ -33,6 +42,9 @@ class Record:
             for event in events
             if event["event"] in names
         ]
+
+    def has_refusal(self, phone_id: str, code: str) -> bool:
+        return any(event.get("code") == code for event in self.histories[phone_id])
 
     def index_attempts(self, name: str) -> dict[tuple[str, str], Row]:
         return {(phone_id, event["attempt_id"]): event for phone_id, event in self.list_events(name)}
@@ -48,6 +60,17 @@ class Record:
 
     def list_samples(self) -> list[Row]:
         return [sample for samples in self.metrics.values() for sample in samples]
+
+    def list_admin_actions(self, *names: str) -> list[Row]:
+        return [action for action in self.admin_actions if action["action"] in names]
+
+    def list_files(self, *, of_phones: bool) -> list[Row]:
+        return [
+            file for scan in self.disk_scans if scan["holds_phones"] == of_phones for file in scan["files"]
+        ]
+
+    def list_shard_references(self) -> list[Row]:
+        return [file for file in self.list_files(of_phones=False) if "prefix" in file]
 
 
 def read_json_lines(path: Path) -> list[Row]:
@@ -82,7 +105,7 @@ def read_tables(store: str) -> dict[str, list[Row]]:
     return tables
 
 
-def read_record(store: str, directory: Path, in_flight_token_limit: int, resident_byte_limit: int) -> Record:
+def read_record(store: str, directory: Path, limits: Limits) -> Record:
     tables = read_tables(store)
     if len(tables["runs"]) != 1:
         raise SystemExit(f"the store holds {len(tables['runs'])} runs; expected 1")
@@ -96,6 +119,7 @@ def read_record(store: str, directory: Path, in_flight_token_limit: int, residen
         tables=tables,
         histories=histories,
         metrics={str(path): read_json_lines(path) for path in sorted(directory.rglob("metrics.jsonl"))},
-        in_flight_token_limit=in_flight_token_limit,
-        resident_byte_limit=resident_byte_limit,
+        admin_actions=[row for path in directory.rglob("admin.jsonl") for row in read_json_lines(path)],
+        disk_scans=[json.loads(path.read_bytes()) for path in sorted(directory.rglob("disk_scan*.json"))],
+        limits=limits,
     )
