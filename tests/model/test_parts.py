@@ -131,16 +131,20 @@ def measure_live_tensor_bytes():
 @pytest.mark.parametrize("family", FAMILIES)
 def test_pass_holds_at_most_its_estimate(tmp_path, family, precision):
     compute = ComputeSettings(precision=precision)
-    _, shard, weights = build_parts(family, tmp_path, compute, hidden_size=WIDE_HIDDEN_SIZE)
-    adapters = weights[shard.spec.phone_layout.value_count :]
+    phone, shard, weights = build_parts(family, tmp_path, compute, hidden_size=WIDE_HIDDEN_SIZE)
+    phone_adapters, adapters = weights.tensor_split([shard.spec.phone_layout.value_count])
     for row_counts in [(127,) * 8, (3, 11, 40, 9, 8) * 14]:
-        layout = build_token_batch(create_random_samples(row_counts)).layout
+        batch = build_token_batch(create_random_samples(row_counts))
+        layout = batch.layout
         cut_activation = torch.ones(layout.row_count, WIDE_HIDDEN_SIZE)
         gc.collect()
         initial_bytes = measure_live_tensor_bytes()
         shard_pass = shard.forward(cut_activation, layout, adapters)
         assert 0.7 < (measure_live_tensor_bytes() - initial_bytes) / shard.estimate_pass_bytes(layout) <= 1
         del shard_pass
+        phone_pass = phone.forward(batch, phone_adapters)
+        assert 0.7 < (measure_live_tensor_bytes() - initial_bytes) / phone.estimate_pass_bytes(layout) <= 1
+        del phone_pass
 
 
 @pytest.mark.parametrize("family", FAMILIES)

@@ -5,13 +5,14 @@ from collections.abc import Callable
 import torch
 
 from splittune.model.attention import LoraAttention, order_projection_outputs
-from splittune.model.attention_plan import AttentionPlan
+from splittune.model.attention_plan import AttentionPlan, count_padded_rows, pack_samples
 from splittune.model.backend import Backend, upload_tensor
+from splittune.model.batch import BatchLayout
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.layers import FrozenMlp, FrozenNorm
 from splittune.model.spec import AdapterLayout, ModelSpec
 
-_BlockBackward = Callable[[torch.Tensor, torch.Tensor, bool], None]
+_BlockBackward = Callable[[torch.Tensor, torch.Tensor], None]
 StackBackward = Callable[[torch.Tensor], torch.Tensor]
 
 
@@ -62,17 +63,22 @@ class _Block:
         self._mlp = FrozenMlp(checkpoint, prefix, backend)
 
     def forward(
-        self, hidden: torch.Tensor, plan: AttentionPlan, lora: torch.Tensor
+        self, hidden: torch.Tensor, plan: AttentionPlan, lora: torch.Tensor, propagates: bool
     ) -> tuple[torch.Tensor, _BlockBackward]:
-        """The returned function turns the output's gradient into the input's in place, if asked to."""
+        """The returned function turns the output's gradient into the input's in place, if `propagates`."""
         dtype, is_parallel = self._dtype, self._has_parallel_residual
         normalized, backpropagate_attention_norm = self._attention_norm.forward(hidden)
         change, backpropagate_attention = self.attention.forward(normalized, plan, lora)
         attended = change.float().add_(hidden)
         normalized, backpropagate_mlp_norm = self._mlp_norm.forward(hidden if is_parallel else attended)
         change, backpropagate_mlp = self._mlp.forward(normalized.to(dtype))
+        if not propagates:
+            # `backward` will not call these, and would keep their tensors alive.
+            del backpropagate_attention_norm
+            if is_parallel:
+                del backpropagate_mlp_norm, backpropagate_mlp
 
-        def backward(gradient: torch.Tensor, lora_gradient: torch.Tensor, propagates: bool) -> None:
+        def backward(gradient: torch.Tensor, lora_gradient: torch.Tensor) -> None:
             # The attention of a parallel block needs the gradient from before the MLP's is added.
             branch_gradient = gradient.to(self.attention.dtype, copy=True) if is_parallel else gradient
             if propagates or not is_parallel:
@@ -98,7 +104,32 @@ class BlockStack:
         self._blocks = [_Block(checkpoint, index, backend) for index in block_indices]
         self._adapters = StackedAdapters(spec, layout, backend)
         self._has_frozen_input = block_indices.start == 0
-        self.max_operand_bytes = max(block.attention.dtype.itemsize for block in self._blocks)
+        self._spec = spec
+
+    def estimate_pass_bytes(self, layout: BatchLayout) -> int:
+        """Return an upper estimate of the memory that a pass holds between forward and backward."""
+        architecture, hidden_size = self._spec.architecture, self._spec.hidden_size
+        _, bin_count, bin_width = pack_samples(layout)
+        row_count, slot_count = count_padded_rows(layout, architecture), bin_count * bin_width
+        projection_size = sum(architecture.attention_input_sizes)
+        lora_size = self._spec.settings.lora_rank * len(architecture.names.lora_targets)
+        mlp_size = architecture.intermediate_size * (2 * len(architecture.names.mlp_inputs) - 1)
+        operand_count = (
+            row_count * (hidden_size + mlp_size + lora_size)
+            + slot_count * (projection_size + architecture.head_count * bin_width)
+            + 3 * lora_size * (hidden_size + projection_size)
+        )
+        norm_input_count = 1 if architecture.has_parallel_residual else 2
+        operand_bytes = max(block.attention.dtype.itemsize for block in self._blocks)
+        block_bytes = operand_bytes * operand_count
+        block_bytes += 4 * row_count * (norm_input_count * hidden_size + 4)
+        plan_bytes = slot_count * (4 * (bin_width + architecture.rotary_size) + 64 * architecture.head_count)
+        pass_bytes = len(self._blocks) * block_bytes + plan_bytes + 12 * row_count * hidden_size
+        if self._has_frozen_input:
+            # No final norm follows. The first block keeps no input, and a parallel one no MLP state.
+            pass_bytes -= 8 * row_count * hidden_size
+            pass_bytes -= architecture.has_parallel_residual * operand_bytes * row_count * mlp_size
+        return pass_bytes
 
     def forward(
         self, hidden: torch.Tensor, plan: AttentionPlan, adapters: torch.Tensor, keeps_state: bool
@@ -110,7 +141,8 @@ class BlockStack:
         stacked = self._adapters.stack_values(adapters)
         block_backwards = []
         for block, lora in zip(self._blocks, stacked, strict=True):
-            hidden, block_backward = block.forward(hidden, plan, lora)
+            propagates = block is not self._blocks[0] or not self._has_frozen_input
+            hidden, block_backward = block.forward(hidden, plan, lora, propagates)
             if keeps_state:
                 block_backwards.append(block_backward)
             del block_backward
@@ -118,9 +150,7 @@ class BlockStack:
         def backward(gradient: torch.Tensor) -> torch.Tensor:
             stacked_gradient = torch.empty_like(stacked)
             for index in reversed(range(len(stacked))):
-                block_backwards.pop()(
-                    gradient, stacked_gradient[index], index > 0 or not self._has_frozen_input
-                )
+                block_backwards.pop()(gradient, stacked_gradient[index])
             return self._adapters.flatten_gradient(stacked_gradient)
 
         return hidden, backward

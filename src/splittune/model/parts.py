@@ -4,13 +4,14 @@ Both are stateless and thread-safe, and take and return float32 CPU tensors. A p
 step; its `backward` runs once, on any thread.
 """
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import torch
 
 from splittune.config.model import ComputeSettings
-from splittune.model.attention_plan import AttentionPlan, count_padded_rows, pack_samples, plan_attention
+from splittune.model.attention_plan import AttentionPlan, plan_attention
 from splittune.model.backend import (
     download_tensor,
     flush_denormals,
@@ -28,6 +29,8 @@ from splittune.model.spec import ModelSpec
 
 _MAX_PACKED_PHONE_WEIGHT_BYTES = 256 << 20
 """A phone with a larger download holds its matrices once, and computes about a tenth slower."""
+_MAX_RESIDENT_EMBEDDING_BYTES = 64 << 20
+"""A larger embedding is mapped for each pass. Linux maps up to 2 MB around a row, so soon all of it."""
 _ONE_SHAPE_KERNEL_COUNT = 32
 _ALL_SHAPES_KERNEL_COUNT = 512
 
@@ -60,8 +63,11 @@ class PhoneModel:
         self.backend = select_backend(compute, spec.phone_weight_bytes <= _MAX_PACKED_PHONE_WEIGHT_BYTES)
         checkpoint, names = Checkpoint(spec.directory, spec.architecture), spec.architecture.names
         self.head = OutputHead(checkpoint, self.backend)
-        # The embeddings stay memory-mapped, so only the rows that a phone uses become resident.
-        self._token_embedding = checkpoint.map_tensor(f"{names.token_embedding}.weight")
+        self._map_token_embedding: Callable[[], torch.Tensor] = functools.partial(
+            checkpoint.map_tensor, f"{names.token_embedding}.weight"
+        )
+        if self._map_token_embedding().nbytes <= _MAX_RESIDENT_EMBEDDING_BYTES:
+            self._map_token_embedding = functools.cache(self._map_token_embedding)
         self._position_embedding = (
             checkpoint.map_tensor(f"{names.position_embedding}.weight") if names.position_embedding else None
         )
@@ -88,10 +94,13 @@ class PhoneModel:
         """Return the cut activation, keeping nothing for a backward pass."""
         return self._run_blocks(batch, adapters, keeps_state=False).output
 
+    def estimate_pass_bytes(self, layout: BatchLayout) -> int:
+        return self._blocks.estimate_pass_bytes(layout)
+
     @flush_denormals()
     def _run_blocks(self, batch: TokenBatch, adapters: torch.Tensor, keeps_state: bool) -> PhonePass:
         plan = plan_attention(batch.layout, self.spec.architecture, self.backend.device)
-        embedded = self._token_embedding.index_select(0, batch.input_ids).float()
+        embedded = self._map_token_embedding().index_select(0, batch.input_ids).float()
         if self._position_embedding is not None:
             embedded += self._position_embedding.index_select(0, torch.from_numpy(plan.positions))
         hidden, backpropagate_blocks = self._blocks.forward(
@@ -136,24 +145,7 @@ class ShardModel:
         return self._run_blocks(cut_activation, layout, adapters, keeps_state=False).output
 
     def estimate_pass_bytes(self, layout: BatchLayout) -> int:
-        """Return an upper estimate of the memory that a pass holds between forward and backward."""
-        architecture, hidden_size = self.spec.architecture, self.spec.hidden_size
-        _, bin_count, bin_width = pack_samples(layout)
-        row_count, slot_count = count_padded_rows(layout, architecture), bin_count * bin_width
-        projection_size = sum(architecture.attention_input_sizes)
-        lora_size = self.spec.settings.lora_rank * len(architecture.names.lora_targets)
-        mlp_size = architecture.intermediate_size * (2 * len(architecture.names.mlp_inputs) - 1)
-        operand_count = (
-            row_count * (hidden_size + mlp_size + lora_size)
-            + slot_count * (projection_size + architecture.head_count * bin_width)
-            + 3 * lora_size * (hidden_size + projection_size)
-        )
-        norm_input_count = 1 if architecture.has_parallel_residual else 2
-        block_bytes = self._blocks.max_operand_bytes * operand_count
-        block_bytes += 4 * row_count * (norm_input_count * hidden_size + 4)
-        plan_bytes = slot_count * (4 * (bin_width + architecture.rotary_size) + 64 * architecture.head_count)
-        block_count = self.spec.block_count - self.spec.settings.cut_block
-        return block_count * block_bytes + plan_bytes + 12 * row_count * hidden_size
+        return self._blocks.estimate_pass_bytes(layout)
 
     @flush_denormals()
     def _run_blocks(
