@@ -20,8 +20,10 @@ POLL_SECONDS_PER_SHARD = 0.02
 MIN_POLL_SECONDS = 0.05
 MAX_POLL_SECONDS = 1.0
 MAX_VIEW_AGE_SECONDS = 4.0
-SETTLE_SECONDS = 1.5
-"""After a store outage, the time in which the other shards renew their leases."""
+START_SETTLE_SECONDS = 1.5
+"""The time in which shards that start together take their leases."""
+OUTAGE_SETTLE_SECONDS = 3.0
+"""The same after a store outage, when another shard may be in a 2 s connect timeout on the lost primary."""
 CANONICAL_BUDGET_BYTES = 128 * 2**20
 MAX_CANONICAL_COUNT = 4096
 
@@ -52,6 +54,7 @@ class RunTracker:
         """When the last successful poll began."""
         self._contact_time = math.inf
         """When the current sequence of successful polls began."""
+        self._settle_seconds = START_SETTLE_SECONDS
         self._halt_reason: str | None = None
         self._polled = asyncio.Condition()
         self._poll_requested = asyncio.Event()
@@ -80,7 +83,7 @@ class RunTracker:
             except StoreUnavailableError as error:
                 if self._contact_time < math.inf or not self.has_version:
                     logger.warning("no contact with the store: %s", error)
-                self._contact_time = math.inf
+                self._contact_time, self._settle_seconds = math.inf, OUTAGE_SETTLE_SECONDS
                 await asyncio.sleep(MAX_POLL_SECONDS / 4)
             except LedgerRollbackError as error:
                 with contextlib.suppress(RefusalError):
@@ -146,7 +149,7 @@ class RunTracker:
     def require_settled(self) -> None:
         """Refuse while the list of shards may still lack live ones."""
         self.require_current()
-        if time.monotonic() - self._contact_time < SETTLE_SECONDS:
+        if time.monotonic() - self._contact_time < self._settle_seconds:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE, "the list of shards is not settled")
 
     async def catch_up(self) -> None:
