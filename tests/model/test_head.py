@@ -1,4 +1,5 @@
 import statistics
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -6,6 +7,7 @@ from safetensors.torch import load_file, save_file
 
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.model import head as head_module
+from splittune.model.backend import use_threads
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
@@ -14,10 +16,10 @@ from tests.tiny_models import create_random_samples, create_tiny_model
 
 
 @pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.01)])
-def test_chunked_head_matches_autograd_when_logits_share_a_large_offset(
+def test_tiled_head_matches_autograd_when_logits_share_a_large_offset(
     tmp_path, monkeypatch, precision, tolerance
 ):
-    monkeypatch.setitem(head_module._CHUNK_LOGIT_BYTES, "cpu", 2000)
+    monkeypatch.setitem(head_module._TILE_TOKEN_COUNT, "cpu", 24)
     tensors = load_file(create_tiny_model("gpt_neox", tmp_path) / "model.safetensors")
     weight = tensors["embed_out.weight"] = tensors["embed_out.weight"] - 3
     save_file(tensors, tmp_path / "offset.safetensors")
@@ -43,3 +45,25 @@ def test_chunked_head_matches_autograd_when_logits_share_a_large_offset(
     assert compute_relative_error(head.expect_rows(hidden) + 3, expected_rows + 3) < tolerance
     estimates = [head.estimate_loss_sum(hidden, expected_gradient, batch.layout) for _ in range(50)]
     assert statistics.mean(estimates) == pytest.approx(expected_loss.item(), rel=0.01)
+    entropies = head.compute_prediction(hidden).entropies
+    estimate = head.estimate_loss_sum(hidden, expected_gradient, batch.layout, entropies)
+    assert estimate == pytest.approx(expected_loss.item(), rel=tolerance)
+
+
+@pytest.mark.parametrize("largest_logit", [10, 85, 300])
+def test_expected_rows_are_exact_for_any_logit_range_and_thread_count(tmp_path, monkeypatch, largest_logit):
+    monkeypatch.setitem(head_module._TILE_TOKEN_COUNT, "cpu", 24)
+    weight = load_file(create_tiny_model("gpt_neox", tmp_path) / "model.safetensors")["embed_out.weight"]
+    spec = inspect_model(ModelSettings(name=str(tmp_path)))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    hidden = torch.randn(20, 32, generator=torch.Generator().manual_seed(0))
+    hidden[:10] *= largest_logit / (hidden[:10] @ (weight - weight.mean(0)).T).max()
+
+    with use_threads(1):
+        expected_rows = head.expect_rows(hidden)
+    # A thread of its own keeps the thread pools out of the processes that other tests fork.
+    with ThreadPoolExecutor(1) as executor:
+        parallel_rows = executor.submit(use_threads(3)(head.expect_rows), hidden).result()
+
+    assert compute_relative_error(expected_rows, (hidden @ weight.T).softmax(1) @ weight) < 1e-4
+    assert compute_relative_error(parallel_rows, expected_rows) < 1e-6

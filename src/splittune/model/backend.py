@@ -79,6 +79,15 @@ def flush_denormals() -> Iterator[None]:
         torch.set_flush_denormal(False)
 
 
+def set_thread_count(thread_count: int) -> None:
+    """Set the calling thread's count for good.
+
+    At a thread's first use, PyTorch overwrites its count with the one that any thread set last.
+    """
+    torch.get_num_threads()
+    torch.set_num_threads(thread_count)
+
+
 @contextlib.contextmanager
 def use_threads(thread_count: int) -> Iterator[None]:
     previous_thread_count = torch.get_num_threads()

@@ -2,19 +2,31 @@
 
 import random
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
-from splittune.model.backend import Backend, download_tensor, flush_denormals
+from splittune.model.backend import Backend, download_tensor, flush_denormals, upload_tensor
 from splittune.model.batch import BatchLayout, TokenBatch
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.linear import FrozenLinear, pad_rows, round_up
+from splittune.model.task_pool import map_tasks
 
-_CHUNK_LOGIT_BYTES = {"cpu": 28 << 20, "cuda": 256 << 20}
-"""On the CPU, below the 32 MiB from which glibc maps every allocation anew."""
+_TILE_TOKEN_COUNT = {"cpu": 1088, "cuda": 65536}
+"""On the CPU, a tile's logits stay in a core's cache. The counts are multiples of oneDNN's block of 64."""
+_CHUNK_LOGIT_BYTES = 28 << 20
+"""Below the 32 MiB from which glibc maps every allocation anew."""
+_MAX_UNSHIFTED_LOGIT = 80
+"""float32 and bfloat16 overflow at exp(88.7). The rest of the range is for the weight's entries."""
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
+
+
+class Prediction(NamedTuple):
+    expected_rows: torch.Tensor
+    """`softmax(hidden W^T) W`, [row_count, hidden_size]."""
+    entropies: torch.Tensor
+    """Of each row's softmax, in nats."""
 
 
 class _Projection(torch.autograd.Function):
@@ -31,7 +43,10 @@ class _Projection(torch.autograd.Function):
 
 
 class OutputHead:
-    """Takes and returns float32 CPU tensors. Logits exist for one chunk of rows at a time.
+    """Takes and returns float32 CPU tensors.
+
+    The vocabulary is divided into tiles, each of which is one single-threaded task over all rows. The weight
+    is then read once, and no thread waits for another.
 
     The mean row is subtracted from the weight. Softmax does not change, and the logits lose their common
     offset (about -100 in GPT-2), at which bfloat16 would resolve only steps of 0.5.
@@ -50,79 +65,107 @@ class OutputHead:
             )
         del stored
         self._row_multiple = checkpoint.architecture.row_multiple
-        self._mean_row = mean_row.to(backend.device)
-        chunk_row_count = _CHUNK_LOGIT_BYTES[backend.device.type] // weight[:, 0].nbytes
-        self._max_chunk_row_count = max(1, chunk_row_count // self._row_multiple) * self._row_multiple
-        self._linear = FrozenLinear(weight, None, backend)
+        self._mean_row, self._weight = mean_row.to(backend.device), weight.to(backend.device)
+        tile_size = _TILE_TOKEN_COUNT[backend.device.type]
+        self._tiles = {
+            start: FrozenLinear(self._weight[start : start + tile_size], None, backend)
+            for start in range(0, self._vocabulary_size, tile_size)
+        }
+        """By first token ID."""
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
-        operand = hidden.to(self._backend.device, self._backend.matrix_dtype).contiguous()
-        return _Projection.apply(operand, self._linear)[:, : self._vocabulary_size].to("cpu", torch.float32)
+        operand = hidden.to(self._backend.device).contiguous()
+        # Each tile has its own conversion, so that autograd adds the tiles' gradients in float32.
+        parts = [_Projection.apply(operand.to(self._weight.dtype), tile) for tile in self._tiles.values()]
+        return torch.cat(parts, dim=1)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
     def iterate_row_chunks(self, row_count: int) -> Iterator[slice]:
-        """Yield similarly long ranges of rows whose logits are small enough to hold."""
-        chunk_count = max(1, -(-row_count // self._max_chunk_row_count))
-        chunk_row_count = round_up(max(1, -(-row_count // chunk_count)), self._row_multiple)
-        starts = range(0, row_count, chunk_row_count)
-        return (slice(start, min(start + chunk_row_count, row_count)) for start in starts)
+        """Yield ranges of rows whose logits are small enough to hold."""
+        multiple_count = max(1, _CHUNK_LOGIT_BYTES // (4 * self._vocabulary_size * self._row_multiple))
+        chunk_size = multiple_count * self._row_multiple
+        return (slice(start, min(start + chunk_size, row_count)) for start in range(0, row_count, chunk_size))
 
     @flush_denormals()
+    def compute_prediction(self, hidden: torch.Tensor) -> Prediction:
+        operand, expected_rows, log_normalizers = self._reduce_vocabulary(hidden)
+        entropies = log_normalizers - (expected_rows * operand).sum(1)
+        return Prediction(download_tensor(expected_rows.add_(self._mean_row)), download_tensor(entropies))
+
     def expect_rows(self, hidden: torch.Tensor) -> torch.Tensor:
-        """Return `softmax(hidden W^T) W`, [row_count, hidden_size]."""
-        expected_rows = torch.empty(hidden.shape, device=self._backend.device)
-        for rows in self.iterate_row_chunks(len(hidden)):
-            expected_rows[rows] = self._linear.backward(self._compute_probabilities(hidden[rows]))[
-                : rows.stop - rows.start
-            ]
-        return download_tensor(expected_rows.add_(self._mean_row))
+        return self.compute_prediction(hidden).expected_rows
 
     @flush_denormals()
     def compute_loss_gradient(
         self, final_hidden: torch.Tensor, batch: TokenBatch
     ) -> tuple[float, torch.Tensor]:
         """Return the cross-entropy summed over the batch's tokens, and its gradient at `final_hidden`."""
-        device, sample_count = self._backend.device, batch.layout.sample_count
-        labels = torch.cat([batch.first_labels, batch.labels]).to(device)
-        label_rows = (torch.arange(len(labels), device=device) - sample_count + 1).clamp_(min=0)
-        label_probabilities = torch.empty(len(labels), device=device)
-        gradient = torch.empty(final_hidden.shape, device=device)
-        for rows in self.iterate_row_chunks(len(final_hidden)):
-            probabilities = self._compute_probabilities(final_hidden[rows])
-            tokens = slice(rows.start and rows.start + sample_count - 1, rows.stop + sample_count - 1)
-            cells = (label_rows[tokens] - rows.start, labels[tokens])
-            label_probabilities[tokens] = probabilities[cells]
-            first_row = probabilities[0].float() * sample_count
-            probabilities[cells] -= 1
-            if rows.start == 0:
-                # Row 0 predicts the first token of every sample, and those may repeat.
-                probabilities[0] = first_row - labels[:sample_count].bincount(minlength=len(first_row))
-            gradient[rows] = self._linear.backward(probabilities)[: rows.stop - rows.start]
-            del probabilities
-        losses = -label_probabilities.clamp_(min=torch.finfo(torch.float32).tiny).log_()
+        operand, gradient, log_normalizers = self._reduce_vocabulary(final_hidden)
+        labels = upload_tensor(torch.cat([batch.first_labels, batch.labels]), self._backend.device)
+        label_rows, sample_count = self._weight.index_select(0, labels).float(), batch.layout.sample_count
+        # Row 0 predicts the first token of every sample.
+        label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
+        label_rows = label_rows[sample_count - 1 :]
+        gradient[0] *= sample_count
+        log_normalizers[0] *= sample_count
+        gradient -= label_rows
+        losses = log_normalizers - label_rows.mul_(operand).sum(1)
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
 
-    @flush_denormals()
     def estimate_loss_sum(
-        self, final_hidden: torch.Tensor, head_gradient: torch.Tensor, layout: BatchLayout
+        self,
+        final_hidden: torch.Tensor,
+        head_gradient: torch.Tensor,
+        layout: BatchLayout,
+        entropies: torch.Tensor | None = None,
     ) -> float:
         """Estimate the summed cross-entropy without the labels.
 
         A row's loss is the entropy of its prediction plus the inner product of its hidden state and gradient.
-        The entropy is averaged over a few random rows, because all rows would cost another head product.
+        Without `entropies`, only those of a few random rows are computed.
         """
-        rows = [0, *random.sample(range(1, layout.row_count), min(_ENTROPY_ROW_COUNT, layout.row_count) - 1)]
-        probabilities = self._compute_probabilities(final_hidden[rows])[: len(rows)].float()
-        logarithms = probabilities.clamp(min=torch.finfo(torch.float32).tiny).log_()
-        entropies = -logarithms.mul_(probabilities).sum(1).cpu()
+        if entropies is None:
+            rows = random.sample(range(1, layout.row_count), min(_ENTROPY_ROW_COUNT, layout.row_count) - 1)
+            entropies = self.compute_prediction(final_hidden[[0, *rows]]).entropies
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
         return float(entropy_sum + (final_hidden * head_gradient).sum())
 
-    def _compute_probabilities(self, hidden: torch.Tensor) -> torch.Tensor:
-        """Both dimensions of the result are padded. Padding tokens have probability 0."""
-        backend = self._backend
-        logits = self._linear.forward(
-            pad_rows(hidden, round_up(len(hidden), self._row_multiple), backend.device, backend.matrix_dtype)
-        )
-        logits[:, self._vocabulary_size :] = -torch.inf
-        return torch.softmax(logits, 1, out=logits)
+    def _reduce_vocabulary(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
+        """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
+
+        A row's logits have mean 0, so the sum of their exponentials cannot underflow. It rarely overflows,
+        and only then are the rows' largest logits computed and subtracted.
+        """
+        backend, row_count = self._backend, len(hidden)
+        padded_row_count = round_up(row_count, self._row_multiple)
+        operand = pad_rows(hidden, padded_row_count, backend.device, backend.matrix_dtype)
+        totals, row_sums = self._sum_exponentials(operand, None)
+        log_normalizers = totals.log()
+        if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
+            with map_tasks(lambda tile: tile.forward(operand).amax(1), self._tiles.values()) as tile_maxima:
+                maxima = torch.stack(list(tile_maxima), dim=1).amax(1, keepdim=True)
+            totals, row_sums = self._sum_exponentials(operand, maxima)
+            log_normalizers = totals.log().add_(maxima)
+        return operand[:row_count], row_sums.div_(totals)[:row_count], log_normalizers[:row_count, 0]
+
+    def _sum_exponentials(
+        self, operand: torch.Tensor, shifts: torch.Tensor | None
+    ) -> tuple[torch.Tensor, torch.Tensor]:
+        """Return the row sums of `exp(logits - shifts)`, and its product with the weight.
+
+        Tiles are added in order, so the result does not depend on the number of threads.
+        """
+
+        @flush_denormals()
+        def reduce_tile(first_token_id: int) -> tuple[torch.Tensor, torch.Tensor]:
+            logits = self._tiles[first_token_id].forward(operand)
+            exponentials = (logits if shifts is None else logits.sub_(shifts)).exp_()
+            exponentials[:, self._vocabulary_size - first_token_id :] = 0
+            return exponentials.sum(1, keepdim=True), self._tiles[first_token_id].backward(exponentials)
+
+        with map_tasks(reduce_tile, self._tiles) as results:
+            totals, row_sums = (part.float() for part in next(results))
+            for tile_totals, tile_row_sums in results:
+                totals += tile_totals
+                row_sums += tile_row_sums
+        return totals, row_sums

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-import torch
+from splittune.model.backend import set_thread_count
 
 Result = TypeVar("Result")
 
@@ -41,7 +41,7 @@ class WorkerPool:
             self.pending_token_count -= token_count
 
     def _serve_jobs(self, thread_count: int) -> None:
-        torch.set_num_threads(thread_count)
+        set_thread_count(thread_count)
         while True:
             self._run_next_job()
 

@@ -1,0 +1,37 @@
+"""Runs independent single-threaded tasks on the threads of one step.
+
+OpenMP divides an operation equally and waits for its slowest thread. A task goes to whichever thread is free.
+"""
+
+import contextlib
+import threading
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import torch
+
+from splittune.model.backend import set_thread_count, use_single_thread
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_thread_state = threading.local()
+
+
+@contextlib.contextmanager
+def map_tasks(function: Callable[[Item], Result], items: Collection[Item]) -> Iterator[Iterator[Result]]:
+    """Yield the results in order. Inside the context, the caller's own operations use one thread.
+
+    Like OpenMP's, the pool belongs to the calling thread, has its `torch.get_num_threads()` threads,
+    and does not survive a fork.
+    """
+    thread_count = torch.get_num_threads()
+    if min(thread_count, len(items)) == 1:
+        yield map(function, items)
+        return
+    executors = vars(_thread_state).setdefault("executors", {})
+    if thread_count not in executors:
+        executors[thread_count] = ThreadPoolExecutor(thread_count, "task", set_thread_count, (1,))
+    with use_single_thread():
+        yield executors[thread_count].map(function, items)
