@@ -301,17 +301,27 @@ def check_revocation(record: Record) -> Comparisons:
                 yield event["time"] < action["time"] + PROPAGATION_SECONDS, event
 
 
+def find_final_shard(events: list[Row]) -> str | None:
+    """Return the shard on which a phone finished, or None if it may not have received the `leave` request."""
+    if not events[-1].get("is_finished"):
+        return None
+    event = next(
+        event for event in reversed(events) if event["event"] in ("grant", "join", "failure", "start")
+    )
+    return event.get("shard_id")
+
+
 def check_reference_deletion(record: Record) -> Comparisons:
-    deletion_times = {row["target"]: row["time"] for row in record.list_admin_actions("revoke-phone")}
-    for phone_id, event in record.list_events("exit"):
-        if event["is_finished"]:
-            deletion_times.setdefault(phone_id, event["time"])
-    for scan in record.disk_scans:
-        phone_ids = {file["phone_id"] for file in scan["files"] if "phone_id" in file}
-        if phone_ids and not scan["holds_phones"]:
-            for phone_id, time in deletion_times.items():
-                if time + PROPAGATION_SECONDS < scan["time"]:
-                    yield phone_id not in phone_ids, (phone_id, scan["time"])
+    """Every shard deletes a revoked phone's references. Only its final shard deletes a finished phone's."""
+    for scan in (scan for scan in record.disk_scans if scan["shard_id"]):
+        deletion_times = {row["target"]: row["time"] for row in record.list_admin_actions("revoke-phone")}
+        for phone_id, events in record.histories.items():
+            if find_final_shard(events) == scan["shard_id"] and events[-1]["time"] > scan["shard_start_time"]:
+                deletion_times[phone_id] = events[-1]["time"]
+        phone_ids = {file.get("phone_id") for file in scan["files"]}
+        for phone_id, time in deletion_times.items():
+            if time + PROPAGATION_SECONDS < scan["time"]:
+                yield phone_id not in phone_ids, (phone_id, scan["shard_id"])
 
 
 def check_reference_encryption(record: Record) -> Comparisons:

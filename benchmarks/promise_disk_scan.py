@@ -36,12 +36,19 @@ def main() -> None:
     parser.add_argument("--tokenizer", required=True, help="the model's tokenizer.json")
     parser.add_argument("--secret", action="append", default=[], help="must not occur in a log")
     parser.add_argument("--phones", action="store_true", help="the directories hold phones' state")
+    parser.add_argument("--shard-id", help="of the shard that runs on this machine")
+    parser.add_argument("--shard-start-time", type=float, default=0.0, help="Unix time of its last start")
     arguments = parser.parse_args()
     token_ids = (
         Tokenizer.from_file(arguments.tokenizer).encode(arguments.message, add_special_tokens=False).ids
     )
     encodings, files = list_encodings(arguments.message, token_ids), []
-    start_time = time.time()
+    scan = {
+        "time": time.time(),
+        "holds_phones": arguments.phones,
+        "shard_id": arguments.shard_id,
+        "shard_start_time": arguments.shard_start_time,
+    }
     for directory in arguments.directories:
         for path in filter(Path.is_file, directory.rglob("*")):
             with contextlib.suppress(FileNotFoundError):
@@ -53,7 +60,7 @@ def main() -> None:
                 if path.suffix == ".ref":
                     row |= {"phone_id": path.parent.name, "prefix": content[:REFERENCE_PREFIX_BYTES].hex()}
                 files.append(row)
-    print(json.dumps({"time": start_time, "holds_phones": arguments.phones, "files": files}))
+    print(json.dumps(scan | {"files": files}))
 
 
 if __name__ == "__main__":
