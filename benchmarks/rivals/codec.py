@@ -57,10 +57,6 @@ class RivalCodec:
     hidden_size: int
     adapters: LatticeAdapterCodec
 
-    @property
-    def keeps_references(self) -> bool:
-        return any(scheme.uses_reference for scheme in self.rival.schemes)
-
     def open_step(self, context: StepContext) -> RivalStepCoder:
         return RivalStepCoder(context, self.hidden_size, self.rival)
 

@@ -99,8 +99,6 @@ class SvdStepCoder(UncompressedStepCoder):
 
 
 class SvdCodec:
-    keeps_references = True
-
     def __init__(
         self, settings: CodecSettings, hidden_size: int, lora_rank: int, adapter_value_count: int
     ) -> None:

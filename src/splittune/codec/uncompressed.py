@@ -49,8 +49,6 @@ class UncompressedStepCoder(FourTensorCoder):
 
 
 class UncompressedCodec:
-    keeps_references = False
-
     def __init__(self, hidden_size: int, adapter_value_count: int) -> None:
         self._hidden_size = hidden_size
         self.adapters = HalfPrecisionAdapterCodec(adapter_value_count)

@@ -18,8 +18,6 @@ _MIN_BFLOAT16_ERROR_BOUND = 0.05
 
 
 class CalibratedCodec:
-    keeps_references = True
-
     def __init__(
         self,
         settings: CodecSettings,
