@@ -35,7 +35,8 @@ def orient_matrices(vector: np.ndarray, shapes: Sequence[tuple[int, int]]) -> li
 def _measure_block_exponents(matrix: np.ndarray) -> np.ndarray:
     """Return the rounded base-2 logarithm of each block's root mean square; -_MAX_EXPONENT if it is zero."""
     starts = np.arange(0, len(matrix), _BLOCK_ROW_COUNT)
-    energies = np.add.reduceat(np.square(matrix).mean(axis=1), starts) / np.diff(starts, append=len(matrix))
+    energies = np.add.reduceat(np.einsum("ij,ij->i", matrix, matrix), starts)
+    energies /= matrix.shape[1] * np.minimum(len(matrix) - starts, _BLOCK_ROW_COUNT)
     return np.rint(np.log2(np.maximum(energies, 4.0**-_MAX_EXPONENT)) / 2).astype(np.int32)
 
 
@@ -46,12 +47,12 @@ def _expand_block_scales(exponents: np.ndarray, row_count: int) -> np.ndarray:
 def _reflect_columns(matrix: np.ndarray, normal: np.ndarray) -> None:
     """Reflect the last `len(normal)` columns in place. The operation is its own inverse."""
     columns = matrix[:, -len(normal) :]
-    columns -= np.outer(columns @ normal, 2 * normal / max(normal @ normal, 1))
+    columns -= (columns @ normal)[:, None] * (normal * (2 / (normal @ normal)))
 
 
-def _find_reflection(columns: np.ndarray) -> np.ndarray:
+def _find_reflection(gram: np.ndarray) -> np.ndarray:
     """Return the integer normal of a reflection that moves the principal axis to the first column."""
-    normal = np.linalg.eigh(columns.T @ columns)[1][:, -1]
+    normal = np.linalg.eigh(gram)[1][:, -1]
     normal[0] += math.copysign(1, normal[0])
     return np.rint(normal * _REFLECTION_MAGNITUDE / normal[0]).astype(np.int32)
 
@@ -85,15 +86,17 @@ def encode_adapter_gradient(
         writer.write_uniform(exponents.max() + _MAX_EXPONENT, 2 * _MAX_EXPONENT)
         writer.write(np.diff(exponents, prepend=exponents.max()))
         matrix = matrix / _expand_block_scales(exponents, len(matrix))
-        rank = matrix.shape[1]
+        rank, gram = matrix.shape[1], matrix.T @ matrix
+        reflections = np.eye(rank)
         for length in _list_normal_lengths(rank):
-            normal = _find_reflection(matrix[:, -length:])
+            normal = _find_reflection((reflections.T @ gram @ reflections)[-length:, -length:])
             writer.write_uniform(normal[1:] + _REFLECTION_MAGNITUDE, 2 * _REFLECTION_MAGNITUDE + 1)
-            _reflect_columns(matrix, normal)
-        classes = np.rint(-np.log2(np.maximum(np.square(matrix).mean(axis=0) / rank, 1e-30)))
+            _reflect_columns(reflections, normal)
+        columns = reflections.T @ matrix.T
+        classes = np.rint(-np.log2(np.maximum(np.square(columns).mean(axis=1) / rank, 1e-30)))
         classes = np.clip(classes, 0, _VARIANCE_CLASS_COUNT - 1).astype(np.int32)
         writer.write_uniform(classes, _VARIANCE_CLASS_COUNT)
-        for variance_class, column in zip(classes.tolist(), matrix.T, strict=True):
+        for variance_class, column in zip(classes.tolist(), columns, strict=True):
             components.setdefault(variance_class, []).append(column)
 
     seed = random_generator.bytes(SEED_BYTES)
@@ -121,10 +124,7 @@ def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -
         if np.abs(exponents).max() > _MAX_EXPONENT:
             raise FrameError(f"adapter gradient has a block exponent beyond {_MAX_EXPONENT}")
         normals = [
-            np.append(
-                _REFLECTION_MAGNITUDE,
-                reader.read_uniform(length - 1, 2 * _REFLECTION_MAGNITUDE + 1) - _REFLECTION_MAGNITUDE,
-            )
+            reader.read_uniform(length - 1, 2 * _REFLECTION_MAGNITUDE + 1) - _REFLECTION_MAGNITUDE
             for length in _list_normal_lengths(rank)
         ]
         transforms.append((matrix, exponents.astype(np.int32), normals))
@@ -141,7 +141,8 @@ def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -
             column[:] = values
     reader.finish()
     for matrix, exponents, normals in transforms:
+        reflections = np.eye(matrix.shape[1])
         for normal in reversed(normals):
-            _reflect_columns(matrix, normal)
-        matrix *= _expand_block_scales(exponents, len(matrix))
+            _reflect_columns(reflections, np.array([_REFLECTION_MAGNITUDE, *normal.tolist()], float))
+        matrix[:] = matrix @ reflections * _expand_block_scales(exponents, len(matrix))
     return torch.from_numpy(gradient).float()

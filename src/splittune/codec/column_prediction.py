@@ -19,57 +19,81 @@ _MAX_PREDICTION = 2**20
 _COEFFICIENT_BITS = 5
 
 
-def _select_predictors(matrix: np.ndarray, base: np.ndarray, column_index: int) -> np.ndarray:
-    start = column_index - column_index % _WINDOW_COLUMN_COUNT
-    return np.hstack([matrix[:, start:column_index], base[:, start : start + _WINDOW_COLUMN_COUNT]])
+class _Window:
+    """One group of columns of all matrices.
+
+    Each row of `values` is one column of all matrices, concatenated. The bases' columns come last.
+    It is float64, in which the sums of products of valid symbols and coefficients are exact.
+    """
+
+    def __init__(self, matrices: Sequence[np.ndarray], bases: Sequence[np.ndarray], columns: slice) -> None:
+        self.values = np.vstack(
+            [np.hstack([matrix[:, columns].T for matrix in group]) for group in (matrices, bases)]
+        ).astype(np.float64, "C")
+        self.width = len(self.values) // 2
+        self.lengths = np.array([len(matrix) for matrix in matrices])
+        self.parts = np.split(self.values, np.cumsum(self.lengths)[:-1], axis=1)
+        self.contexts = np.repeat(np.arange(len(matrices)).astype(np.uint8), self.lengths)
+
+    def list_predictors(self, index: int) -> list[int]:
+        return [*range(index), *range(self.width, 2 * self.width)]
+
+    def predict_column(
+        self, index: int, coefficients: np.ndarray
+    ) -> tuple[np.ndarray | int, np.ndarray | None]:
+        """Return the integer parts and the int8 fractions."""
+        if not coefficients.any():
+            return 0, None
+        weights = np.zeros((len(self.parts), len(self.values)))
+        weights[:, self.list_predictors(index)] = coefficients * _COEFFICIENT_UNIT
+        sums = np.concatenate([row @ part for row, part in zip(weights, self.parts, strict=True)])
+        sums = sums.astype(np.int64)
+        return ((sums + 128) >> 8).clip(-_MAX_PREDICTION, _MAX_PREDICTION), sums.astype(np.int8)
 
 
-def _fit_coefficients(predictors: np.ndarray, column: np.ndarray) -> np.ndarray:
-    """Return least-squares coefficients, or zeros if they would cost more bits than they save."""
-    predictors = predictors.astype(np.float64)
-    gram = predictors.T @ predictors
-    gram += np.diag(1 + 1e-3 * gram.diagonal())
-    coefficients = np.rint(np.linalg.solve(gram, predictors.T @ column) * 256 / _COEFFICIENT_UNIT)
-    coefficients = np.clip(coefficients, -_MAX_COEFFICIENT, _MAX_COEFFICIENT).astype(np.int64)
-    residual = column - predictors @ coefficients * _COEFFICIENT_UNIT / 256
-    saved_bits = (
-        len(column) / 2 * np.log2((np.square(column).mean() + 0.2) / (np.square(residual).mean() + 0.2))
-    )
-    return coefficients * (saved_bits > _COEFFICIENT_BITS * len(coefficients))
+def _list_windows(column_count: int) -> list[slice]:
+    return [
+        slice(start, start + _WINDOW_COLUMN_COUNT) for start in range(0, column_count, _WINDOW_COLUMN_COUNT)
+    ]
 
 
-def _predict_column(
-    predictors: Sequence[np.ndarray], coefficients: np.ndarray
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the integer parts, the int8 fractions and the contexts of one column of all matrices."""
-    sums = np.concatenate([matrix @ row for matrix, row in zip(predictors, coefficients, strict=True)])
-    integers, fractions = np.divmod(sums * _COEFFICIENT_UNIT + 128, 256)
-    contexts = np.repeat(np.arange(len(predictors)).astype(np.uint8), [len(matrix) for matrix in predictors])
-    return np.clip(integers, -_MAX_PREDICTION, _MAX_PREDICTION), (fractions - 128).astype(np.int8), contexts
+def _fit_coefficients(
+    grams: np.ndarray, lengths: np.ndarray, index: int, predictors: list[int]
+) -> np.ndarray:
+    """Return each matrix's least-squares coefficients, or zeros if they cost more bits than they save."""
+    rows, energies = grams[:, predictors], grams[:, index, index]
+    gram, products = rows[:, :, predictors], rows[:, :, index, None]
+    solution = np.linalg.solve(gram + np.eye(len(predictors)) * (1 + 1e-3 * gram), products)
+    coefficients = np.rint(solution * 256 / _COEFFICIENT_UNIT).clip(-_MAX_COEFFICIENT, _MAX_COEFFICIENT)
+    weights = coefficients * (_COEFFICIENT_UNIT / 256)
+    residual_energies = energies + (weights * (gram @ weights - 2 * products)).sum(axis=(1, 2))
+    saved_bits = lengths / 2 * np.log2((energies + 0.2 * lengths) / (residual_energies + 0.2 * lengths))
+    return coefficients[:, :, 0] * (saved_bits > _COEFFICIENT_BITS * len(predictors))[:, None]
 
 
 def write_predicted_columns(
     writer: SymbolWriter, matrices: Sequence[np.ndarray], bases: Sequence[np.ndarray]
 ) -> None:
     """Write int64 matrices of equal column count. Each base has the shape of its matrix."""
-    for index in range(matrices[0].shape[1]):
-        predictors = [_select_predictors(*pair, index) for pair in zip(matrices, bases, strict=True)]
-        columns = [matrix[:, index] for matrix in matrices]
-        coefficients = np.stack([_fit_coefficients(*pair) for pair in zip(predictors, columns, strict=True)])
-        writer.write(coefficients)
-        integers, fractions, contexts = _predict_column(predictors, coefficients)
-        writer.write(np.concatenate(columns) - integers, contexts, fractions if coefficients.any() else None)
+    for columns in _list_windows(matrices[0].shape[1]):
+        window = _Window(matrices, bases, columns)
+        grams = np.array([part @ part.T for part in window.parts])
+        for index in range(window.width):
+            coefficients = _fit_coefficients(grams, window.lengths, index, window.list_predictors(index))
+            writer.write(coefficients)
+            integers, fractions = window.predict_column(index, coefficients)
+            writer.write(window.values[index] - integers, window.contexts, fractions)
 
 
 def read_predicted_columns(
     reader: SymbolReader, matrices: Sequence[np.ndarray], bases: Sequence[np.ndarray]
 ) -> None:
     """Fill `matrices` in place."""
-    boundaries = np.cumsum([len(matrix) for matrix in matrices])[:-1]
-    for index in range(matrices[0].shape[1]):
-        predictors = [_select_predictors(*pair, index) for pair in zip(matrices, bases, strict=True)]
-        coefficients = reader.read((len(matrices), predictors[0].shape[1]))
-        integers, fractions, contexts = _predict_column(predictors, coefficients)
-        values = integers + reader.read(integers.shape, contexts, fractions if coefficients.any() else None)
-        for matrix, column in zip(matrices, np.split(values, boundaries), strict=True):
-            matrix[:, index] = column
+    for columns in _list_windows(matrices[0].shape[1]):
+        window = _Window(matrices, bases, columns)
+        for index in range(window.width):
+            coefficients = reader.read((len(matrices), len(window.list_predictors(index))))
+            integers, fractions = window.predict_column(index, coefficients)
+            window.values[index] = integers + reader.read(window.contexts.shape, window.contexts, fractions)
+        for matrix, part in zip(matrices, window.parts, strict=True):
+            matrix[:, columns] = part[: window.width].T

@@ -13,6 +13,7 @@ on every processor.
 import functools
 
 import constriction
+import numba
 import numpy as np
 
 DIRECT_MAGNITUDE_COUNT = 16
@@ -34,23 +35,33 @@ CENTRED = OFFSET_COUNT
 _SHAPE_SQUARING_COUNTS = (1, 2, 3, 6)
 _PRECISION = 2**24
 _POINTS_PER_TOKEN = 16
-_POINT_FRACTIONS = (np.arange(_POINTS_PER_TOKEN)[:, None, None] + 0.5) / _POINTS_PER_TOKEN
+_POINT_FRACTIONS = (np.arange(_POINTS_PER_TOKEN)[:, None] + 0.5) / _POINTS_PER_TOKEN
 _POINTS = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + TOKEN_WIDTHS * _POINT_FRACTIONS)
 
 
-def _compute_weights(
-    scale_indexes: np.ndarray, shape_index: int, offset_index: int, token_count: int = TOKEN_COUNT
-) -> np.ndarray:
-    """Return unnormalized probabilities, [len(scale_indexes), token_count], by the midpoint rule."""
+# No `fastmath` flag may be set here: each would let the compiler change the rounding.
+@numba.njit(cache=True, nogil=True, error_model="numpy")
+def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> np.ndarray:
+    """Return float64 [token_count], by the midpoint rule."""
+    scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
     squaring_count = _SHAPE_SQUARING_COUNTS[shape_index]
-    divisors = np.ldexp(4.0 + scale_indexes % 4, scale_indexes // 4 - 13 + squaring_count)[:, None]
+    divisor = ((4 + scale_index % 4) << (scale_index // 4 + squaring_count)) / 2**13
     centre = 0.0 if offset_index == CENTRED else (offset_index + 0.5) / (2 * OFFSET_COUNT)
-    points = _POINTS[:, :, :token_count] - centre
-    with np.errstate(under="ignore"):
-        densities = 1.0 / (1.0 + points * points / divisors)
+    weights, densities = np.zeros(token_count), np.zeros(token_count)
+    for point in range(_POINTS_PER_TOKEN):
+        for token in range(token_count):
+            distance = _POINTS[point, token] - centre
+            densities[token] = 1.0 / (1.0 + distance * distance / divisor)
         for _ in range(squaring_count):
-            densities *= densities
-    return np.cumsum(densities, axis=0)[-1] * TOKEN_WIDTHS[:token_count]
+            for token in range(token_count):
+                densities[token] *= densities[token]
+        for token in range(token_count):
+            weights[token] += densities[token]
+    total = 0.0
+    for token in range(token_count):
+        weights[token] *= TOKEN_WIDTHS[token]
+        total += weights[token]
+    return weights / total
 
 
 @functools.lru_cache(maxsize=1024)
@@ -59,21 +70,18 @@ def build_token_model(table_index: int, offset_index: int, token_count: int) -> 
 
     The integers below sum to `2^24 - token_count`. constriction adds 1 to each and rounds nothing.
     """
-    scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
-    weights = _compute_weights(np.array([scale_index]), shape_index, offset_index, token_count)[0]
     total = _PRECISION - token_count
-    frequencies = np.floor(weights / np.cumsum(weights)[-1] * total)
+    frequencies = np.floor(_compute_probabilities(table_index, offset_index, token_count) * total)
     frequencies[0] += total - frequencies.sum()
     return constriction.stream.model.Categorical(frequencies, perfect=False)
 
 
 def _compute_token_costs(offset_index: int) -> np.ndarray:
     """Return the bits of each token under each table, float32 [TOKEN_COUNT, table_count]."""
-    scale_indexes = np.arange(SCALE_COUNT)
-    weights = np.stack([_compute_weights(scale_indexes, i, offset_index) for i in range(SHAPE_COUNT)], axis=1)
-    probabilities = (weights / weights.sum(axis=2, keepdims=True)).reshape(-1, TOKEN_COUNT)
+    tables = range(SCALE_COUNT * SHAPE_COUNT)
+    probabilities = np.array([_compute_probabilities(table, offset_index, TOKEN_COUNT) for table in tables])
     return np.ascontiguousarray(-np.log2(probabilities + 1 / _PRECISION).T, dtype=np.float32)
 
 
-TOKEN_COSTS = tuple(_compute_token_costs(offset_index) for offset_index in range(CENTRED + 1))
+TOKEN_COSTS = np.array([_compute_token_costs(offset_index) for offset_index in range(CENTRED + 1)])
 """For the encoder's choice of a table. Computed on import, so that forked phones share the memory."""

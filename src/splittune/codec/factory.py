@@ -3,8 +3,6 @@
 from collections.abc import Callable
 
 from splittune.codec.interface import Codec
-from splittune.codec.lattice_adapters import LatticeAdapterCodec
-from splittune.codec.svd import SvdCodec
 from splittune.codec.uncompressed import UncompressedCodec
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
@@ -35,9 +33,10 @@ def create_codec(
     """`compute` gives the device and the precision of the codec's matrix products."""
     adapter_value_count = spec.phone_layout.value_count
     if settings.name == "calibrated":
-        # Imported here because numba takes time and memory that the other codecs do not need.
+        # Imported here because numba takes time and memory that `none` does not need.
         from splittune.codec.calibrated.codec import CalibratedCodec
         from splittune.codec.calibrated.products import PLAIN_BACKEND
+        from splittune.codec.lattice_adapters import LatticeAdapterCodec
 
         return CalibratedCodec(
             settings,
@@ -48,5 +47,7 @@ def create_codec(
             PLAIN_BACKEND if spec.architecture.is_narrow else select_backend(compute or ComputeSettings()),
         )
     if settings.name == "svd":
+        from splittune.codec.svd import SvdCodec
+
         return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)
     return UncompressedCodec(spec.hidden_size, adapter_value_count)

@@ -26,15 +26,16 @@ _STEPS = (0.003464, 1.095, 1.887, 2.359, 3.008, 3.656, 4.29, 4.892, 5.452, 6.449
 """The quantization step that gives each noise ratio for a unit Gaussian."""
 
 
-def _transform_hartley(vector: torch.Tensor) -> torch.Tensor:
+def _transform_hartley(vector: np.ndarray) -> np.ndarray:
     """The orthonormal discrete Hartley transform, which is its own inverse."""
-    spectrum = torch.fft.fft(vector, norm="ortho")
-    return spectrum.real - spectrum.imag
+    spectrum = np.fft.rfft(vector, norm="ortho")
+    mirrored = spectrum[len(vector) - len(spectrum) : 0 : -1]
+    return np.concatenate([spectrum.real - spectrum.imag, mirrored.real + mirrored.imag])
 
 
-def _generate_signs(seed: bytes, length: int) -> torch.Tensor:
+def _generate_signs(seed: bytes, length: int) -> np.ndarray:
     random_bytes = generate_dither(seed, (_ROUND_COUNT, math.ceil(length / 8))).view(np.uint8)
-    return 1 - 2 * torch.from_numpy(np.unpackbits(random_bytes, axis=1, count=length)).float()
+    return 1 - 2 * np.unpackbits(random_bytes, axis=1, count=length).astype(np.float32)
 
 
 def _compute_gain(level: int) -> float:
@@ -67,10 +68,9 @@ def write_unbiased(
         writer.write(np.zeros(len(vector), np.int32))
         return
     root_mean_square = norm / math.sqrt(len(vector))
-    rotated = (vector.double() / root_mean_square).float()
+    values = (vector.double() / root_mean_square).float().numpy()
     for signs in _generate_signs(seed, len(vector)):
-        rotated = _transform_hartley(rotated * signs)
-    values = rotated.numpy()
+        values = _transform_hartley(values * signs)
     step = math.exp(np.interp(math.log(noise_ratio), np.log(_NOISE_RATIOS), np.log(_STEPS)))
     symbols = np.rint(values / step)
     if np.count_nonzero(symbols) < _MIN_NONZERO_COUNT:
@@ -84,10 +84,10 @@ def write_unbiased(
 def read_unbiased(reader: SymbolReader, length: int, seed: bytes) -> torch.Tensor:
     """Return float32 [length]."""
     symbols = reader.read((length,))
-    vector = torch.from_numpy(symbols).float()
+    vector = symbols.astype(np.float32)
     if not symbols.any():
-        return vector
+        return torch.from_numpy(vector)
     gain = _compute_gain(int(reader.read_uniform(1, _GAIN_LEVEL_COUNT)[0]))
-    for signs in _generate_signs(seed, length).flip(0):
+    for signs in _generate_signs(seed, length)[::-1]:
         vector = _transform_hartley(vector) * signs
-    return vector * gain
+    return torch.from_numpy(vector) * gain

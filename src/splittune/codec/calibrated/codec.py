@@ -5,10 +5,16 @@ import dataclasses
 import numpy as np
 import torch
 
-from splittune.codec.calibrated.matrix_code import decode_matrix, encode_matrix
+from splittune.codec.calibrated.matrix_code import (
+    decode_matrix,
+    encode_matrix,
+    read_matrix_code,
+    write_matrix_code,
+)
 from splittune.codec.calibrated.profile import parse_profile
 from splittune.codec.calibrated.row_kernels import add_scaled_rows, compute_row_energies, divide_rows
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
+from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.interface import AdapterCodec, StepContext
 from splittune.config.codec import CodecSettings
 from splittune.model.backend import Backend, use_single_thread
@@ -48,4 +54,6 @@ def _compile_kernels() -> None:
     for subtrahend in (None, matrix):
         compute_row_energies(matrix, subtrahend)
         add_scaled_rows(matrix, rows, divide_rows(matrix, subtrahend, rows, scales, 1.0)[0], scales)
-    decode_matrix(encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True))
+    writer = SymbolWriter()
+    write_matrix_code(writer, encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True))
+    decode_matrix(read_matrix_code(SymbolReader(writer.finish()), *matrix.shape))

@@ -3,7 +3,7 @@
 import numba
 import numpy as np
 
-_TILE_COLUMN_COUNT = 128
+_TILE_COLUMN_COUNT = 512
 
 
 def sort_entries(
