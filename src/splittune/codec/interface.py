@@ -55,7 +55,7 @@ class StepCoder(Protocol):
 
     @property
     def max_activation_error(self) -> float:
-        """Largest relative error of a sample in the cut activation that this coder encoded."""
+        """Largest relative error of a sample in the encoded cut activation, or an upper bound on it."""
 
     def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
         """Return the frame of a float32 [row_count, hidden_size] tensor. Raises FrameError if not finite."""

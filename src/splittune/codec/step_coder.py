@@ -23,10 +23,11 @@ class FramingCoder(abc.ABC):
     @abc.abstractmethod
     def encode_payload(
         self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | None, bool]:
+    ) -> tuple[bytes, torch.Tensor | float | None, bool]:
         """Return the payload, the tensor that it decodes to, and whether it is a keyframe.
 
-        The decoded tensor is required for the cut activation only.
+        The decoded tensor is required for the cut activation only. An upper bound on the relative error of
+        its samples may replace it.
         """
 
     @abc.abstractmethod
@@ -39,9 +40,9 @@ class FramingCoder(abc.ABC):
         payload, decoded, is_keyframe = self.encode_payload(kind, tensor)
         if kind == TensorKind.CUT_ACTIVATION:
             assert decoded is not None
-            self.max_activation_error = float(
-                compute_sample_errors(decoded, tensor, self.context.layout).max()
-            )
+            if isinstance(decoded, torch.Tensor):
+                decoded = compute_sample_errors(decoded, tensor, self.context.layout).max()
+            self.max_activation_error = float(decoded)
         self.frames[kind] = build_frame(kind, payload, None if is_keyframe else self.context.reference)
         return self.frames[kind]
 

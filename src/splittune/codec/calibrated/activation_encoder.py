@@ -7,7 +7,7 @@ from splittune.codec.calibrated.matrix_code import encode_matrix
 from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum, Payload
 from splittune.codec.calibrated.row_kernels import compute_row_energies
 from splittune.codec.calibrated.row_rotations import rotate_rows
-from splittune.codec.calibrated.tensor_coder import TensorCoder, compute_mean_energy
+from splittune.codec.calibrated.tensor_coder import TensorCoder
 from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
 
 BOUND_MARGIN = 0.995
@@ -44,12 +44,14 @@ class ActivationEncoder:
         self._tensor = tensor
         self._random_generator = random_generator
         self._target = coder.basis.analyze(tensor)
-        self._sum = coder.sum_layers([])
+        self._sum: LayerSum
         self._layers: list[Layer] = []
         self._value_counts = coder.segment_row_counts * coder.shape[1]
 
         row_energies = compute_row_energies(tensor, None)
-        self._allowed_errors = (error_bound * BOUND_MARGIN) ** 2 * self._sum_segments(row_energies)
+        self._energies = self._sum_segments(row_energies)
+        self._target_energies = self._sum_segments(compute_row_energies(self._target, None))
+        self._allowed_errors = (error_bound * BOUND_MARGIN) ** 2 * self._energies
         self._allowed_errors[0] = np.inf
         largest_energy = max(row_energies[1:].max(), compute_row_energies(coder.basis.means, None)[1])
         min_errors = _MIN_RELATIVE_ERROR**2 * largest_energy * coder.segment_row_counts
@@ -63,19 +65,33 @@ class ActivationEncoder:
 
     def encode_residual(
         self, reference: LayerSum, noise_variance: float
-    ) -> tuple[Payload, torch.Tensor] | None:
-        """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer."""
+    ) -> tuple[Payload, torch.Tensor | float] | None:
+        """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer.
+
+        If the coefficients prove that every sample is within the bound, the proven error replaces the tensor.
+        """
         self._sum, self._layers = reference, []
         noise_variances = self._limit_noise(noise_variance)
         if self._average_coded(self._measure_noise_variances() / noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
             variances = self._measure_noise_variances()
             if self._average_coded(variances / noise_variances) > _MIN_DENSE_NOISE_RATIO:
-                remainder_energy = np.average(variances[1:], weights=self._value_counts[1:])
-                if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * compute_mean_energy(self._target):
+                remainder_energy = variances[1:] @ self._value_counts[1:]
+                if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * self._target_energies[1:].sum():
                     return None
                 self._add_dense_layer(noise_variances, self._is_coded)
+        max_errors = self._compute_max_errors()
+        if self._is_coded.all() and (max_errors < self._allowed_errors).all():
+            return Payload(self._layers), float(
+                np.sqrt(max_errors[1:] / self._energies[1:]).max() / BOUND_MARGIN
+            )
         return self._enforce_bound()
+
+    def _compute_max_errors(self) -> np.ndarray:
+        """Return an upper bound on each sample's squared error, without a product with the basis."""
+        error_gain, target_gain = self._coder.basis.error_gains
+        error_norms = np.sqrt(self._measure_noise_variances() * self._value_counts)
+        return np.square(error_gain * error_norms + target_gain * np.sqrt(self._target_energies))
 
     def _sum_segments(self, row_values: np.ndarray) -> np.ndarray:
         row_counts = self._coder.segment_row_counts

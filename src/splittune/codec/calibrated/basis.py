@@ -1,10 +1,12 @@
 """A tensor's calibrated coordinates: its coefficients are uncorrelated, and errors in them matter equally."""
 
+import functools
 from dataclasses import dataclass
 
 import numpy as np
+import torch
 
-from splittune.codec.calibrated.products import FixedProduct
+from splittune.codec.calibrated.products import FixedProduct, multiply_transposed
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,3 +37,23 @@ class TensorBasis:
         tensor[0] = tensor[0] / self.bos_scale + self.means[0]
         tensor[1:] += self.means[1]
         return tensor
+
+    @functools.cached_property
+    def error_gains(self) -> tuple[float, float]:
+        """`a` and `b` such that `|synthesize(z) - x| <= a * |z - t| + b * |t|` for `t = analyze(x)`.
+
+        It holds for all rows but the BOS row. `a` is the spectral norm of the axes, and `b` covers the
+        rounding of the input, the matrix and the output of the analysis.
+        """
+        identity = np.eye(self.means.shape[1], dtype=np.float32)
+        axis_norm = _compute_spectral_norm(self.synthesis.multiply_rows(identity))
+        round_trip = self.synthesis.multiply_rows(self.analysis.multiply_rows(identity))
+        rounding = (
+            _compute_spectral_norm(round_trip - identity)
+            + torch.finfo(self.analysis.backend.matrix_dtype).eps
+        )
+        return axis_norm, axis_norm * rounding / (1 - 2 * rounding) if rounding < 0.5 else np.inf
+
+
+def _compute_spectral_norm(matrix: np.ndarray) -> float:
+    return float(torch.linalg.eigvalsh(torch.from_numpy(multiply_transposed(matrix, matrix)))[-1].sqrt())

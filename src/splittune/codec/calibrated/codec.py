@@ -15,7 +15,7 @@ from splittune.codec.calibrated.profile import parse_profile
 from splittune.codec.calibrated.row_kernels import add_scaled_rows, compute_row_energies, divide_rows
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.entropy import SymbolReader, SymbolWriter
-from splittune.codec.interface import AdapterCodec, StepContext
+from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
 from splittune.config.codec import CodecSettings
 from splittune.model.backend import Backend, use_single_thread
 
@@ -40,6 +40,9 @@ class CalibratedCodec:
         self._epoch_count = epoch_count
         self.adapters = adapters
         _compile_kernels()
+        with use_single_thread():
+            # Computed now, so that forked phones inherit the result.
+            _ = self._profile.bases[TensorKind.CUT_ACTIVATION].error_gains
 
     def open_step(self, context: StepContext) -> CalibratedStepCoder:
         return CalibratedStepCoder(context, self._profile, self._settings, self._epoch_count)

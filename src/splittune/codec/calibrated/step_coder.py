@@ -44,7 +44,7 @@ class CalibratedStepCoder(FramingCoder):
 
     def encode_payload(
         self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | None, bool]:
+    ) -> tuple[bytes, torch.Tensor | float | None, bool]:
         coder, tensor = self._coders[kind], tensor.contiguous()
         stream, decoded, is_keyframe = None, None, True
         with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
@@ -110,7 +110,7 @@ class CalibratedStepCoder(FramingCoder):
         kinds = _LINKED_KINDS if holds_head_tensors else _LINKED_KINDS[:1]
         return pack_link([self.frames[kind] for kind in kinds]), self._derived
 
-    def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor, bool]:
+    def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor | float, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
         targets = settings.calibrated
