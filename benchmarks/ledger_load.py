@@ -91,8 +91,7 @@ def run_writer(
                     sample_count=80,
                     token_count=NOMINAL_STEP_TOKEN_COUNT,
                     loss_sum=3000.0,
-                    phone_version=0,
-                    shard_version=0,
+                    version_number=0,
                     gradient=gradients[random_generator.integers(len(gradients))],
                 )
             )

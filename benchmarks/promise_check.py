@@ -92,7 +92,7 @@ def check_updates_sent(record: Record) -> Comparisons:
     for update, grant, commit in steps:
         names = ("step_index", "epoch_index", "batch_id", *COUNT_NAMES)
         is_equal = all(update[name] == commit[name] for name in names)
-        yield is_equal and update["phone_version"] == grant["version_number"], commit
+        yield is_equal and update["version_number"] == grant["version_number"], commit
 
 
 def check_single_round(record: Record) -> Comparisons:
@@ -109,7 +109,7 @@ def check_round_counts(record: Record) -> Comparisons:
         counts["update_count"] = len(updates)
         totals.update(counts)
         is_equal = all((row[name], row[f"total_{name}"]) == (counts[name], totals[name]) for name in counts)
-        yield is_equal and all(update["shard_version"] < row["number"] for update in updates), row["number"]
+        yield is_equal and all(update["version_number"] < row["number"] for update in updates), row["number"]
 
 
 def check_round_sketches(record: Record) -> Comparisons:

@@ -66,8 +66,7 @@ def build_update(phone_index=0, step_index=0, attempt_id=b"a", **overrides):
         "sample_count": 10,
         "token_count": TOKEN_COUNT,
         "loss_sum": 3.0 * TOKEN_COUNT,
-        "phone_version": 0,
-        "shard_version": 0,
+        "version_number": 0,
         "gradient": build_gradient(phone_id, step_index, attempt_id),
     }
     return Update(**fields | overrides)

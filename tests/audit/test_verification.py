@@ -91,8 +91,7 @@ class RecordedRun:
             sample_count=4,
             token_count=20,
             loss_sum=1.0,
-            phone_version=version.number,
-            shard_version=version.number,
+            version_number=version.number,
             gradient=self.random_generator.standard_normal(VALUE_COUNT, np.float32),
         )
         self.ledger.commit_group("shard", [update])
@@ -237,7 +236,7 @@ LEDGER_VIOLATIONS = {
     "other attempt": (update_step("attempt_id = x'ff'", 2), Check.ACKNOWLEDGED_SAVED),
     "unsent attempt": (update_step("attempt_id = x'ff'", 2), Check.SAVED_WAS_SENT),
     "unknown phone": (update_step("phone_id = x'ff'", 0), Check.SAVED_WAS_SENT),
-    "other version": (update_step("phone_version = 99", 2), Check.SAVED_WAS_SENT),
+    "other version": (update_step("version_number = 99", 2), Check.SAVED_WAS_SENT),
     "halted": ("UPDATE runs SET state = 'halted'", Check.RESUMED_FROM_LATEST),
     "batch twice": (update_step("batch_id = x'00'", 3), Check.ONCE_PER_EPOCH),
     "foreign batch": (update_step("batch_id = x'07'", 3), Check.ONCE_PER_EPOCH),

@@ -104,7 +104,7 @@ def test_malformed_update_does_not_affect_its_group(ledger, overrides):
         ({"phone_id": b"unknown"}, "enrolment"),
         ({"step_index": 2}, "receipt for step 1"),
         ({"step_index": 1, "previous_attempt_id": b"lost"}, "receipt for step 0"),
-        ({"step_index": 1, "shard_version": 1}, "version 1"),
+        ({"step_index": 1, "version_number": 1}, "version 1"),
     ],
 )
 def test_evidence_of_a_lost_write_halts_the_run(ledger, overrides, expected_reason):

@@ -194,7 +194,7 @@ class PhoneChecker:
                 ("batch_id", update.batch_id.hex(), commit.batch_id),
                 ("sample_count", update.sample_count, commit.sample_count),
                 ("token_count", update.token_count, commit.token_count),
-                ("phone_version", update.phone_version, grant.version_number),
+                ("version_number", update.version_number, grant.version_number),
             ):
                 if saved != sent:
                     description = f"{field_name} of {name} is {saved} in the ledger; the phone had {sent}"

@@ -59,7 +59,6 @@ def build_update(
         loss_sum=computation.loss_sum
         if abs(computation.loss_sum) < MAX_LOSS_PER_TOKEN * token_count
         else None,
-        phone_version=computation.version_number,
-        shard_version=computation.version_number,
+        version_number=computation.version_number,
         gradient=gradient.numpy(),
     )

@@ -29,7 +29,7 @@ _STATE_REFUSALS = {
 
 
 def _is_storable(update: Update, value_count: int) -> bool:
-    indices = (update.step_index, update.epoch_index, update.phone_version, update.shard_version)
+    indices = (update.step_index, update.epoch_index, update.version_number)
     return (
         all(0 <= index <= MAX_INTEGER for index in indices)
         and 0 < update.sample_count <= update.token_count <= MAX_INTEGER
@@ -133,7 +133,7 @@ class Group:
                 loss_token_count=sum(
                     update.token_count for update in inserted if update.loss_sum is not None
                 ),
-                version_sum=sum(update.shard_version for update in inserted),
+                version_sum=sum(update.version_number for update in inserted),
                 gradient_sum=self._gradient_sum
                 if is_complete
                 else _sum_gradients(inserted, transaction.value_count),
@@ -156,8 +156,8 @@ def _find_contradiction(
         and attempt_ids.get((update.phone_id, previous_index)) != update.previous_attempt_id
     ):
         return f"holds a receipt for step {previous_index} that the store does not have"
-    if update.shard_version > version_number:
-        return f"trained on version {update.shard_version}, but the store ends at version {version_number}"
+    if update.version_number > version_number:
+        return f"trained on version {update.version_number}, but the store ends at version {version_number}"
     return None
 
 

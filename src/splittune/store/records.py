@@ -29,8 +29,8 @@ class Update:
     token_count: int
     loss_sum: float | None
     """Summed over the step's tokens; None if the step did not measure it."""
-    phone_version: int
-    shard_version: int
+    version_number: int
+    """Of the adapters that both the phone and the shard used."""
     gradient: np.ndarray
     """float32: phone adapters, then shard adapters. Gradient of the loss summed over the step's tokens."""
 
@@ -104,8 +104,7 @@ class UpdateRecord:
     epoch_index: int
     sample_count: int
     token_count: int
-    phone_version: int
-    shard_version: int
+    version_number: int
     group_id: bytes
     sketch: np.ndarray
 
@@ -123,7 +122,7 @@ class GroupRecord:
     loss_token_count: int
     """Tokens of the updates that measured their loss."""
     version_sum: int
-    """Sum of the updates' shard versions."""
+    """Sum of the updates' version numbers."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -180,7 +179,7 @@ class RoundRecord:
     gradient_norm: float
     """Norm of the mean gradient before clipping."""
     mean_staleness: float
-    """Mean number of rounds between an update's shard version and this round's parent."""
+    """Mean number of rounds between an update's version and this round's parent."""
     group_ids: tuple[bytes, ...]
     sketch: np.ndarray
     """Sketch of the gradient sum that the optimizer was given."""

@@ -87,8 +87,7 @@ updates = _define_table(
     epoch_index=sa.Integer,
     sample_count=sa.Integer,
     token_count=sa.Integer,
-    phone_version=sa.Integer,
-    shard_version=sa.Integer,
+    version_number=sa.Integer,
     group_id=sa.LargeBinary,
     sketch=Vector,
 )
