@@ -134,7 +134,8 @@ def prepare_run(
     samples = samples[: BATCH_TOKEN_COUNT // settings.samples.max_sample_tokens]
     phone = PhoneModel(spec, settings.compute)
     shard = ShardModel(spec, settings.compute, head=phone.head)
-    visits = record_visits(phone, shard, run.bundle.create_codec(spec), samples, settings.training.epochs)
+    codec = run.bundle.create_codec(spec, settings.compute)
+    visits = record_visits(phone, shard, codec, samples, settings.training.epochs)
     return samples, visits, measure_model(phone, shard, samples, compares)
 
 
