@@ -1,20 +1,38 @@
-"""One phone's run time against its bound: the larger of its compute time and its bytes over the link rate.
+"""One phone's peak memory, and its run time against the larger of its compute time and its transfer time.
 
-    python -m benchmarks.link_efficiency --corpus messages.jsonl --links 4g 3g --depths 2 3 4
+    python -m benchmarks.link_efficiency --corpus messages.jsonl --links 4g 3g --shard-threads 4
 
-The phone computes on one core. The shard has one single-threaded worker for each step in flight, and its time
-counts against the phone. Both directions can transmit at once. Each line of output is a JSON object.
+The phone is a `splittune phone` process on one core. The shard and the aggregator get all other usable cores,
+so `taskset` sets their size, and their time counts against the phone. Both directions of the link can
+transmit at once. Each line of output is a JSON object.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
+import os
+import re
+import tempfile
+import time
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from benchmarks.measured_run import UNLIMITED_IN_FLIGHT, build_equal_phones, load_messages, measure_run
-from splittune.config.phone import PhoneSettings
-from splittune.report.summary import Summary
+from benchmarks.measured_run import UNLIMITED_IN_FLIGHT, build_equal_phones, load_messages
+from benchmarks.traffic.data_sets import Messages
+from splittune.config.loading import Settings, build_settings, format_settings, load_settings
+from splittune.model.spec import inspect_model
+from splittune.phone.history import HISTORY_FILE_NAME
+from splittune.report.held_out import write_messages
+from splittune.report.traffic import TrafficTotals, sum_histories
+from splittune.server.initialization import initialize_run
+from splittune.server.run_tracker import SETTLE_SECONDS
 from splittune.simulation.link import LINK_PROFILES, LinkProfile
+from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
+from splittune.simulation.population import Population
+from splittune.simulation.preparation import plan_training
+
+POLL_SECONDS = 0.1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,49 +40,107 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--corpus", type=Path, required=True)
     parser.add_argument("--model", default="distilbert/distilgpt2")
     parser.add_argument("--codec", default="calibrated")
-    parser.add_argument("--messages", type=int, default=400)
-    parser.add_argument("--epochs", type=int, default=3)
+    parser.add_argument("--messages", type=int, default=500)
+    parser.add_argument("--pack", action="store_true")
+    parser.add_argument("--epochs", type=int, default=5)
     parser.add_argument("--links", nargs="+", choices=LINK_PROFILES, default=["4g", "3g"])
-    parser.add_argument("--depths", nargs="+", type=int, default=[PhoneSettings().pipeline_depth])
+    parser.add_argument("--shard-threads", type=int, default=1, help="cores of one step on the shard")
+    parser.add_argument("--config", type=Path, help="TOML file with other settings")
     parser.add_argument("--repeats", type=int, default=3)
     return parser.parse_args()
 
 
-def compute_transfer_seconds(summary: Summary, profile: LinkProfile) -> float:
+def compute_transfer_seconds(traffic: TrafficTotals, profile: LinkProfile) -> float:
     return 8e-6 * max(
-        summary.uplink_bytes / profile.uplink_megabits_per_second,
-        summary.downlink_bytes / profile.downlink_megabits_per_second,
+        traffic.uplink_bytes / profile.uplink_megabits_per_second,
+        traffic.downlink_bytes / profile.downlink_megabits_per_second,
     )
+
+
+def start_on_cores(cluster: LocalCluster, arguments: Sequence[object], cores: Sequence[int]) -> None:
+    """Start a process, named after its command, that inherits the affinity `cores`."""
+    usable_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        cluster.start_process(str(arguments[0]), arguments)
+    finally:
+        os.sched_setaffinity(0, usable_cores)
+
+
+def write_settings(path: Path, settings: Settings, overrides: Mapping[str, object]) -> Path:
+    path.write_text(format_settings(build_settings(overrides, settings)))
+    return path
+
+
+def wait_for_phone(cluster: LocalCluster) -> int:
+    """Return the phone's peak resident bytes. `ru_maxrss` would include this process's size at the fork."""
+    phone, peak_bytes = cluster.processes["phone"], 0
+    while phone.poll() is None:
+        if match := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{phone.pid}/status").read_text()):
+            peak_bytes = 1024 * int(match[1])
+        time.sleep(POLL_SECONDS)
+        cluster.supervise_processes()
+    cluster.supervise_processes()
+    assert phone.returncode == 0, f"the phone exited with status {phone.returncode}"
+    return peak_bytes
+
+
+def measure_phone(
+    directory: Path, settings: Settings, messages: Messages, shard_thread_count: int
+) -> tuple[TrafficTotals, int]:
+    """Return the totals of the phone's history, and its peak resident bytes."""
+    phone_core, *server_cores = sorted(os.sched_getaffinity(0))
+    write_messages(directory / "messages.jsonl", messages)
+    shard_config, phone_config = (
+        write_settings(directory / f"{name}.toml", settings, {"compute.threads_per_step": thread_count})
+        for name, thread_count in (("shard", shard_thread_count), ("phone", 1))
+    )
+    with reserve_shard_urls(1) as urls, LocalCluster(directory / "logs") as cluster:
+        run = initialize_run(directory / "run", settings.get_run_settings(), settings.store, shard_urls=urls)
+        options = ["--url", urls[0], "--listen", LOOPBACK_HOST, "--state-dir", directory / "shard"]
+        start_on_cores(cluster, ["shard", run.path, "--config", shard_config, *options], server_cores)
+        start_on_cores(cluster, ["aggregator", run.path], server_cores)
+        with contextlib.closing(run.open_ledger()) as ledger:
+            while not ledger.read_status().shards:
+                cluster.supervise_processes()
+                time.sleep(POLL_SECONDS)
+        time.sleep(SETTLE_SECONDS)
+        options = ["--data", directory / "messages.jsonl", "--state-dir", directory / "phone"]
+        start_on_cores(cluster, ["phone", run.phone_path, "--config", phone_config, *options], [phone_core])
+        peak_bytes = wait_for_phone(cluster)
+    return sum_histories([directory / "phone" / HISTORY_FILE_NAME]), peak_bytes
 
 
 def main() -> None:
     arguments = parse_arguments()
-    training, held_out = load_messages(arguments.corpus)
-    phones = build_equal_phones(training, 1, arguments.messages)
-    for _, link, depth in itertools.product(range(arguments.repeats), arguments.links, arguments.depths):
+    messages = build_equal_phones(load_messages(arguments.corpus)[0], 1, arguments.messages)
+    for _, link in itertools.product(range(arguments.repeats), arguments.links):
         overrides = UNLIMITED_IN_FLIGHT | {
             "model.name": arguments.model,
             "codec.name": arguments.codec,
+            "samples.pack": arguments.pack,
             "training.epochs": arguments.epochs,
-            "compute.threads_per_step": 1,
-            "cluster.shards": 1,
-            "shard.worker_count": depth,
-            "phone.pipeline_depth": depth,
-            "fleet.compute_slots": 1,
             "fleet.link": link,
         }
-        summary = measure_run(phones, held_out, None, overrides).summary
-        transfer_seconds = compute_transfer_seconds(summary, LINK_PROFILES[link])
+        settings = load_settings(arguments.config, overrides)
+        settings = plan_training(
+            settings, Population(messages, settings.fleet), inspect_model(settings.model)
+        )
+        with tempfile.TemporaryDirectory() as directory:
+            traffic, peak_bytes = measure_phone(Path(directory), settings, messages, arguments.shard_threads)
+        transfer_seconds = compute_transfer_seconds(traffic, LINK_PROFILES[link])
         result = {
             "link": link,
-            "depth": depth,
-            "steps": summary.acknowledged_step_count,
-            "run_seconds": round(summary.training_seconds, 1),
-            "compute_seconds": round(summary.phone_compute_seconds, 1),
+            "shard_cores": len(os.sched_getaffinity(0)) - 1,
+            "shard_threads": arguments.shard_threads,
+            "steps": traffic.step_counts.total(),
+            "wire_bytes": traffic.uplink_bytes + traffic.downlink_bytes,
+            "refusals": traffic.refusal_counts.total(),
+            "peak_megabytes": round(peak_bytes / 1e6),
+            "run_seconds": round(traffic.training_seconds, 1),
+            "compute_seconds": round(traffic.compute_seconds, 1),
             "transfer_seconds": round(transfer_seconds, 1),
-            "ratio": round(
-                summary.training_seconds / max(summary.phone_compute_seconds, transfer_seconds), 2
-            ),
+            "ratio": round(traffic.training_seconds / max(traffic.compute_seconds, transfer_seconds), 2),
         }
         print(json.dumps(result), flush=True)
 
