@@ -9,8 +9,8 @@ MAX_PIPELINE_DEPTH = 8
 
 @dataclass(frozen=True, kw_only=True)
 class PhoneSettings:
-    pipeline_depth: int = 2
-    """Steps in flight at once, so that transfers overlap with compute. Each holds a forward pass."""
+    pipeline_depth: int = MAX_PIPELINE_DEPTH
+    """Limit on steps in flight. A phone adds a step only when its processor or uplink would be idle."""
     reference_budget_bytes: int = 2 * 2**30
     """Storage for references."""
     offline_timeout_seconds: float = 600.0

@@ -1,16 +1,17 @@
 """A phone's requests: connections to its shard, and finding another shard when that one fails."""
 
 import contextlib
+import math
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.history import FailureEvent, HistoryWriter, RefusalEvent
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.transport import Connection, Link
+from splittune.phone.transport import LIVENESS_INTERVAL_SECONDS, Connection, Link
 from splittune.protocol.messages import (
     MAX_SMALL_MESSAGE_BYTES,
     PATH_PREFIX,
@@ -54,6 +55,8 @@ class ShardClient:
         self._failed_probe_times: dict[str, float] = {}
         self._idle_connections: list[Connection] = []
         self._lock = threading.Lock()
+        self._probe_lock = threading.Lock()
+        self._last_probe_time = -math.inf
 
     @property
     def shard(self) -> ShardAddress:
@@ -92,6 +95,7 @@ class ShardClient:
         *,
         token: str | None = None,
         is_probe: bool = False,
+        on_progress: Callable[[int], None] | None = None,
     ) -> MessageType:
         """Send one request, once. Raises RefusalError or ShardUnreachableError."""
         content = body if isinstance(body, bytes) else encode_message(body)
@@ -104,6 +108,7 @@ class ShardClient:
                 timeout_seconds=PROBE_TIMEOUT_SECONDS if is_probe else REPLY_TIMEOUT_SECONDS,
                 max_reply_bytes=self._max_reply_bytes,
                 is_alive=None if is_probe else self._probe_shard,
+                on_progress=on_progress,
             )
             return decode_reply(status, reply, reply_type)
         except ShardUnreachableError:
@@ -121,21 +126,30 @@ class ShardClient:
             raise
 
     def _probe_shard(self) -> bool:
-        try:
-            with self.borrow_connection() as connection:
-                self.send_request(connection, "ping", b"", Message, token="", is_probe=True)
-        except ShardUnreachableError:
-            self._failed_probe_times[self.shard.url] = time.monotonic()
-            return False
-        return True
+        """Return whether the shard is alive. All pending requests share one probe per interval."""
+        with self._probe_lock:
+            if self.shard.url in self._list_unresponsive_urls():
+                return False
+            if time.monotonic() - self._last_probe_time >= LIVENESS_INTERVAL_SECONDS:
+                self._last_probe_time = time.monotonic()
+                try:
+                    with self.borrow_connection() as connection:
+                        self.send_request(connection, "ping", b"", Message, token="", is_probe=True)
+                except ShardUnreachableError:
+                    self._failed_probe_times[self.shard.url] = time.monotonic()
+                    return False
+            return True
+
+    def _list_unresponsive_urls(self) -> list[str]:
+        now = time.monotonic()
+        return [
+            url for url, failed in self._failed_probe_times.items() if now - failed < UNRESPONSIVE_SECONDS
+        ]
 
     def find_shard(self) -> None:
         """Ask the known shards, the phone's own first, which shard to use."""
         self.close()
-        now = time.monotonic()
-        failed_urls = [
-            url for url, failed in self._failed_probe_times.items() if now - failed < UNRESPONSIVE_SECONDS
-        ]
+        failed_urls = self._list_unresponsive_urls()
         bundle = self._runtime.bundle
         seed_urls = random.sample(bundle.shard_urls, min(MAX_KNOWN_URLS, len(bundle.shard_urls)))
         urls = dict.fromkeys([*(shard.url for shard in self.shards), *seed_urls])

@@ -1,26 +1,27 @@
 """The phone's side of one attempt of a step."""
 
 import contextlib
+import functools
 import secrets
 import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from concurrent.futures import Executor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from typing import Any, TypeVar
 
-import numpy as np
 import torch
 
 from splittune.codec.frames import read_frame_header
-from splittune.codec.half_precision import encode_half_precision
-from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.codec.interface import Reference
 from splittune.errors import FrameError, ReferenceMismatchError
-from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.batch import build_token_batch
 from splittune.phone.client import ShardClient
 from splittune.phone.history import CommitEvent, GrantEvent, HistoryWriter
+from splittune.phone.pipeline import Pipeline
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.schedule import Step
+from splittune.phone.step_computation import StepComputation
 from splittune.phone.storage import Progress, Snapshot
 from splittune.phone.transport import Connection
 from splittune.protocol.messages import (
@@ -35,8 +36,6 @@ from splittune.protocol.messages import (
 from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest, extend_reference
 
-Result = TypeVar("Result")
-
 
 @dataclass(frozen=True, kw_only=True)
 class PhoneHooks:
@@ -47,37 +46,14 @@ class PhoneHooks:
     observe_stage: Callable[[StepStage], None] = lambda stage: None
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(kw_only=True)
 class Attempt:
     step: Step
     attempt_id: bytes
-    batch: TokenBatch
-    reference: Reference
-    adapters: torch.Tensor
+    computation: StepComputation
     next_step_time: float | None
     """Monotonic time at which the next step is due, or None if the shard has no queue."""
-
-
-class _CpuTimer:
-    """Processor time of one attempt."""
-
-    def __init__(self, hooks: PhoneHooks) -> None:
-        self.compute_seconds = 0.0
-        self.codec_seconds = 0.0
-        self._hooks = hooks
-
-    @contextlib.contextmanager
-    def time_compute(self) -> Iterator[None]:
-        with self._hooks.enter_compute():
-            start_seconds = time.thread_time()
-            yield
-            self.compute_seconds += time.thread_time() - start_seconds
-
-    def call_codec(self, function: Callable[..., Result], *arguments: Any) -> Result:
-        start_seconds = time.thread_time()
-        result = function(*arguments)
-        self.codec_seconds += time.thread_time() - start_seconds
-        return result
+    compute_seconds: float = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,6 +65,8 @@ class StepRunner:
     references: ReferenceCache
     history: HistoryWriter
     hooks: PhoneHooks
+    compute_thread: Executor
+    """Does the tensor work of all steps, so that they share one set of temporary tensors."""
 
     @property
     def phone_id(self) -> bytes:
@@ -152,9 +130,7 @@ class StepRunner:
         return Attempt(
             step=step,
             attempt_id=request.attempt_id,
-            batch=batch,
-            reference=reference,
-            adapters=adapters,
+            computation=StepComputation(self.runtime, batch, adapters, reference, step.epoch_index),
             next_step_time=next_step_time,
         )
 
@@ -176,65 +152,50 @@ class StepRunner:
         return adapter_codec.dequantize(canonical)
 
     def run_attempt(
-        self, connection: Connection, attempt: Attempt, wait_for_previous: Callable[[], Receipt | None]
+        self, connection: Connection, attempt: Attempt, pipeline: Pipeline, on_commit: Callable[[], None]
     ) -> Receipt:
-        """Run an admitted attempt. It commits once `wait_for_previous` returns the last step's receipt."""
-        model, codec, step, layout = (
-            self.runtime.model,
-            self.runtime.codec,
-            attempt.step,
-            attempt.batch.layout,
-        )
-        timer, random_generator = _CpuTimer(self.hooks), np.random.default_rng()
-        context = StepContext(
-            layout=layout,
-            reference=attempt.reference,
-            epoch_index=step.epoch_index,
-            random_generator=random_generator,
-        )
-        activation_frame = hidden_frame = head_frame = b""
+        """Run an admitted attempt. It commits after the earlier steps of `pipeline`."""
+        step, computation, layout = attempt.step, attempt.computation, attempt.computation.context.layout
+        reference = computation.context.reference
+        hidden_frame = head_frame = b""
         audit_rows = None
 
-        with timer.time_compute():
-            coder = timer.call_codec(codec.open_step, context)
-            forward_pass = model.forward(attempt.batch, attempt.adapters)
-            activation_frame = timer.call_codec(coder.encode, TensorKind.CUT_ACTIVATION, forward_pass.output)
-        reply = self.client.send_request(
-            connection, f"forward/{attempt.attempt_id.hex()}", activation_frame, FrameReply
-        )
+        def run_job(job: Callable[[], bytes]) -> bytes:
+            pipeline.raise_earlier_failure(step)
+            with self.hooks.enter_compute():
+                start_seconds = time.thread_time()
+                frame = job()
+                attempt.compute_seconds += time.thread_time() - start_seconds
+            return frame
+
+        def compute_frame(job: Callable[[], bytes]) -> bytes:
+            return self.compute_thread.submit(run_job, job).result()
+
+        def send_frame(request_name: str, frame: bytes) -> FrameReply:
+            pipeline.raise_earlier_failure(step)
+            path = f"{request_name}/{attempt.attempt_id.hex()}"
+            on_progress = functools.partial(pipeline.set_unsent_bytes, step)
+            return self.client.send_request(connection, path, frame, FrameReply, on_progress=on_progress)
+
+        activation_frame = compute_frame(computation.run_forward)
+        reply = send_frame("forward", activation_frame)
         if reply.audit_sample_index is not None:
-            if reply.audit_sample_index >= layout.sample_count:
-                raise FrameError(f"audit_sample_index is {reply.audit_sample_index}, past the last sample")
-            audit_rows = encode_half_precision(
-                forward_pass.output[layout.get_sample_rows(reply.audit_sample_index)]
-            )
+            audit_rows = computation.encode_audit_rows(reply.audit_sample_index)
         self.hooks.observe_stage(StepStage.FORWARD_DONE)
 
-        if coder.exchanges_head_tensors:
+        if computation.coder.exchanges_head_tensors:
             hidden_frame = reply.frame
-            with timer.time_compute():
-                final_hidden = timer.call_codec(coder.decode, TensorKind.FINAL_HIDDEN, hidden_frame)
-                _, head_gradient = model.head.compute_loss_gradient(final_hidden, attempt.batch)
-                head_frame = timer.call_codec(coder.encode, TensorKind.HEAD_GRADIENT, head_gradient)
-                del final_hidden, head_gradient
-            reply = self.client.send_request(
-                connection, f"backward/{attempt.attempt_id.hex()}", head_frame, FrameReply
-            )
+            head_frame = compute_frame(lambda: computation.run_head(hidden_frame))
+            reply = send_frame("backward", head_frame)
             self.hooks.observe_stage(StepStage.BACKWARD_DONE)
 
-        with timer.time_compute():
-            cut_gradient = timer.call_codec(coder.decode, TensorKind.CUT_GRADIENT, reply.frame)
-            gradient = (
-                forward_pass.backward(cut_gradient)
-                if cut_gradient.any()
-                else torch.zeros_like(attempt.adapters)
-            )
-            gradient_frame = timer.call_codec(codec.adapters.encode_gradient, gradient, random_generator)
-            link, activation_error = timer.call_codec(coder.build_link), coder.max_activation_error
-            del forward_pass, cut_gradient, coder
+        gradient_frame = compute_frame(lambda: computation.run_backward(reply.frame))
+        pipeline.release_pass(step)
 
+        pipeline.wait_for_earlier_steps(step)
+        on_commit()
         request = CommitRequest(
-            attempt.attempt_id, step.index, wait_for_previous(), gradient_frame, audit_rows
+            attempt.attempt_id, step.index, self.progress.last_receipt, gradient_frame, audit_rows
         )
         uplink_frames = [frame for frame in (activation_frame, head_frame) if frame]
         self.history.record_event(
@@ -246,8 +207,8 @@ class StepRunner:
                 sample_count=layout.sample_count,
                 token_count=layout.token_count,
                 row_count=layout.row_count,
-                reference_version=attempt.reference.version,
-                reference_digest=attempt.reference.digest.hex(),
+                reference_version=reference.version,
+                reference_digest=reference.digest.hex(),
                 frame_bytes=[
                     len(frame) for frame in (activation_frame, hidden_frame, head_frame, reply.frame)
                 ],
@@ -256,9 +217,9 @@ class StepRunner:
                 ),
                 adapter_gradient_bytes=len(gradient_frame),
                 audit_bytes=len(audit_rows or b""),
-                activation_error=activation_error,
-                compute_seconds=round(timer.compute_seconds, 4),
-                codec_seconds=round(timer.codec_seconds, 4),
+                activation_error=computation.activation_error,
+                compute_seconds=round(attempt.compute_seconds, 4),
+                codec_seconds=round(computation.codec_seconds, 4),
             )
         )
         self.hooks.observe_stage(StepStage.BEFORE_COMMIT)
@@ -266,8 +227,8 @@ class StepRunner:
         self.hooks.observe_stage(StepStage.COMMITTED)
 
         is_last_epoch = step.epoch_index + 1 == self.runtime.settings.training.epochs
-        if link is not None and receipt.attempt_id == attempt.attempt_id and not is_last_epoch:
-            reference = extend_reference(attempt.reference, *link)
+        if computation.link is not None and receipt.attempt_id == attempt.attempt_id and not is_last_epoch:
+            reference = extend_reference(reference, *computation.link)
             self.references.store(self.phone_id, step.batch_id, reference, self._derive_reference_key(step))
         self.hooks.observe_stage(StepStage.REFERENCE_STORED)
         return receipt

@@ -3,7 +3,6 @@
 import contextlib
 import random
 import time
-from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -30,6 +29,7 @@ from splittune.phone.history import (
     JoinEvent,
     ReceiptEvent,
 )
+from splittune.phone.pipeline import Pipeline
 from splittune.phone.retry_policy import INVALID_ATTEMPT_CODES, RetryPolicy
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.schedule import Step, plan_steps
@@ -87,6 +87,7 @@ def train_phone(
         progress = read_progress(directory)
         history = stack.enter_context(contextlib.closing(HistoryWriter(directory / HISTORY_FILE_NAME, link)))
         references = ReferenceCache(directory / "references", settings.reference_budget_bytes, time.time)
+        thread_count = runtime.compute.threads_per_step or torch.get_num_threads()
         runner = StepRunner(
             runtime=runtime,
             snapshot=snapshot,
@@ -97,6 +98,9 @@ def train_phone(
             references=stack.enter_context(contextlib.closing(references)),
             history=history,
             hooks=hooks,
+            compute_thread=stack.enter_context(
+                ThreadPoolExecutor(1, initializer=torch.set_num_threads, initargs=(thread_count,))
+            ),
         )
         return _Trainer(runner, directory, settings).train_epochs(max_epochs)
 
@@ -109,6 +113,7 @@ class _Trainer:
         run_settings = runner.runtime.settings
         self._steps = plan_steps(runner.snapshot, run_settings.training.epochs, run_settings.seed)
         self._first_attempt_times: dict[int, float] = {}
+        self._max_pass_count = 8
         self._needs_shard = self._needs_join = True
         self._next_step_time: float | None = None
         self._retries = RetryPolicy(settings.offline_timeout_seconds, random.Random())
@@ -175,80 +180,76 @@ class _Trainer:
         self._needs_join = False
 
     def _run_pipeline(self, steps: Sequence[Step]) -> None:
-        """Admit steps while earlier ones run. They commit in order, so a failure fails all later ones."""
-        in_flight: deque[tuple[Step, Future[Receipt]]] = deque()
-        depth, self._next_step_time = self._settings.pipeline_depth, None
-        thread_count = self._runner.runtime.compute.threads_per_step or torch.get_num_threads()
-        with ThreadPoolExecutor(
-            depth, initializer=torch.set_num_threads, initargs=(thread_count,)
-        ) as executor:
+        """Admit steps while earlier ones run."""
+        pipeline = Pipeline(self._settings.pipeline_depth, self._max_pass_count)
+        self._next_step_time = None
+        with ThreadPoolExecutor(self._settings.pipeline_depth) as executor:
             for step in steps:
-                while in_flight and (
-                    len(in_flight) >= depth
-                    or self._next_step_time is not None
-                    or in_flight[0][1].done()
-                    or any(other.batch_id == step.batch_id for other, _ in in_flight)
-                ):
-                    in_flight.popleft()[1].result()
-                try:
-                    future = self._start_step(executor, step, in_flight[-1][1] if in_flight else None)
-                except RefusalError as refusal:
-                    if not in_flight:
-                        raise
-                    if refusal.code is RefusalCode.OVERLOADED:
-                        self._next_step_time = time.monotonic() + refusal.retry_after_seconds
-                    # The shard has no spare slot. Waiting for one while holding another could deadlock.
-                    while in_flight:
-                        in_flight.popleft()[1].result()
-                    future = self._start_step(executor, step, None)
-                in_flight.append((step, future))
-            for _, future in in_flight:
-                future.result()
+                pipeline.wait_for_capacity(step)
+                while (future := self._start_step(executor, pipeline, step)) is None:
+                    pipeline.wait_for_capacity(step)
+                if step is steps[-1]:
+                    pipeline.wait_for_earlier_steps(step)
+                    future.result()
 
     def _start_step(
-        self, executor: ThreadPoolExecutor, step: Step, previous: Future[Receipt] | None
-    ) -> Future[Receipt]:
-        start_time = time.monotonic()
-        if previous is None:
+        self, executor: ThreadPoolExecutor, pipeline: Pipeline, step: Step
+    ) -> Future[None] | None:
+        """Return None if the shard refuses the step while others are in flight."""
+        if self._next_step_time is not None:
+            pipeline.wait_for_earlier_steps(step)
+        # Waiting for a slot while holding another could deadlock.
+        start_time, may_wait = time.monotonic(), pipeline.is_empty
+        if may_wait:
             self._first_attempt_times.setdefault(step.index, start_time)
         if self._next_step_time is not None:
             time.sleep(max(self._next_step_time - start_time, 0.0))
         with contextlib.ExitStack() as stack:
             connection = stack.enter_context(self._client.borrow_connection())
-            attempt = self._runner.request_admission(
-                connection,
-                step,
-                may_wait=previous is None,
-                expired_attempt_count=self._retries.expired_attempt_count,
-            )
+            try:
+                attempt = self._runner.request_admission(
+                    connection,
+                    step,
+                    may_wait=may_wait,
+                    expired_attempt_count=self._retries.expired_attempt_count,
+                )
+            except RefusalError as refusal:
+                if may_wait:
+                    raise
+                stack.close()
+                self._delay_refused_step(pipeline, step, refusal)
+                return None
             self._next_step_time = attempt.next_step_time
             self._first_attempt_times.setdefault(step.index, start_time)
-            return executor.submit(self._finish_step, stack.pop_all(), connection, attempt, previous)
+            step_stack = contextlib.ExitStack()
+            step_stack.enter_context(pipeline.track_step(step))
+            step_stack.push(stack.pop_all())
+            return executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
+
+    def _delay_refused_step(self, pipeline: Pipeline, step: Step, refusal: RefusalError) -> None:
+        if refusal.code is not RefusalCode.OVERLOADED:
+            pipeline.wait_for_earlier_steps(step)
+        elif pipeline.reduce_depth() == 1:
+            self._next_step_time = time.monotonic() + refusal.retry_after_seconds
 
     def _finish_step(
-        self,
-        stack: contextlib.ExitStack,
-        connection: Connection,
-        attempt: Attempt,
-        previous: Future[Receipt] | None,
-    ) -> Receipt:
-        def wait_for_previous() -> Receipt | None:
-            receipt = self._progress.last_receipt if previous is None else previous.result()
+        self, stack: contextlib.ExitStack, connection: Connection, attempt: Attempt, pipeline: Pipeline
+    ) -> None:
+        def require_join() -> None:
             # From here until the receipt, only the server knows whether the step is saved.
             self._needs_join = True
-            return receipt
 
         with stack:
             try:
-                receipt = self._runner.run_attempt(connection, attempt, wait_for_previous)
+                receipt = self._runner.run_attempt(connection, attempt, pipeline, require_join)
             except (RefusalError, FrameError, ReferenceMismatchError) as error:
+                connection.close()
+                pipeline.raise_earlier_failure(attempt.step)
                 if not isinstance(error, RefusalError) or error.code in INVALID_ATTEMPT_CODES:
                     self._runner.references.discard(self._runner.phone_id, attempt.step.batch_id)
-                connection.close()
                 raise
-        self._accept_receipt(receipt)
-        self._needs_join = False
-        return receipt
+            self._accept_receipt(receipt)
+            self._needs_join = False
 
     def _accept_receipt(self, receipt: Receipt) -> None:
         latency_seconds = time.monotonic() - self._first_attempt_times.pop(receipt.step_index)

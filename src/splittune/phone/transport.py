@@ -1,5 +1,6 @@
 """The phone's blocking HTTPS client. TLS runs in memory, so that ciphertext is counted at the socket."""
 
+import contextlib
 import http.client
 import socket
 import ssl
@@ -36,6 +37,7 @@ class Link:
     def __init__(self) -> None:
         self.uplink_bytes = 0
         self.downlink_bytes = 0
+        self.bulk_upload_lock = threading.Lock()
         self._lock = threading.Lock()
 
     def add_bytes(self, uplink_bytes: int, downlink_bytes: int) -> None:
@@ -151,12 +153,16 @@ class Connection:
         timeout_seconds: float,
         max_reply_bytes: int,
         is_alive: Callable[[], bool] | None = None,
+        on_progress: Callable[[int], None] | None = None,
     ) -> tuple[int, bytes]:
         """Send one request, at most once, and return the status and body of the reply.
 
         `authorization` is the whole header value; an empty one omits the header. `timeout_seconds` covers
         connecting, uploading and downloading. `is_alive` is called after every 2 s of silence and must not
         use this connection. Any failure closes the connection and raises `ShardUnreachableError`.
+
+        `on_progress` receives the count of unsent bytes, and marks a bulk upload. A link sends those one
+        after the other, because interleaved ones would all arrive as late as the last.
         """
         head = self._format_head(path, authorization, len(body))
         deadline = time.monotonic() + timeout_seconds
@@ -168,7 +174,7 @@ class Connection:
             self._socket.is_alive = is_alive
             # Probes on an idle connection would cost bytes and keep the radio on.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            self._send_request(head, body)
+            self._send_request(head, body, on_progress)
             return self._read_reply(max_reply_bytes)
         except BaseException as error:
             # Also after an interrupt: the next request must never read this request's reply.
@@ -216,12 +222,19 @@ class Connection:
             self._socket, self._ssl_context, self._address[0], suppress_ragged_eofs=False
         )
 
-    def _send_request(self, head: bytes, body: bytes) -> None:
+    def _send_request(self, head: bytes, body: bytes, on_progress: Callable[[int], None] | None) -> None:
         assert self._stream is not None
         first_chunk_bytes = max(_CHUNK_BYTES - len(head), 0)
+        is_queued = on_progress is not None and len(body) > first_chunk_bytes
+        on_progress = on_progress or (lambda unsent_bytes: None)
+        on_progress(len(body))
+        # The first chunk never waits: its Content-Length makes the shard extend the attempt's deadline.
         self._stream.sendall(head + body[:first_chunk_bytes])
-        for start in range(first_chunk_bytes, len(body), _CHUNK_BYTES):
-            self._stream.sendall(body[start : start + _CHUNK_BYTES])
+        with self._link.bulk_upload_lock if is_queued else contextlib.nullcontext():
+            for start in range(first_chunk_bytes, len(body), _CHUNK_BYTES):
+                on_progress(len(body) - start)
+                self._stream.sendall(body[start : start + _CHUNK_BYTES])
+        on_progress(0)
 
     def _read_reply(self, max_reply_bytes: int) -> tuple[int, bytes]:
         assert self._socket is not None

@@ -1,0 +1,106 @@
+"""A phone's steps in flight, and when one more is worth admitting (journal/phone-pipeline.md)."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from splittune.phone.schedule import Step
+
+MAX_UNENCODED_COUNT = 2
+"""Admitted steps whose cut activation is not encoded yet: one that computes, and one that is queued."""
+MAX_UNSENT_BYTES = 128 * 1024
+"""Backlog of the uplink above which a further step would only wait, and make its gradient staler."""
+DEPTH_INCREASE_STEP_COUNT = 8
+"""Steps after which a reduced depth is raised by one."""
+
+
+@dataclass
+class _StepState:
+    batch_id: bytes
+    holds_pass: bool = True
+    unsent_bytes: int | None = None
+    """Of the frame that is being uploaded. None until the cut activation is encoded."""
+
+
+class Pipeline:
+    """Thread-safe. Steps commit in order, so the failure of one is also raised in all later ones."""
+
+    def __init__(self, max_depth: int, max_pass_count: int) -> None:
+        self._max_depth = max_depth
+        self._max_pass_count = max_pass_count
+        self._depth = float(max_depth)
+        self._states: dict[int, _StepState] = {}
+        self._failures: dict[int, BaseException] = {}
+        """By step index, as is `_states`."""
+        self._changed = threading.Condition()
+
+    @property
+    def is_empty(self) -> bool:
+        with self._changed:
+            return not self._states and not self._failures
+
+    def has_capacity(self, step: Step) -> bool:
+        """Return whether `step` fits the limits, and the processor or the uplink will soon lack work."""
+        with self._changed:
+            states = self._states.values()
+            return (
+                len(states) + 1 <= self._depth
+                and all(state.batch_id != step.batch_id for state in states)
+                and sum(state.holds_pass for state in states) < self._max_pass_count
+                and sum(state.unsent_bytes is None for state in states) < MAX_UNENCODED_COUNT
+                and sum(state.unsent_bytes or 0 for state in states) <= MAX_UNSENT_BYTES
+            )
+
+    def wait_for_capacity(self, step: Step) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._failures or self.has_capacity(step))
+            if self._failures:
+                self.wait_for_earlier_steps(step)
+
+    def wait_for_earlier_steps(self, step: Step) -> None:
+        """Return once every step before `step` is acknowledged, or raise the failure of the first one."""
+        with self._changed:
+            self._changed.wait_for(lambda: min(self._states, default=step.index) >= step.index)
+            self.raise_earlier_failure(step)
+
+    def raise_earlier_failure(self, step: Step) -> None:
+        with self._changed:
+            if (index := min(self._failures, default=step.index)) < step.index:
+                raise self._failures[index]
+
+    def reduce_depth(self) -> int:
+        """Limit the depth to the steps in flight, because the shard refused one more, and return it."""
+        with self._changed:
+            self._depth = depth = max(len(self._states), 1)
+            return depth
+
+    @contextlib.contextmanager
+    def track_step(self, step: Step) -> Iterator[None]:
+        """`step` is in flight within this context, and has failed if an exception ends it."""
+        with self._change_state():
+            self._states[step.index] = _StepState(step.batch_id)
+            self._depth = min(self._depth + 1 / DEPTH_INCREASE_STEP_COUNT, self._max_depth)
+        try:
+            yield
+        except BaseException as error:
+            with self._change_state():
+                self._failures[step.index] = error
+            raise
+        finally:
+            with self._change_state():
+                del self._states[step.index]
+
+    def set_unsent_bytes(self, step: Step, byte_count: int) -> None:
+        with self._change_state():
+            self._states[step.index].unsent_bytes = byte_count
+
+    def release_pass(self, step: Step) -> None:
+        with self._change_state():
+            self._states[step.index].holds_pass = False
+
+    @contextlib.contextmanager
+    def _change_state(self) -> Iterator[None]:
+        with self._changed:
+            yield
+            self._changed.notify_all()
