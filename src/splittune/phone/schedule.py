@@ -18,7 +18,10 @@ class Step:
 
 
 def plan_steps(snapshot: Snapshot, epoch_count: int, seed: int) -> list[Step]:
-    """Visit every batch once per epoch, in an order that depends on `seed` and the epoch."""
+    """Visit every batch once per epoch, in an order that depends on `seed`.
+
+    All epochs have the same order, because a step cannot start until its batch's last visit has ended.
+    """
     # The index in the key keeps two batches with equal tokens apart.
     batches = [
         (compute_batch_id(snapshot.derive_key(b"batch %d" % index), samples), samples)
@@ -28,10 +31,11 @@ def plan_steps(snapshot: Snapshot, epoch_count: int, seed: int) -> list[Step]:
     random_source = random.Random(seed * 2**32 + token_count)
     # The offset keeps phones with equal step counts from being due together.
     offset, step_count = random_source.random(), epoch_count * len(batches)
+    # Sorting by random() gives the same order in every Python version, which shuffle() does not promise.
+    batches.sort(key=lambda _: random_source.random())
     steps: list[Step] = []
     for epoch_index in range(epoch_count):
-        # Sorting by random() gives the same order in every Python version, which shuffle() does not promise.
-        for batch_id, samples in sorted(batches, key=lambda _: random_source.random()):
+        for batch_id, samples in batches:
             steps.append(
                 Step(
                     index=len(steps),
