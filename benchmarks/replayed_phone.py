@@ -126,6 +126,7 @@ def replace_computation(
     )
     runtime.model = SimpleNamespace(
         compile_kernels=lambda *_: None,
+        estimate_pass_bytes=lambda layout: 1,
         forward=lambda *_: SimpleNamespace(
             output=torch.from_numpy(current.visit.activation), backward=lambda gradient: None
         ),

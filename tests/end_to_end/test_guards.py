@@ -139,7 +139,7 @@ def test_phone_cannot_use_the_attempt_or_receipt_of_another(phone, harness):
 
     assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.forward)
     assert_refused(
-        RefusalCode.UNAUTHORIZED, phone.commit, phone.build_commit(step_index=1, previous_receipt=receipt)
+        RefusalCode.UNAUTHORIZED, phone.commit, phone.build_commit(step_index=1, last_receipt=receipt)
     )
     other.connection.close()
 

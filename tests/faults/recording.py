@@ -117,7 +117,7 @@ def check_final_weights(directory, ledger, settings, initial_checkpoint, history
         if isinstance(event, ReceiptEvent):
             acknowledged_ids.add(event.attempt_id)
         elif isinstance(event, JoinEvent) and event.last_attempt_id:
-            acknowledged_ids.add(event.last_attempt_id)
+            acknowledged_ids.update([*event.missed_attempt_ids, event.last_attempt_id])
     updates_by_group, gradient_paths = defaultdict(list), _group_files(directory, "gradient")
     for update in ledger.iterate_updates():
         updates_by_group[update.group_id].append(update)

@@ -124,7 +124,8 @@ class PhoneChecker:
                 f"after the acknowledgement of step {next_step_index - 1}",
             )
         if event.next_step_index > 0:
-            self._acknowledgements.add((event.next_step_index - 1, event.last_attempt_id))
+            attempt_ids = [*event.missed_attempt_ids, event.last_attempt_id]
+            self._acknowledgements.update(enumerate(attempt_ids, event.next_step_index - len(attempt_ids)))
 
     def _check_commit(self, event: CommitEvent) -> None:
         self._commits[event.attempt_id] = event

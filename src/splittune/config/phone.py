@@ -11,6 +11,8 @@ MAX_PIPELINE_DEPTH = 8
 class PhoneSettings:
     pipeline_depth: int = MAX_PIPELINE_DEPTH
     """Limit on steps in flight. A phone adds a step only when its processor or uplink would be idle."""
+    pass_budget_bytes: int = 256 * 2**20
+    """Memory for forward passes that await their gradient. Two passes are allowed even if they exceed it."""
     reference_budget_bytes: int = 2 * 2**30
     """Storage for references."""
     offline_timeout_seconds: float = 600.0
@@ -18,4 +20,6 @@ class PhoneSettings:
 
     def __post_init__(self) -> None:
         require_range(self, "pipeline_depth", minimum=1, maximum=MAX_PIPELINE_DEPTH)
-        require_range(self, "reference_budget_bytes", "offline_timeout_seconds", minimum=0)
+        require_range(
+            self, "pass_budget_bytes", "reference_budget_bytes", "offline_timeout_seconds", minimum=0
+        )

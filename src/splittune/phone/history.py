@@ -39,6 +39,8 @@ class JoinEvent(Event, tag="join"):
     last_attempt_id: str | None
     version_number: int
     version_digest: str
+    missed_attempt_ids: list[str] = msgspec.field(default_factory=list)
+    """Of the steps just before that of `last_attempt_id`, if the phone lacked their receipts."""
 
 
 class GrantEvent(Event, tag="grant"):

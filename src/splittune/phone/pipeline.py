@@ -36,9 +36,8 @@ class Pipeline:
         self._changed = threading.Condition()
 
     @property
-    def is_empty(self) -> bool:
-        with self._changed:
-            return not self._states and not self._failures
+    def step_count(self) -> int:
+        return len(self._states)
 
     def has_capacity(self, step: Step) -> bool:
         """Return whether `step` fits the limits, and the processor or the uplink will soon lack work."""
@@ -56,7 +55,15 @@ class Pipeline:
         with self._changed:
             self._changed.wait_for(lambda: self._failures or self.has_capacity(step))
             if self._failures:
-                self.wait_for_earlier_steps(step)
+                self.wait_until_empty()
+
+    def wait_until_empty(self, timeout_seconds: float | None = None) -> bool:
+        """Return whether all steps have ended in time. If they have, raise the failure of the first one."""
+        with self._changed:
+            is_empty = self._changed.wait_for(lambda: not self._states, timeout_seconds)
+            if is_empty and self._failures:
+                raise self._failures[min(self._failures)]
+            return is_empty
 
     def wait_for_earlier_steps(self, step: Step) -> None:
         """Return once every step before `step` is acknowledged, or raise the failure of the first one."""
@@ -69,11 +76,10 @@ class Pipeline:
             if (index := min(self._failures, default=step.index)) < step.index:
                 raise self._failures[index]
 
-    def reduce_depth(self) -> int:
-        """Limit the depth to the steps in flight, because the shard refused one more, and return it."""
+    def reduce_depth(self) -> None:
+        """Limit the depth to the steps in flight, because the shard refused one more."""
         with self._changed:
-            self._depth = depth = max(len(self._states), 1)
-            return depth
+            self._depth = max(len(self._states), 1)
 
     @contextlib.contextmanager
     def track_step(self, step: Step) -> Iterator[None]:

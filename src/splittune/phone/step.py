@@ -154,7 +154,7 @@ class StepRunner:
     def run_attempt(
         self, connection: Connection, attempt: Attempt, pipeline: Pipeline, on_commit: Callable[[], None]
     ) -> Receipt:
-        """Run an admitted attempt. It commits after the earlier steps of `pipeline`."""
+        """Run an admitted attempt. `on_commit` is called before `commit` is sent."""
         step, computation, layout = attempt.step, attempt.computation, attempt.computation.context.layout
         reference = computation.context.reference
         hidden_frame = head_frame = b""
@@ -192,7 +192,7 @@ class StepRunner:
         gradient_frame = compute_frame(lambda: computation.run_backward(reply.frame))
         pipeline.release_pass(step)
 
-        pipeline.wait_for_earlier_steps(step)
+        pipeline.raise_earlier_failure(step)
         on_commit()
         request = CommitRequest(
             attempt.attempt_id, step.index, self.progress.last_receipt, gradient_frame, audit_rows

@@ -4,7 +4,7 @@ import contextlib
 import random
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from splittune.errors import (
     ShardUnreachableError,
 )
 from splittune.files import lock_directory
+from splittune.model.batch import build_token_batch
 from splittune.phone.client import ShardClient
 from splittune.phone.history import (
     HISTORY_FILE_NAME,
@@ -47,6 +48,7 @@ from splittune.protocol.messages import (
 )
 from splittune.references.cache import ReferenceCache
 
+MIN_PASS_COUNT = 2
 REROUTE_CODES = (RefusalCode.STORE_UNAVAILABLE, RefusalCode.SHARD_DRAINING)
 
 
@@ -113,9 +115,11 @@ class _Trainer:
         run_settings = runner.runtime.settings
         self._steps = plan_steps(runner.snapshot, run_settings.training.epochs, run_settings.seed)
         self._first_attempt_times: dict[int, float] = {}
-        self._max_pass_count = 8
         self._needs_shard = self._needs_join = True
-        self._next_step_time: float | None = None
+        self._unconfirmed_indexes: set[int] = set()
+        """Steps whose `commit` has no receipt. Only the server knows whether they are saved."""
+        self._next_step_time = 0.0
+        self._needs_empty_pipeline = False
         self._retries = RetryPolicy(settings.offline_timeout_seconds, random.Random())
 
     def train_epochs(self, max_epochs: int | None) -> PhoneResult:
@@ -125,7 +129,7 @@ class _Trainer:
                 if self._needs_shard:
                     self._client.find_shard()
                     self._progress.shards, self._needs_shard = self._client.shards, False
-                if self._needs_join:
+                if self._needs_join or self._unconfirmed_indexes:
                     self._join_run()
                 if end_index is None:
                     batch_count = len(self._runner.snapshot.batches)
@@ -162,8 +166,9 @@ class _Trainer:
             self._client.credential = progress.enrolment.credential
             request = JoinRequest(bundle.manifest_digest, progress.last_receipt, progress.highest_version)
             reply = self._client.send_request(connection, "join", request, JoinReply)
-        if reply.last_receipt is not None and reply.last_receipt.step_index in self._first_attempt_times:
-            self._accept_receipt(reply.last_receipt)
+        for receipt in (*reply.missed_receipts, reply.last_receipt):
+            if receipt is not None and receipt.step_index in self._first_attempt_times:
+                self._accept_receipt(receipt)
         progress.last_receipt, progress.highest_version = reply.last_receipt, reply.highest_version
         write_progress(self._directory, progress)
         self._runner.history.record_event(
@@ -173,39 +178,47 @@ class _Trainer:
                 sample_count=sum(map(len, snapshot.batches)),
                 next_step_index=progress.next_step_index,
                 last_attempt_id=reply.last_receipt.attempt_id.hex() if reply.last_receipt else None,
+                missed_attempt_ids=[receipt.attempt_id.hex() for receipt in reply.missed_receipts],
                 version_number=reply.highest_version.number,
                 version_digest=reply.highest_version.digest.hex(),
             )
         )
         self._needs_join = False
+        self._unconfirmed_indexes.clear()
 
     def _run_pipeline(self, steps: Sequence[Step]) -> None:
         """Admit steps while earlier ones run."""
-        pipeline = Pipeline(self._settings.pipeline_depth, self._max_pass_count)
-        self._next_step_time = None
-        with ThreadPoolExecutor(self._settings.pipeline_depth) as executor:
+        pipeline = Pipeline(self._settings.pipeline_depth, self._count_affordable_passes())
+        self._next_step_time = 0.0
+        with ThreadPoolExecutor(self._settings.pipeline_depth + 1) as executor:
             for step in steps:
-                pipeline.wait_for_capacity(step)
-                while (future := self._start_step(executor, pipeline, step)) is None:
-                    pipeline.wait_for_capacity(step)
-                if step is steps[-1]:
-                    pipeline.wait_for_earlier_steps(step)
-                    future.result()
+                while not self._start_step(executor, pipeline, step):
+                    pass
+        pipeline.wait_until_empty()
 
-    def _start_step(
-        self, executor: ThreadPoolExecutor, pipeline: Pipeline, step: Step
-    ) -> Future[None] | None:
-        """Return None if the shard refuses the step while others are in flight."""
-        if self._next_step_time is not None:
-            pipeline.wait_for_earlier_steps(step)
+    def _count_affordable_passes(self) -> int:
+        # A phone's batches are nearly equal in size.
+        pass_bytes = self._runner.runtime.model.estimate_pass_bytes(
+            build_token_batch(self._steps[0].samples).layout
+        )
+        return max(self._settings.pass_budget_bytes // pass_bytes, MIN_PASS_COUNT)
+
+    def _start_step(self, executor: ThreadPoolExecutor, pipeline: Pipeline, step: Step) -> bool:
+        """Admit `step` once it is due. Return False if the shard refuses it while others are in flight."""
+        pipeline.wait_for_capacity(step)
+        if self._needs_empty_pipeline:
+            pipeline.wait_until_empty()
+        delay_seconds = self._next_step_time - time.monotonic()
+        if pipeline.wait_until_empty(delay_seconds):
+            self._first_attempt_times.setdefault(step.index, time.monotonic())
+            time.sleep(max(self._next_step_time - time.monotonic(), 0.0))
+        max_depth = min(self._settings.pipeline_depth, len(self._runner.snapshot.batches))
         # Waiting for a slot while holding another could deadlock.
-        start_time, may_wait = time.monotonic(), pipeline.is_empty
-        if may_wait:
-            self._first_attempt_times.setdefault(step.index, start_time)
-        if self._next_step_time is not None:
-            time.sleep(max(self._next_step_time - start_time, 0.0))
+        start_time, may_wait = time.monotonic(), pipeline.wait_until_empty(0.0)
         with contextlib.ExitStack() as stack:
             connection = stack.enter_context(self._client.borrow_connection())
+            if not may_wait and pipeline.step_count + 1 < max_depth:
+                executor.submit(self._client.open_spare_connection)
             try:
                 attempt = self._runner.request_admission(
                     connection,
@@ -216,40 +229,40 @@ class _Trainer:
             except RefusalError as refusal:
                 if may_wait:
                     raise
-                stack.close()
-                self._delay_refused_step(pipeline, step, refusal)
-                return None
-            self._next_step_time = attempt.next_step_time
+                if refusal.code is RefusalCode.OVERLOADED:
+                    pipeline.reduce_depth()
+                    self._next_step_time = time.monotonic() + refusal.retry_after_seconds
+                else:
+                    self._needs_empty_pipeline = True
+                return False
+            self._needs_empty_pipeline = attempt.next_step_time is not None
+            self._next_step_time = attempt.next_step_time or 0.0
             self._first_attempt_times.setdefault(step.index, start_time)
+            # The connection is returned first, so that the next step can reuse it.
             step_stack = contextlib.ExitStack()
             step_stack.enter_context(pipeline.track_step(step))
             step_stack.push(stack.pop_all())
-            return executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
-
-    def _delay_refused_step(self, pipeline: Pipeline, step: Step, refusal: RefusalError) -> None:
-        if refusal.code is not RefusalCode.OVERLOADED:
-            pipeline.wait_for_earlier_steps(step)
-        elif pipeline.reduce_depth() == 1:
-            self._next_step_time = time.monotonic() + refusal.retry_after_seconds
+            executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
+            return True
 
     def _finish_step(
         self, stack: contextlib.ExitStack, connection: Connection, attempt: Attempt, pipeline: Pipeline
     ) -> None:
-        def require_join() -> None:
-            # From here until the receipt, only the server knows whether the step is saved.
-            self._needs_join = True
-
+        step = attempt.step
         with stack:
             try:
-                receipt = self._runner.run_attempt(connection, attempt, pipeline, require_join)
+                receipt = self._runner.run_attempt(
+                    connection, attempt, pipeline, lambda: self._unconfirmed_indexes.add(step.index)
+                )
             except (RefusalError, FrameError, ReferenceMismatchError) as error:
                 connection.close()
-                pipeline.raise_earlier_failure(attempt.step)
+                pipeline.raise_earlier_failure(step)
                 if not isinstance(error, RefusalError) or error.code in INVALID_ATTEMPT_CODES:
-                    self._runner.references.discard(self._runner.phone_id, attempt.step.batch_id)
+                    self._runner.references.discard(self._runner.phone_id, step.batch_id)
                 raise
+            pipeline.wait_for_earlier_steps(step)
             self._accept_receipt(receipt)
-            self._needs_join = False
+            self._unconfirmed_indexes.remove(step.index)
 
     def _accept_receipt(self, receipt: Receipt) -> None:
         latency_seconds = time.monotonic() - self._first_attempt_times.pop(receipt.step_index)

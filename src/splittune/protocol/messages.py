@@ -87,6 +87,8 @@ class JoinRequest(Message, frozen=True):
 class JoinReply(Message, frozen=True):
     last_receipt: Receipt | None
     highest_version: VersionStamp
+    missed_receipts: list[Receipt]
+    """Of the steps just before that of `last_receipt`, if they follow the receipt in the request."""
 
 
 class AdmitRequest(Message, frozen=True):
@@ -131,7 +133,8 @@ class FrameReply(Message, frozen=True):
 class CommitRequest(Message, frozen=True):
     attempt_id: AttemptId
     step_index: Count
-    previous_receipt: Receipt | None
+    last_receipt: Receipt | None
+    """The newest that the phone holds. The shard waits for the steps between that one and this one."""
     gradient_frame: bytes
     audit_rows: bytes | None
 

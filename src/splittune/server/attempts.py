@@ -16,6 +16,7 @@ from splittune.server.admission import AdmissionController
 from splittune.server.keyframe_budget import KeyframeBudget
 from splittune.server.refusals import build_retryable_refusal
 from splittune.server.step_computation import StepComputation
+from splittune.store.records import StoredReceipt
 
 TICK_SECONDS = 0.05
 MIN_LINK_BYTES_PER_SECOND = 30_000
@@ -40,6 +41,10 @@ class Attempt:
     """None while the shard works on the attempt, during which it cannot expire."""
     deadline: float = 0.0
     computation: StepComputation = field(init=False)
+    outcome: asyncio.Future[StoredReceipt | None] = field(default_factory=asyncio.Future)
+    """None if the attempt ends without a receipt."""
+    previous_outcome: asyncio.Future[StoredReceipt | None] | None = None
+    """Of the phone's previous step, if that was in flight at this one's admission."""
 
     def await_request(self, name: RequestName, reply_bytes: int) -> None:
         """Hand the turn to the phone."""
@@ -76,6 +81,8 @@ class AttemptTable:
             # A phone that starts a step again has given up that step and those after it.
             if other.request.step_index >= request.step_index and other.next_request is not None:
                 self.remove_attempt(other)
+            elif other.request.step_index == request.step_index - 1:
+                attempt.previous_outcome = other.outcome
         phone_attempts = self._attempts.setdefault(attempt.phone_id, {})
         if request.attempt_id in phone_attempts:
             raise FrameError("attempt_id is in use")
@@ -115,6 +122,8 @@ class AttemptTable:
         del phone_attempts[attempt.request.attempt_id]
         if not phone_attempts:
             del self._attempts[attempt.phone_id]
+        if not attempt.outcome.done():
+            attempt.outcome.set_result(None)
         if hasattr(attempt, "computation"):
             attempt.computation.release_graph()
         now = time.monotonic()

@@ -4,6 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass
 
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import RefusalCode, RefusalError
 from splittune.protocol.messages import (
     DiscoverReply,
@@ -14,6 +15,7 @@ from splittune.protocol.messages import (
     JoinRequest,
     LeaveRequest,
     Message,
+    Receipt,
 )
 from splittune.references.cache import ReferenceCache
 from splittune.server.admission import AdmissionController
@@ -22,6 +24,7 @@ from splittune.server.refusals import build_retryable_refusal
 from splittune.server.routing import Router
 from splittune.server.run_tracker import RunTracker
 from splittune.server.store_client import StoreClient
+from splittune.store.records import StoredReceipt
 
 
 @dataclass(kw_only=True)
@@ -76,7 +79,22 @@ class MembershipService:
             if record.last_receipt
             else None,
             highest_version=self.signer.sign_version(version.number, version.digest),
+            missed_receipts=await self._read_missed_receipts(
+                phone_id, request.last_receipt, record.last_receipt
+            ),
         )
+
+    async def _read_missed_receipts(
+        self, phone_id: bytes, held: Receipt | None, last: StoredReceipt | None
+    ) -> list[Receipt]:
+        """Return the receipts between `held` and `last`, as far back as a pipeline of commits reaches."""
+        end_index = last.step_index if last else 0
+        start_index = max(held.step_index + 1 if held else 0, end_index + 1 - MAX_PIPELINE_DEPTH)
+        return [
+            self.signer.sign_receipt(phone_id, stored)
+            for index in range(start_index, end_index)
+            if (stored := await self.store.call_ledger(self.store.ledger.find_receipt, phone_id, index))
+        ]
 
     async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> Message:
         self.admission.remove_phone(phone_id)

@@ -167,11 +167,13 @@ class StepService:
         with self.attempts.remove_on_error(attempt):
             self.auditor.record_uplink(len(request.gradient_frame))
             await self._check_audit(attempt, request)
+            previous_id = await self._wait_for_previous_step(attempt, request)
             update = await asyncio.to_thread(
-                build_update, attempt, request, self.signer, self.resources.codec.adapters, self.clipper
+                build_update, attempt, request, previous_id, self.resources.codec.adapters, self.clipper
             )
             self.observe_stage(StepStage.BEFORE_COMMIT)
             receipt = await self.committer.commit_update(update)
+            attempt.outcome.set_result(receipt)
             self.observe_stage(StepStage.COMMITTED)
             if receipt.attempt_id == request.attempt_id:
                 await asyncio.to_thread(self._store_reference, attempt)
@@ -183,6 +185,24 @@ class StepService:
             self.observe_stage(StepStage.REFERENCE_STORED)
         self.attempts.remove_attempt(attempt, completed=True)
         return receipt
+
+    async def _wait_for_previous_step(self, attempt: Attempt, request: CommitRequest) -> bytes:
+        """Return the ID of the previous step's saved attempt, whose receipt the phone may not have yet."""
+        held = request.last_receipt
+        next_step_index = 0 if held is None else held.step_index + 1
+        if not attempt.request.step_index == request.step_index >= next_step_index:
+            raise FrameError("step_index must be the admitted one, and above that of last_receipt")
+        if held is not None:
+            self.signer.verify_receipt(attempt.phone_id, held)
+        if request.step_index == next_step_index:
+            return b"" if held is None else held.attempt_id
+        previous = await asyncio.shield(attempt.previous_outcome) if attempt.previous_outcome else None
+        previous = previous or await self.store.call_ledger(
+            self.store.ledger.find_receipt, attempt.phone_id, request.step_index - 1
+        )
+        if previous is None:
+            raise build_retryable_refusal(RefusalCode.ATTEMPT_EXPIRED, "the previous step is not saved")
+        return previous.attempt_id
 
     def _require_open_run(self) -> None:
         view = self.tracker.view

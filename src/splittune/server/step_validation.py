@@ -8,7 +8,6 @@ from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.model.batch import BatchLayout
 from splittune.protocol.messages import AdmitRequest, CommitRequest
 from splittune.server.attempts import Attempt
-from splittune.server.credentials import Signer
 from splittune.server.update_clipping import UpdateClipper
 from splittune.store.records import Update
 
@@ -32,17 +31,12 @@ def parse_layout(request: AdmitRequest, run_settings: RunSettings) -> BatchLayou
 def build_update(
     attempt: Attempt,
     request: CommitRequest,
-    signer: Signer,
+    previous_attempt_id: bytes,
     adapter_codec: AdapterCodec,
     clipper: UpdateClipper,
 ) -> Update:
     """Join the phone's and the shard's adapter gradients. Raises FrameError or RefusalError if invalid."""
-    admitted, computation, previous = attempt.request, attempt.computation, request.previous_receipt
-    next_step_index = 0 if previous is None else previous.step_index + 1
-    if not admitted.step_index == request.step_index == next_step_index:
-        raise FrameError("step_index must be the admitted one, and follow that of previous_receipt")
-    if previous is not None:
-        signer.verify_receipt(attempt.phone_id, previous)
+    admitted, computation = attempt.request, attempt.computation
     token_count = attempt.layout.token_count
     assert computation.shard_gradient is not None
     phone_gradient = adapter_codec.decode_gradient(request.gradient_frame)
@@ -51,7 +45,7 @@ def build_update(
         phone_id=attempt.phone_id,
         step_index=request.step_index,
         attempt_id=request.attempt_id,
-        previous_attempt_id=b"" if previous is None else previous.attempt_id,
+        previous_attempt_id=previous_attempt_id,
         batch_id=admitted.batch_id,
         epoch_index=admitted.epoch_index,
         sample_count=attempt.layout.sample_count,
