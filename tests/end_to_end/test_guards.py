@@ -1,7 +1,10 @@
 """Requests that a faulty phone could send, against a running shard."""
 
+import contextlib
+import copy
 import secrets
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -42,8 +45,7 @@ class ManualPhone:
         self.token = bundle.enrolment_secret
         enrolment = self.send("enrol", messages.EnrolRequest(secrets.token_bytes(32)), messages.EnrolReply)
         self.phone_id, self.token = enrolment.phone_id, enrolment.credential
-        request = messages.JoinRequest(bundle.manifest_digest, None, None)
-        self.version = self.send("join", request, messages.JoinReply).highest_version
+        self.version = self.join().highest_version
         self.activation = torch.randn(SHAPE, generator=torch.Generator().manual_seed(0))
 
     def send(self, path, body, reply_type=messages.FrameReply):
@@ -57,6 +59,9 @@ class ManualPhone:
         return decode_reply(status, reply, reply_type)
 
     def admit(self, **changes):
+        return self.send("admit", self.build_admission(**changes), messages.Grant)
+
+    def build_admission(self, **changes):
         self.attempt_id = secrets.token_bytes(8)
         request = messages.AdmitRequest(
             self.attempt_id,
@@ -72,7 +77,7 @@ class ManualPhone:
             True,
             0,
         )
-        return self.send("admit", msgspec.structs.replace(request, **changes), messages.Grant)
+        return msgspec.structs.replace(request, **changes)
 
     def forward(self, frame=None):
         frame = frame or build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(self.activation))
@@ -95,6 +100,22 @@ class ManualPhone:
 
     def commit(self, request):
         return self.send("commit", request, messages.Receipt)
+
+    @contextlib.contextmanager
+    def start_commit(self, request):
+        """Yield the future of a commit on another connection, once its request has been sent."""
+        other = copy.copy(self)
+        other.connection = Connection(self.connection.url, self.harness.runtime.ssl_context, Link(), 30)
+        other.send("ping", b"", messages.Message)
+        sent_bytes = other.connection.uplink_bytes + len(messages.encode_message(request))
+        with contextlib.closing(other.connection), ThreadPoolExecutor(1) as executor:
+            future = executor.submit(other.commit, request)
+            wait_until(lambda: other.connection.uplink_bytes > sent_bytes)
+            yield future
+
+    def join(self, last_receipt=None):
+        request = messages.JoinRequest(self.harness.run.bundle.manifest_digest, last_receipt, None)
+        return self.send("join", request, messages.JoinReply)
 
     def has_saved_step(self):
         return self.harness.ledger.find_receipt(self.phone_id, 0) is not None
@@ -123,6 +144,46 @@ def test_retried_and_competing_commits_get_the_original_receipt(phone):
     assert phone.commit(phone.build_commit(gradient_frame=b"broken")) == receipt
 
 
+def test_commit_ahead_of_the_previous_step_is_saved_after_it(phone):
+    first_request, second_request = (phone.build_commit(step_index=index) for index in range(2))
+    with phone.start_commit(second_request) as second_receipt:
+        assert phone.join().last_receipt is None
+        phone.commit(first_request)
+        assert second_receipt.result().attempt_id == second_request.attempt_id
+
+
+def test_commit_ahead_of_the_previous_step_is_refused_if_that_fails(phone):
+    first_request, second_request = phone.build_commit(audit_rows=None), phone.build_commit(step_index=1)
+    with phone.start_commit(second_request) as second_receipt:
+        assert_refused(RefusalCode.MALFORMED, phone.commit, first_request)
+        assert_refused(RefusalCode.ATTEMPT_EXPIRED, second_receipt.result)
+    assert phone.join().last_receipt is None
+
+
+def test_join_returns_the_receipts_that_the_phone_missed(phone):
+    receipts = [phone.commit(phone.build_commit(step_index=index)) for index in range(4)]
+
+    assert phone.join().last_receipt == receipts[3]
+    for held_count, held_receipt in enumerate([None, *receipts]):
+        assert phone.join(held_receipt).missed_receipts == receipts[held_count:3]
+
+
+def test_further_steps_are_admitted_up_to_the_limit_on_tokens_in_flight(tmp_path):
+    with start_harness(tmp_path, {"codec.name": "none", "training.in_flight_token_count": 35}) as harness:
+        phone = ManualPhone(harness)
+        further_requests = tuple(phone.build_admission(step_index=index) for index in range(1, 6))
+        # The shard's capacity is one step until its first update of the limits.
+        wait_until(lambda: phone.admit(further_requests=further_requests).further_grants)
+        grant = phone.admit(further_requests=further_requests)
+        assert grant.sync_frame and [further.sync_frame for further in grant.further_grants] == [None] * 2
+
+        phone.attempt_id = further_requests[1].attempt_id
+        assert phone.forward().frame
+        phone.attempt_id = further_requests[2].attempt_id
+        assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.forward)
+        phone.connection.close()
+
+
 def test_each_endpoint_needs_its_own_credential(phone, harness):
     assert_refused(RefusalCode.UNAUTHORIZED, phone.send, "admin", messages.AdminRequest("pause", ""))
     assert_refused(RefusalCode.UNAUTHORIZED, phone.send, "enrol", messages.EnrolRequest(bytes(32)))
@@ -148,7 +209,7 @@ def test_unsigned_claims_cannot_halt_the_run(phone):
     assert_refused(
         RefusalCode.UNAUTHORIZED, phone.admit, highest_version=messages.VersionStamp(99, b"x", bytes(16))
     )
-    assert_refused(RefusalCode.MALFORMED, phone.commit, phone.build_commit(step_index=5))
+    assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.commit, phone.build_commit(step_index=5))
     assert phone.commit(phone.build_commit()).step_index == 0
 
 
@@ -165,7 +226,7 @@ def test_phone_does_not_trust_another_authority(harness):
         ({"sample_row_counts": [0]}, RefusalCode.MALFORMED),
         ({"sample_row_counts": [2**30]}, RefusalCode.TOO_LARGE),
         ({"sample_row_counts": [100] * 50}, RefusalCode.TOO_LARGE),
-        ({"sample_row_counts": [1] * 20_000}, RefusalCode.TOO_LARGE),
+        ({"sample_row_counts": [1] * 40_000}, RefusalCode.TOO_LARGE),
         ({"epoch_index": 3}, RefusalCode.MALFORMED),
         ({"batch_id": b"../x"}, RefusalCode.MALFORMED),
     ],

@@ -3,6 +3,7 @@ import http.server
 import socket
 import ssl
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
@@ -11,6 +12,7 @@ from splittune.errors import ConfigurationError, ShardUnreachableError
 from splittune.phone import transport
 from splittune.phone.transport import Connection, Link, create_client_context
 from splittune.server.certificates import create_authority, create_server_context, issue_server_certificate
+from tests.polling import wait_until
 
 AUTHORITY = create_authority()
 RAW_REPLIES = {
@@ -102,6 +104,24 @@ def create_connection(port, link=None, ca_pem=AUTHORITY[0], connect_timeout_seco
 def post_request(connection, path="/echo", body=b"body", **options):
     defaults = {"authorization": "Bearer secret", "timeout_seconds": 60, "max_reply_bytes": 10**6}
     return connection.post(path, body, **defaults | options)
+
+
+def test_bulk_upload_sends_only_its_first_chunk_during_another(server):
+    link, body, unsent_counts = Link(), bytes(100_000), []
+    with (
+        create_connection(server.server_port, link) as bulk_connection,
+        create_connection(server.server_port, link) as other_connection,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with link.bulk_upload_lock:
+            future = executor.submit(
+                post_request, bulk_connection, body=body, on_progress=unsent_counts.append
+            )
+            wait_until(lambda: bulk_connection.uplink_bytes > 16_384)
+            assert post_request(other_connection, body=body) == (200, body)
+            assert unsent_counts == [len(body)]
+        assert future.result() == (200, body)
+    assert unsent_counts == sorted(unsent_counts, reverse=True) and unsent_counts[-1] == 0
 
 
 def test_bodies_of_any_size_share_one_connection(server, connection):

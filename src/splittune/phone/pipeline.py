@@ -1,14 +1,16 @@
 """A phone's steps in flight, and when one more is worth admitting (journal/phone-pipeline.md)."""
 
 import contextlib
+import itertools
+import math
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from splittune.phone.schedule import Step
 
-MAX_UNENCODED_COUNT = 2
-"""Admitted steps whose cut activation is not encoded yet: one that computes, and one that is queued."""
+NEGLIGIBLE_ADMISSION_RATIO = 0.05
+"""Admission time over a step's compute time below which no step is admitted ahead of need."""
 MAX_UNSENT_BYTES = 128 * 1024
 """Backlog of the uplink above which a further step would only wait, and make its gradient staler."""
 DEPTH_INCREASE_STEP_COUNT = 8
@@ -27,6 +29,10 @@ class Pipeline:
     """Thread-safe. Steps commit in order, so the failure of one is also raised in all later ones."""
 
     def __init__(self, max_depth: int, max_pass_count: int) -> None:
+        self.admission_seconds = 0.0
+        self.step_compute_seconds = 1.0
+        """The caller's latest measurement, as is `admission_seconds`."""
+        self._activation_bytes = 1
         self._max_depth = max_depth
         self._max_pass_count = max_pass_count
         self._depth = float(max_depth)
@@ -35,27 +41,39 @@ class Pipeline:
         """By step index, as is `_states`."""
         self._changed = threading.Condition()
 
-    @property
-    def step_count(self) -> int:
-        return len(self._states)
+    def count_free_slots(self) -> int:
+        return int(self._depth) - len(self._states)
 
-    def has_capacity(self, step: Step) -> bool:
-        """Return whether `step` fits the limits, and the processor or the uplink will soon lack work."""
+    def list_startable_steps(self, pending: Iterable[Step]) -> list[Step]:
+        """Return the first steps of `pending` that fit the limits, unless processor or uplink have work."""
         with self._changed:
             states = self._states.values()
-            return (
-                len(states) + 1 <= self._depth
-                and all(state.batch_id != step.batch_id for state in states)
-                and sum(state.holds_pass for state in states) < self._max_pass_count
-                and sum(state.unsent_bytes is None for state in states) < MAX_UNENCODED_COUNT
-                and sum(state.unsent_bytes or 0 for state in states) <= MAX_UNSENT_BYTES
+            if sum(state.unsent_bytes or 0 for state in states) > MAX_UNSENT_BYTES:
+                return []
+            count = min(
+                self.count_free_slots(),
+                self._max_pass_count - sum(state.holds_pass for state in states),
+                self._compute_lookahead_count() - sum(state.unsent_bytes is None for state in states),
             )
+            batch_ids = {state.batch_id for state in states}
+        steps = itertools.islice(pending, max(count, 0))
+        return list(itertools.takewhile(lambda step: step.batch_id not in batch_ids, steps))
 
-    def wait_for_capacity(self, step: Step) -> None:
+    def _compute_lookahead_count(self) -> int:
+        """Return the limit on steps that are not encoded yet. Half compute while the others are admitted."""
+        ratio = self.admission_seconds / max(self.step_compute_seconds, 1e-3)
+        if ratio < NEGLIGIBLE_ADMISSION_RATIO:
+            return 1
+        return max(min(math.ceil(2 * ratio), 2 * MAX_UNSENT_BYTES // self._activation_bytes), 2)
+
+    def select_steps(self, pending: Iterable[Step]) -> list[Step]:
+        """Wait until some steps can start, and return them."""
         with self._changed:
-            self._changed.wait_for(lambda: self._failures or self.has_capacity(step))
+            while not (steps := self.list_startable_steps(pending)):
+                self._changed.wait()
             if self._failures:
                 self.wait_until_empty()
+            return steps
 
     def wait_until_empty(self, timeout_seconds: float | None = None) -> bool:
         """Return whether all steps have ended in time. If they have, raise the failure of the first one."""
@@ -99,7 +117,10 @@ class Pipeline:
 
     def set_unsent_bytes(self, step: Step, byte_count: int) -> None:
         with self._change_state():
-            self._states[step.index].unsent_bytes = byte_count
+            state = self._states[step.index]
+            if state.unsent_bytes is None:
+                self._activation_bytes = byte_count
+            state.unsent_bytes = byte_count
 
     def release_pass(self, step: Step) -> None:
         with self._change_state():

@@ -5,17 +5,19 @@ import functools
 import secrets
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import torch
+from msgspec.structs import replace
 
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import Reference
 from splittune.errors import FrameError, ReferenceMismatchError
-from splittune.model.batch import build_token_batch
+from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.client import ShardClient
 from splittune.phone.history import CommitEvent, GrantEvent, HistoryWriter
 from splittune.phone.pipeline import Pipeline
@@ -46,6 +48,13 @@ class PhoneHooks:
     observe_stage: Callable[[StepStage], None] = lambda stage: None
 
 
+class _Offer(NamedTuple):
+    step: Step
+    batch: TokenBatch
+    reference: Reference
+    request: AdmitRequest
+
+
 @dataclass(kw_only=True)
 class Attempt:
     step: Step
@@ -74,21 +83,21 @@ class StepRunner:
         return self.progress.enrolment.phone_id
 
     def request_admission(
-        self,
-        connection: Connection,
-        step: Step,
-        *,
-        may_wait: bool,
-        expired_attempt_count: int,
-    ) -> Attempt:
-        """Obtain a slot, the agreed reference and the newest adapters. Calls must not overlap."""
-        bundle, progress = self.runtime.bundle, self.progress
-        assert progress.highest_version is not None
-        profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
-        empty = Reference(
-            digest=compute_root_digest(bundle.run_id, profile_digest, self.phone_id, step.batch_id)
+        self, connection: Connection, steps: Sequence[Step], *, may_wait: bool, expired_attempt_count: int
+    ) -> list[Attempt]:
+        """Return attempts of the first one or more of `steps`. Calls must not overlap."""
+        offers = [self._prepare_offer(step, may_wait, expired_attempt_count) for step in steps]
+        request = replace(offers[0].request, further_requests=tuple(offer.request for offer in offers[1:]))
+        grant = self.client.send_request(connection, "admit", request, Grant)
+        return list(map(self._accept_grant, offers, (grant, *grant.further_grants)))
+
+    def _prepare_offer(self, step: Step, may_wait: bool, expired_attempt_count: int) -> _Offer:
+        progress, empty, key = (
+            self.progress,
+            self._build_empty_reference(step),
+            self._derive_reference_key(step),
         )
-        key = self._derive_reference_key(step)
+        assert progress.highest_version is not None
         offered = self.references.load(self.phone_id, step.batch_id, empty.digest, key) or empty
         batch = build_token_batch(step.samples)
         request = AdmitRequest(
@@ -106,7 +115,10 @@ class StepRunner:
             expired_attempt_count=expired_attempt_count,
             position=step.position,
         )
-        grant = self.client.send_request(connection, "admit", request, Grant)
+        return _Offer(step, batch, offered, request)
+
+    def _accept_grant(self, offer: _Offer, grant: Grant) -> Attempt:
+        step, batch, offered, request = offer
         delay_milliseconds = grant.next_step_delay_milliseconds
         next_step_time = None if delay_milliseconds is None else time.monotonic() + delay_milliseconds / 1000
         self.history.record_event(
@@ -122,7 +134,7 @@ class StepRunner:
                 shard_reference_digest=grant.reference_digest.hex(),
             )
         )
-        reference = offered if grant.reference_version else empty
+        reference = offered if grant.reference_version else self._build_empty_reference(step)
         if (grant.reference_version, grant.reference_digest) != (reference.version, reference.digest):
             raise ReferenceMismatchError("the grant names a reference that the phone does not hold")
         adapters = self._sync_adapters(grant)
@@ -232,6 +244,13 @@ class StepRunner:
             self.references.store(self.phone_id, step.batch_id, reference, self._derive_reference_key(step))
         self.hooks.observe_stage(StepStage.REFERENCE_STORED)
         return receipt
+
+    def _build_empty_reference(self, step: Step) -> Reference:
+        bundle = self.runtime.bundle
+        profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
+        return Reference(
+            digest=compute_root_digest(bundle.run_id, profile_digest, self.phone_id, step.batch_id)
+        )
 
     def _derive_reference_key(self, step: Step) -> bytes:
         return self.snapshot.derive_key(b"reference" + step.batch_id)

@@ -68,8 +68,12 @@ class StepComputation:
         )
         self.link = self._call_codec(self.coder.build_link)
         self.activation_error = self.coder.max_activation_error
-        del self._pass, self.coder
+        self.release_pass()
         return self._call_codec(self._codec.adapters.encode_gradient, gradient, self.context.random_generator)
+
+    def release_pass(self) -> None:
+        if hasattr(self, "_pass"):
+            del self._pass, self.coder
 
     def _call_codec(self, function: Callable[..., Result], *arguments: Any) -> Result:
         start_seconds = time.thread_time()

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -188,12 +189,14 @@ class _Trainer:
 
     def _run_pipeline(self, steps: Sequence[Step]) -> None:
         """Admit steps while earlier ones run."""
-        pipeline = Pipeline(self._settings.pipeline_depth, self._count_affordable_passes())
+        max_depth = min(self._settings.pipeline_depth, len(self._runner.snapshot.batches))
+        pipeline = Pipeline(max_depth, self._count_affordable_passes())
         self._next_step_time = 0.0
-        with ThreadPoolExecutor(self._settings.pipeline_depth + 1) as executor:
-            for step in steps:
-                while not self._start_step(executor, pipeline, step):
-                    pass
+        with ThreadPoolExecutor(max_depth + 1) as executor:
+            pending = deque(steps)
+            while pending:
+                for _ in range(self._start_steps(executor, pipeline, pending)):
+                    pending.popleft()
         pipeline.wait_until_empty()
 
     def _count_affordable_passes(self) -> int:
@@ -203,26 +206,22 @@ class _Trainer:
         )
         return max(self._settings.pass_budget_bytes // pass_bytes, MIN_PASS_COUNT)
 
-    def _start_step(self, executor: ThreadPoolExecutor, pipeline: Pipeline, step: Step) -> bool:
-        """Admit `step` once it is due. Return False if the shard refuses it while others are in flight."""
-        pipeline.wait_for_capacity(step)
-        if self._needs_empty_pipeline:
-            pipeline.wait_until_empty()
-        delay_seconds = self._next_step_time - time.monotonic()
-        if pipeline.wait_until_empty(delay_seconds):
-            self._first_attempt_times.setdefault(step.index, time.monotonic())
-            time.sleep(max(self._next_step_time - time.monotonic(), 0.0))
-        max_depth = min(self._settings.pipeline_depth, len(self._runner.snapshot.batches))
+    def _start_steps(self, executor: ThreadPoolExecutor, pipeline: Pipeline, pending: deque[Step]) -> int:
+        """Send one `admit` once the first pending step is due, and return how many steps it started."""
+        self._wait_until_due(pipeline, pending[0])
+        steps = pipeline.select_steps(pending)
         # Waiting for a slot while holding another could deadlock.
         start_time, may_wait = time.monotonic(), pipeline.wait_until_empty(0.0)
+        if may_wait:
+            self._first_attempt_times.setdefault(steps[0].index, start_time)
         with contextlib.ExitStack() as stack:
             connection = stack.enter_context(self._client.borrow_connection())
-            if not may_wait and pipeline.step_count + 1 < max_depth:
+            if not may_wait and pipeline.count_free_slots() > len(steps):
                 executor.submit(self._client.open_spare_connection)
             try:
-                attempt = self._runner.request_admission(
+                attempts = self._runner.request_admission(
                     connection,
-                    step,
+                    steps[:1] if may_wait else steps,
                     may_wait=may_wait,
                     expired_attempt_count=self._retries.expired_attempt_count,
                 )
@@ -234,22 +233,35 @@ class _Trainer:
                     self._next_step_time = time.monotonic() + refusal.retry_after_seconds
                 else:
                     self._needs_empty_pipeline = True
-                return False
-            self._needs_empty_pipeline = attempt.next_step_time is not None
-            self._next_step_time = attempt.next_step_time or 0.0
-            self._first_attempt_times.setdefault(step.index, start_time)
-            # The connection is returned first, so that the next step can reuse it.
-            step_stack = contextlib.ExitStack()
-            step_stack.enter_context(pipeline.track_step(step))
-            step_stack.push(stack.pop_all())
-            executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
-            return True
+                return 0
+            pipeline.admission_seconds = time.monotonic() - start_time
+            self._needs_empty_pipeline = attempts[-1].next_step_time is not None
+            self._next_step_time = attempts[-1].next_step_time or 0.0
+            for attempt in attempts:
+                if attempt is not attempts[0]:
+                    connection = stack.enter_context(self._client.borrow_connection())
+                self._first_attempt_times.setdefault(attempt.step.index, start_time)
+                # The connection is returned before the step ends, so that the next step can reuse it.
+                step_stack = contextlib.ExitStack()
+                step_stack.enter_context(pipeline.track_step(attempt.step))
+                step_stack.push(stack.pop_all())
+                executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
+        return len(attempts)
+
+    def _wait_until_due(self, pipeline: Pipeline, step: Step) -> None:
+        """Wait as the shard has asked. The step's latency counts from when no other step is in flight."""
+        delay_seconds = self._next_step_time - time.monotonic()
+        if pipeline.wait_until_empty(None if self._needs_empty_pipeline else delay_seconds):
+            self._first_attempt_times.setdefault(step.index, time.monotonic())
+            time.sleep(max(self._next_step_time - time.monotonic(), 0.0))
 
     def _finish_step(
         self, stack: contextlib.ExitStack, connection: Connection, attempt: Attempt, pipeline: Pipeline
     ) -> None:
         step = attempt.step
         with stack:
+            # The traceback of a failure would keep the pass alive until a garbage collection.
+            stack.callback(attempt.computation.release_pass)
             try:
                 receipt = self._runner.run_attempt(
                     connection, attempt, pipeline, lambda: self._unconfirmed_indexes.add(step.index)
@@ -260,6 +272,7 @@ class _Trainer:
                 if not isinstance(error, RefusalError) or error.code in INVALID_ATTEMPT_CODES:
                     self._runner.references.discard(self._runner.phone_id, step.batch_id)
                 raise
+            pipeline.step_compute_seconds = attempt.compute_seconds
             pipeline.wait_for_earlier_steps(step)
             self._accept_receipt(receipt)
             self._unconfirmed_indexes.remove(step.index)

@@ -108,6 +108,8 @@ class AdmitRequest(Message, frozen=True):
     expired_attempt_count: Count
     position: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     """How far into the phone's own plan this step is. A paced run delays steps that are ahead of it."""
+    further_requests: tuple["AdmitRequest", ...] = ()
+    """For the next steps, which the shard admits in order until it would refuse one."""
 
 
 class Grant(Message, frozen=True):
@@ -123,6 +125,8 @@ class Grant(Message, frozen=True):
     turn_timeout_milliseconds: Count
     next_step_delay_milliseconds: Count | None
     """Set if other steps wait. The next `admit` then follows both this delay and the phone's last receipt."""
+    further_grants: tuple["Grant", ...] = ()
+    """For the first of `further_requests`. Each syncs from the version of the grant before it."""
 
 
 class FrameReply(Message, frozen=True):

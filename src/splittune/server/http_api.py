@@ -12,6 +12,7 @@ from aiohttp import web
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.protocol.messages import (
     MAX_SMALL_MESSAGE_BYTES,
@@ -156,8 +157,8 @@ class HttpApi:
     async def _handle_admit(self, request: web.Request) -> Message:
         phone_id = self._authenticate(request)
         sample_list_bytes = 2 * self.steps.bundle.manifest.settings.samples.batch_token_count
-        message = await self._read_message(request, AdmitRequest, sample_list_bytes)
-        return await self.steps.admit_step(phone_id, message, _watch_connection(request))
+        message = await self._read_message(request, AdmitRequest, MAX_PIPELINE_DEPTH * sample_list_bytes)
+        return await self.steps.admit_steps(phone_id, message, _watch_connection(request))
 
     async def _handle_frame(self, request: web.Request, name: Literal["forward", "backward"]) -> Message:
         attempt_id = bytes.fromhex(request.match_info["attempt_id"])

@@ -1,6 +1,7 @@
 """The shard's side of a step: admit, forward, backward, commit."""
 
 import asyncio
+import contextlib
 import functools
 import time
 import zlib
@@ -9,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import Reference, StepContext
@@ -76,7 +78,18 @@ class StepService:
             self.resources.codec.adapters.encode_sync
         )
 
-    async def admit_step(
+    async def admit_steps(
+        self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]
+    ) -> Grant:
+        """Admit the step of `request`, and as many of its further steps as can start at once."""
+        grants = [await self._admit_step(phone_id, request, is_connected)]
+        with contextlib.suppress(RefusalError):
+            for further in request.further_requests:
+                further = replace(further, held_version_number=grants[-1].version.number, may_wait=False)
+                grants.append(await self._admit_step(phone_id, further, is_connected))
+        return replace(grants[0], further_grants=tuple(grants[1:]))
+
+    async def _admit_step(
         self, phone_id: bytes, request: AdmitRequest, is_connected: Callable[[], bool]
     ) -> Grant:
         """Take a slot, agree on the reference and bring the phone's adapters up to date."""
