@@ -74,7 +74,9 @@ def check_receipts_saved(record: Record) -> Comparisons:
         yield saved[phone_id, event["step_index"]] == [event["attempt_id"]], (phone_id, event)
     for phone_id, event in record.list_events("join"):
         if event["next_step_index"]:
-            yield saved[phone_id, event["next_step_index"] - 1] == [event["last_attempt_id"]], event
+            attempt_ids = [*event.get("missed_attempt_ids", []), event["last_attempt_id"]]
+            for index, attempt_id in enumerate(attempt_ids, event["next_step_index"] - len(attempt_ids)):
+                yield saved[phone_id, index] == [attempt_id], event
 
 
 def check_resumption(record: Record) -> Comparisons:
