@@ -26,7 +26,6 @@ from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.report.held_out import write_messages
 from splittune.report.traffic import TrafficTotals, sum_histories
 from splittune.server.initialization import initialize_run
-from splittune.server.run_tracker import SETTLE_SECONDS
 from splittune.simulation.link import LINK_PROFILES, LinkProfile
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
@@ -104,7 +103,6 @@ def measure_phone(
             while not ledger.read_status().shards:
                 cluster.supervise_processes()
                 time.sleep(POLL_SECONDS)
-        time.sleep(SETTLE_SECONDS)
         options = ["--data", directory / "messages.jsonl", "--state-dir", directory / "phone"]
         start_on_cores(cluster, ["phone", run.phone_path, "--config", phone_config, *options], [phone_core])
         peak_bytes = wait_for_phone(cluster)
