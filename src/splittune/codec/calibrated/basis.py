@@ -28,14 +28,18 @@ class TensorBasis:
 
     def analyze(self, tensor: np.ndarray) -> np.ndarray:
         """Return the coefficients of float32 [row_count, hidden_size]."""
-        centered = tensor - self.means[1]
-        centered[0] = (tensor[0] - self.means[0]) * self.bos_scale
-        return self.analysis.multiply_rows(centered)
+        if self.means.any():
+            tensor, bos_row = tensor - self.means[1], tensor[0]
+            tensor[0] = bos_row - self.means[0]
+        coefficients = self.analysis.multiply_rows(tensor)
+        coefficients[0] *= self.bos_scale
+        return coefficients
 
     def synthesize(self, coefficients: np.ndarray) -> np.ndarray:
         tensor = self.synthesis.multiply_rows(coefficients)
         tensor[0] = tensor[0] / self.bos_scale + self.means[0]
-        tensor[1:] += self.means[1]
+        if self.means.any():
+            tensor[1:] += self.means[1]
         return tensor
 
     @functools.cached_property

@@ -71,11 +71,12 @@ def quantize_blocks(
     return QuantizedBlocks(seed, size_codes, gain_levels, boost_levels, paths)
 
 
-def dequantize_blocks(quantized: QuantizedBlocks, block_size: int) -> np.ndarray:
-    """Return float32 [block_count, block_size]."""
+def dequantize_blocks(quantized: QuantizedBlocks, block_size: int, spare_count: int = 0) -> np.ndarray:
+    """Return float32 [block_count + spare_count, block_size]. The spare blocks are zero."""
     bit_counts = count_block_bits(quantized.size_codes)
     signs = _generate_signs(quantized.seed, len(quantized.gain_levels), block_size)
-    blocks = np.empty((len(bit_counts), block_size), np.float32)
+    blocks = np.empty((len(bit_counts) + spare_count, block_size), np.float32)
+    blocks[len(bit_counts) :] = 0
     gains, stage_counts = expand_levels(quantized.gain_levels), _count_stages(bit_counts, block_size)
     if quantized.boost_levels is not None:
         gains[:, stage_counts > 1] *= 1 + expand_levels(quantized.boost_levels)

@@ -12,7 +12,7 @@ from splittune.codec.calibrated.matrix_code import (
     write_matrix_code,
 )
 from splittune.codec.calibrated.profile import parse_profile
-from splittune.codec.calibrated.row_kernels import add_scaled_rows, compute_row_energies, divide_rows
+from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_rows
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
@@ -53,10 +53,9 @@ def _compile_kernels() -> None:
     """Load every numba kernel now, so that forked phones share the machine code."""
     random_generator = np.random.default_rng(0)
     matrix = 4 * random_generator.standard_normal((4, 16), np.float32)
-    rows, scales = np.arange(4), np.ones(4, np.float32)
     for subtrahend in (None, matrix):
         compute_row_energies(matrix, subtrahend)
-        add_scaled_rows(matrix, rows, divide_rows(matrix, subtrahend, rows, scales, 1.0)[0], scales)
+        divide_rows(matrix, subtrahend, np.arange(4), np.ones(4, np.float32), 1.0)
     writer = SymbolWriter()
     write_matrix_code(writer, encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True))
     decode_matrix(read_matrix_code(SymbolReader(writer.finish()), *matrix.shape))

@@ -3,21 +3,49 @@
 import numba
 import numpy as np
 
-_TILE_COLUMN_COUNT = 512
+from splittune.codec.calibrated.row_rotations import rotate_rows
+from splittune.codec.calibrated.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    interleave_vectors,
+    load_vector,
+    prefetch_vector,
+    store_vector,
+)
+
+_SORT_COLUMN_COUNT = 512
+_TILE_COLUMN_COUNT = 128
+"""All rows of this many columns fit in a 1 MB cache, for a batch of the default size."""
+_PREFETCH_ROW_COUNT = 6
 
 
 def sort_entries(
     matrix: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray, values: np.ndarray
 ) -> None:
     """Fill the start of float32 `values` with the entries of `matrix`."""
-    _copy_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values, False)
+    _sort_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values)
 
 
-def restore_entries(values: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray) -> np.ndarray:
-    """Invert `sort_entries`."""
-    matrix = np.empty((len(row_classes), len(column_classes)), np.float32)
-    _copy_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values, True)
-    return matrix
+def add_entries(
+    values: np.ndarray,
+    row_classes: np.ndarray,
+    column_classes: np.ndarray,
+    rotations: np.ndarray,
+    scales: np.ndarray,
+    rows: np.ndarray,
+    destination: np.ndarray,
+) -> None:
+    """Invert `sort_entries`, undo `rotations`, multiply by `scales`, and add to `destination[rows]`."""
+    assert len(values) >= len(rows) * len(column_classes) + LANE_COUNT, (
+        "vector loads need padding in `values`"
+    )
+    row_keys = _rank_classes(row_classes)
+    row_counts = np.bincount(row_keys)
+    tile_rows = row_keys.argsort(kind="stable").argsort()
+    tile_rotations = rotations.astype(np.int32, "C")
+    tile_rotations[:, :2] = tile_rows[rotations[:, :2]]
+    starts = _locate_runs(row_counts, _rank_classes(column_classes))
+    _add_tiles(values, starts, row_counts, tile_rows, tile_rotations, scales, rows, destination)
 
 
 def _rank_classes(classes: np.ndarray) -> np.ndarray:
@@ -42,20 +70,79 @@ def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
 
 
 @numba.njit(cache=True, nogil=True)
-def _copy_entries(
-    matrix: np.ndarray, row_keys: np.ndarray, column_keys: np.ndarray, values: np.ndarray, is_inverse: bool
+def _sort_entries(
+    matrix: np.ndarray, row_keys: np.ndarray, column_keys: np.ndarray, values: np.ndarray
 ) -> None:
-    """Copy `matrix` to `values`, or the inverse. The runs of one tile of columns stay in the cache."""
     entries, column_count = matrix.reshape(-1), len(column_keys)
-    for row_key, starts in enumerate(_locate_runs(np.bincount(row_keys), column_keys)):
+    for row_key, key_starts in enumerate(_locate_runs(np.bincount(row_keys), column_keys)):
         rows = np.flatnonzero(row_keys == row_key)
-        for first in range(0, column_count, _TILE_COLUMN_COUNT):
-            tile = starts[first : first + _TILE_COLUMN_COUNT]
+        for first in range(0, column_count, _SORT_COLUMN_COUNT):
+            starts = key_starts[first : first + _SORT_COLUMN_COUNT]
             for index, row in enumerate(rows):
                 offset = row * column_count + first
-                if is_inverse:
-                    for column in range(len(tile)):
-                        entries[np.uint64(offset + column)] = values[np.uint64(tile[column] + index)]
-                else:
-                    for column in range(len(tile)):
-                        values[np.uint64(tile[column] + index)] = entries[np.uint64(offset + column)]
+                for column in range(len(starts)):
+                    values[np.uint64(starts[column] + index)] = entries[np.uint64(offset + column)]
+
+
+@numba.njit(cache=True, nogil=True)
+def _fill_tile(
+    values: np.ndarray, starts: np.ndarray, row_counts: np.ndarray, first: int, tile: np.ndarray
+) -> None:
+    """Copy the columns from `first` on into `tile`, whose rows are sorted by key.
+
+    It transposes squares of 16 by 16 entries. What a square holds past the end of its runs is overwritten by
+    the next key's rows, or falls in the tile's 16 spare rows. Past the last column, that column is repeated.
+    """
+    entries, last_column, width = tile.reshape(-1), starts.shape[1] - 1, tile.shape[1]
+    square, scratch = allocate_aligned(256), allocate_aligned(256)
+    for column in range(0, min(width, starts.shape[1] - first), LANE_COUNT):
+        key_start = 0
+        for key, row_count in enumerate(row_counts):
+            for row in range(0, row_count, LANE_COUNT):
+                for lane in range(LANE_COUNT):
+                    run = np.uint64(min(first + column + lane, last_column))
+                    next_run = np.uint64(min(first + column + lane + LANE_COUNT, last_column))
+                    prefetch_vector(values, starts[key, next_run] + row)
+                    store_vector(square, 16 * lane, load_vector(values, starts[key, run] + row))
+                _interleave_square(square, scratch, 0, LANE_COUNT)
+                _interleave_square(scratch, entries, (key_start + row) * width + column, width)
+            key_start += row_count
+
+
+@numba.njit(inline="always")
+def _interleave_square(square: np.ndarray, destination: np.ndarray, start: int, stride: int) -> None:
+    """Interleave the quarters of 16 vectors. Doing so twice transposes them."""
+    for index in range(4):
+        left = interleave_vectors(load_vector(square, 16 * index), load_vector(square, 16 * index + 128))
+        right = interleave_vectors(
+            load_vector(square, 16 * index + 64), load_vector(square, 16 * index + 192)
+        )
+        for half in range(2):
+            low, high = interleave_vectors(left[half], right[half])
+            store_vector(destination, start + (4 * index + 2 * half) * stride, low)
+            store_vector(destination, start + (4 * index + 2 * half + 1) * stride, high)
+
+
+@numba.njit(cache=True, nogil=True, fastmath={"contract"})
+def _add_tiles(
+    values: np.ndarray,
+    starts: np.ndarray,
+    row_counts: np.ndarray,
+    tile_rows: np.ndarray,
+    tile_rotations: np.ndarray,
+    scales: np.ndarray,
+    rows: np.ndarray,
+    destination: np.ndarray,
+) -> None:
+    entries, column_count = destination.reshape(-1), destination.shape[1]
+    width = min(_TILE_COLUMN_COUNT, -(-column_count // LANE_COUNT) * LANE_COUNT)
+    tile = allocate_aligned((len(rows) + LANE_COUNT) * width).reshape(-1, width)
+    for first in range(0, column_count, width):
+        _fill_tile(values, starts, row_counts, first, tile)
+        rotate_rows(tile, tile_rotations, True)
+        for index, row in enumerate(rows):
+            offset, tile_row, scale = row * column_count + first, tile_rows[index], scales[index]
+            for column in range(0, width, LANE_COUNT):
+                prefetch_vector(entries, offset + _PREFETCH_ROW_COUNT * column_count + column)
+            for column in range(min(width, column_count - first)):
+                entries[np.uint64(offset + column)] += scale * tile[tile_row, column]

@@ -18,7 +18,7 @@ from splittune.codec.calibrated.block_quantizer import (
     read_blocks,
     write_blocks,
 )
-from splittune.codec.calibrated.entry_order import restore_entries, sort_entries
+from splittune.codec.calibrated.entry_order import add_entries, sort_entries
 from splittune.codec.calibrated.products import PLAIN_BACKEND
 from splittune.codec.calibrated.row_kernels import (
     compute_column_variances,
@@ -79,11 +79,18 @@ def encode_matrix(
     return MatrixCode(rotations, row_classes, column_classes, quantized)
 
 
-def decode_matrix(code: MatrixCode) -> np.ndarray:
+def add_decoded_matrix(
+    code: MatrixCode, scales: np.ndarray, rows: np.ndarray, destination: np.ndarray
+) -> None:
+    """`destination[rows] += decode_matrix(code) * scales[:, None]`."""
     block_size = _select_block_shape(len(code.row_classes) * len(code.column_classes))[1]
-    values = dequantize_blocks(code.blocks, block_size).ravel()
-    matrix = restore_entries(values, code.row_classes, code.column_classes)
-    rotate_rows(matrix, code.rotations, True)
+    values = dequantize_blocks(code.blocks, block_size, spare_count=1).ravel()
+    add_entries(values, code.row_classes, code.column_classes, code.rotations, scales, rows, destination)
+
+
+def decode_matrix(code: MatrixCode) -> np.ndarray:
+    matrix = np.zeros((len(code.row_classes), len(code.column_classes)), np.float32)
+    add_decoded_matrix(code, np.ones(len(matrix), np.float32), np.arange(len(matrix)), matrix)
     return matrix
 
 

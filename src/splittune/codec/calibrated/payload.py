@@ -3,7 +3,7 @@
 The rows of a batch form segments: segment 0 is the BOS row, and segment `i + 1` is sample `i`.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import torch
@@ -11,11 +11,10 @@ import torch
 from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE, expand_levels
 from splittune.codec.calibrated.matrix_code import (
     MatrixCode,
-    decode_matrix,
+    add_decoded_matrix,
     read_matrix_code,
     write_matrix_code,
 )
-from splittune.codec.calibrated.row_kernels import add_scaled_rows
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
@@ -64,21 +63,24 @@ class LayerSum:
 
     def add(self, layer: Layer) -> None:
         code, covers_all = layer.code, layer.is_covered.all()
-        # Rotations and scales act on rows, so the left factor can stand in for a low-rank matrix.
-        matrix = decode_matrix(code) if isinstance(code, MatrixCode) else code.left.astype(np.float32, "C")
+        rotations = np.zeros((0, 3), np.int32)
         if layer.reuses_rotations:
             if self.rotations is None or not covers_all:
                 raise FrameError("a layer reuses row rotations, but none apply to its rows")
-            rotate_rows(matrix, self.rotations, True)
+            rotations = self.rotations
         rows, scales = expand_row_scales(layer.is_covered, layer.scale_levels, self._segment_row_counts)
         if isinstance(code, MatrixCode):
-            add_scaled_rows(self.coefficients, rows, matrix, scales)
+            rotations = np.concatenate([rotations, code.rotations])
+            add_decoded_matrix(replace(code, rotations=rotations), scales, rows, self.coefficients)
             if self.rotations is None and covers_all:
                 self.rotations = code.rotations
         else:
-            left = torch.zeros(len(self.coefficients), code.rank)
-            add_scaled_rows(left.numpy(), rows, matrix, scales)
-            torch.from_numpy(self.coefficients).addmm_(left, code.scale_right_factor())
+            # Rotations and scales act on rows, so they apply to the left factor alone.
+            covered_left = code.left.astype(np.float32, "C")
+            rotate_rows(covered_left, rotations, True)
+            left = np.zeros((len(self.coefficients), code.rank), np.float32)
+            left[rows] = covered_left * scales[:, None]
+            torch.from_numpy(self.coefficients).addmm_(torch.from_numpy(left), code.scale_right_factor())
 
 
 def expand_row_scales(

@@ -64,12 +64,3 @@ def divide_rows(
             quotients[index, column] = value * factor
             is_in_range &= abs(value * factor) < np.float32(limit)
     return quotients, is_in_range
-
-
-@_compile_kernel
-def add_scaled_rows(matrix: np.ndarray, rows: np.ndarray, addend: np.ndarray, factors: np.ndarray) -> None:
-    """`matrix[rows] += addend * factors[:, None]`."""
-    for index, row in enumerate(rows):
-        factor = factors[index]
-        for column in range(matrix.shape[1]):
-            matrix[row, column] += addend[index, column] * factor

@@ -12,11 +12,14 @@ import numpy as np
 
 from splittune.codec.calibrated.products import PLAIN_BACKEND, multiply_transposed
 from splittune.codec.calibrated.row_kernels import compute_column_variances
+from splittune.codec.calibrated.simd import LANE_COUNT, broadcast_value, load_vector, store_vector
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.model.backend import Backend
 
 _ANGLE_COUNT = 32
 _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
+_ANGLES = (np.arange(_ANGLE_COUNT) + 0.5 - _ANGLE_COUNT / 2) * _ANGLE_STEP
+_COSINES, _SINES = np.cos(_ANGLES).astype(np.float32), np.sin(_ANGLES).astype(np.float32)
 _MAX_ROTATIONS_PER_ROW = 4
 _MAX_GROUP_ROW_COUNT = 1536
 """Rows are paired within groups, so that time and memory stay linear in the batch size."""
@@ -55,26 +58,28 @@ def read_rotations(reader: SymbolReader, row_count: int) -> np.ndarray:
     return np.column_stack([pairs, reader.read_uniform(count, _ANGLE_COUNT)])
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
-def _rotate_pair(first: np.ndarray, second: np.ndarray, angle: float) -> None:
-    cosine, sine = np.float32(math.cos(angle)), np.float32(math.sin(angle))
-    for index in range(len(first)):
-        left, right = first[index], second[index]
-        first[index] = cosine * left + sine * right
-        second[index] = cosine * right - sine * left
-
-
-@numba.njit(cache=True, nogil=True)
-def _expand_angle(angle_code: int) -> float:
-    return (angle_code + 0.5 - _ANGLE_COUNT / 2) * _ANGLE_STEP
-
-
 @numba.njit(cache=True, nogil=True)
 def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> None:
     """Apply `rotations` to float32 `matrix` in place, or undo them."""
+    entries, width = matrix.reshape(-1), matrix.shape[1]
+    vector_width = width - width % LANE_COUNT
     for step in range(len(rotations)):
-        first, second, angle_code = rotations[len(rotations) - 1 - step if is_inverse else step]
-        _rotate_pair(matrix[first], matrix[second], _expand_angle(angle_code) * (-1 if is_inverse else 1))
+        index = len(rotations) - 1 - step if is_inverse else step
+        first, second, angle_code = (
+            rotations[index, 0] * width,
+            rotations[index, 1] * width,
+            rotations[index, 2],
+        )
+        cosine, sine = _COSINES[angle_code], -_SINES[angle_code] if is_inverse else _SINES[angle_code]
+        cosines, sines = broadcast_value(cosine), broadcast_value(sine)
+        for column in range(0, vector_width, LANE_COUNT):
+            lefts, rights = load_vector(entries, first + column), load_vector(entries, second + column)
+            store_vector(entries, first + column, cosines * lefts + sines * rights)
+            store_vector(entries, second + column, cosines * rights - sines * lefts)
+        for column in range(vector_width, width):
+            left, right = entries[first + column], entries[second + column]
+            entries[first + column] = cosine * left + sine * right
+            entries[second + column] = cosine * right - sine * left
 
 
 @numba.njit(cache=True, nogil=True, fastmath=True)
@@ -122,7 +127,7 @@ def _search_rotations(
         product, difference = gram[first, second], energies[first] - energies[second]
         ideal_angle = math.atan2(2 * product * math.copysign(1, difference), abs(difference)) / 2
         angle_code = min(max(int(ideal_angle / _ANGLE_STEP + _ANGLE_COUNT / 2), 0), _ANGLE_COUNT - 1)
-        angle = _expand_angle(angle_code)
+        angle = _ANGLES[angle_code]
         shift = math.sin(2 * angle) * product - math.sin(angle) ** 2 * difference
         first_energy = max(energies[first] + shift, min_energy)
         second_energy = max(energies[second] - shift, min_energy)
@@ -131,7 +136,8 @@ def _search_rotations(
             correlations[first] = 0
             continue
         energies[first], energies[second] = first_energy, second_energy
-        _rotate_pair(gram[first], gram[second], angle)
+        rotations[count, 0], rotations[count, 1], rotations[count, 2] = first, second, angle_code
+        rotate_rows(gram, rotations[count : count + 1], False)
         gram[first, first] = gram[second, second] = 0
         remaining_product = math.cos(2 * angle) * product - math.sin(2 * angle) * difference / 2
         gram[first, second] = gram[second, first] = remaining_product
@@ -139,6 +145,5 @@ def _search_rotations(
             for index in range(row_count):
                 gram[index, row] = gram[row, index]
             correlations[row] = _find_partner(gram, energies, row, scratch)[1]
-        rotations[count, 0], rotations[count, 1], rotations[count, 2] = first, second, angle_code
         count += 1
     return rotations[:count]

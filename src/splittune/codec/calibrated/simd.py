@@ -12,6 +12,7 @@ import numba
 import numpy as np
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
 LANE_COUNT = 16
@@ -63,6 +64,15 @@ def store_vector(builder: Any, array: Any, index: Any, vector: Any) -> None:
     builder.store(vector, _get_vector_pointer(builder, array, index), align=4)
 
 
+@_define_intrinsic(types.void(_ARRAY, types.intp))
+def prefetch_vector(builder: Any, array: Any, index: Any) -> None:
+    """Start to load a vector into the cache. Any index is allowed."""
+    pointer = builder.bitcast(_get_vector_pointer(builder, array, index), cgutils.voidptr_t)
+    arguments = [pointer, *map(cgutils.int32_t, (0, 3, 1))]  # A read, with high locality, of data.
+    signature = ir.FunctionType(ir.VoidType(), [argument.type for argument in arguments])
+    builder.call(cgutils.get_or_insert_function(builder.module, signature, "llvm.prefetch.p0"), arguments)
+
+
 @_define_intrinsic(_VECTOR(types.float32))
 def broadcast_value(builder: Any, value: Any) -> Any:
     vector = builder.insert_element(_LLVM_VECTOR(None), value, ir.IntType(32)(0))
@@ -74,7 +84,7 @@ def interleave_vectors(builder: Any, left: Any, right: Any) -> Any:
     """Return `left[0], right[0], left[1], right[1], ...` as two vectors."""
     lanes = [index // 2 + LANE_COUNT * (index % 2) for index in range(2 * LANE_COUNT)]
     halves = [_select_lanes(builder, left, right, half) for half in (lanes[:LANE_COUNT], lanes[LANE_COUNT:])]
-    return numba.core.cgutils.pack_array(builder, halves)
+    return cgutils.pack_array(builder, halves)
 
 
 @_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))

@@ -82,8 +82,7 @@ def search_stages(
     block_size, boosts, labels = blocks.shape[1], np.zeros(len(blocks)), align_labels()
     remainder, original, scratch = [allocate_aligned(block_size) for _ in range(3)]
     start = 0
-    for block in range(len(blocks)):
-        stage_count = stage_counts[block]
+    for block, stage_count in enumerate(stage_counts):
         if stage_count == 0:
             continue
         _apply_signs(blocks[block], signs[0], remainder)
@@ -128,8 +127,7 @@ def sum_stages(
     """Fill `blocks`."""
     values, scratch = allocate_aligned(blocks.shape[1]), allocate_aligned(blocks.shape[1])
     start = 0
-    for block in range(len(blocks)):
-        stage_count = stage_counts[block]
+    for block, stage_count in enumerate(stage_counts):
         if stage_count == 0:
             blocks[block] = 0
             continue
