@@ -23,7 +23,8 @@ def sort_entries(
     matrix: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray, values: np.ndarray
 ) -> None:
     """Fill the start of float32 `values` with the entries of `matrix`."""
-    _sort_entries(matrix, _rank_classes(row_classes), _rank_classes(column_classes), values)
+    sorted_rows, row_counts, starts = _plan_order(row_classes, column_classes)
+    _scatter_rows(matrix, sorted_rows, row_counts, starts.T.copy(), values)
 
 
 def add_entries(
@@ -39,45 +40,45 @@ def add_entries(
     assert len(values) >= len(rows) * len(column_classes) + LANE_COUNT, (
         "vector loads need padding in `values`"
     )
-    row_keys = _rank_classes(row_classes)
-    row_counts = np.bincount(row_keys)
-    tile_rows = row_keys.argsort(kind="stable").argsort()
+    sorted_rows, row_counts, starts = _plan_order(row_classes, column_classes)
+    tile_rows = sorted_rows.argsort()
     tile_rotations = rotations.astype(np.int32, "C")
     tile_rotations[:, :2] = tile_rows[rotations[:, :2]]
-    starts = _locate_runs(row_counts, _rank_classes(column_classes))
     _add_tiles(values, starts, row_counts, tile_rows, tile_rotations, scales, rows, destination)
 
 
-def _rank_classes(classes: np.ndarray) -> np.ndarray:
-    """Return keys that ascend from 0 as the classes descend."""
-    return (classes.max() - classes).astype(np.int64)
+def _plan_order(row_classes: np.ndarray, column_classes: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the rows by key, each key's row count, and `_locate_runs`. Keys ascend as classes descend."""
+    row_keys, column_keys = ((classes.max() - classes).astype(np.uint8) for classes in (row_classes, column_classes))
+    row_counts = np.bincount(row_keys)
+    return row_keys.argsort(kind="stable"), row_counts, _locate_runs(row_counts, column_keys)
 
 
 @numba.njit(cache=True, nogil=True)
 def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
-    """A column's rows of one key are contiguous once sorted. Return their starts, [row key, column]."""
+    """A column's rows of one key are contiguous once sorted. Return their starts, [column, row key]."""
     positions = np.zeros(len(row_counts) + column_keys.max() + 1, np.int64)
     for column_key in column_keys:
         for row_key, row_count in enumerate(row_counts):
             positions[row_key + column_key + 1] += row_count
     positions = np.cumsum(positions)
-    starts = np.empty((len(row_counts), len(column_keys)), np.uint32)
+    starts = np.empty((len(column_keys), len(row_counts)), np.uint32)
     for column, column_key in enumerate(column_keys):
         for row_key, row_count in enumerate(row_counts):
-            starts[row_key, column] = positions[row_key + column_key]
+            starts[column, row_key] = positions[row_key + column_key]
             positions[row_key + column_key] += row_count
     return starts
 
 
 @numba.njit(cache=True, nogil=True)
-def _sort_entries(
-    matrix: np.ndarray, row_keys: np.ndarray, column_keys: np.ndarray, values: np.ndarray
+def _scatter_rows(
+    matrix: np.ndarray, sorted_rows: np.ndarray, row_counts: np.ndarray, key_starts: np.ndarray, values: np.ndarray
 ) -> None:
-    entries, column_count = matrix.reshape(-1), len(column_keys)
-    for row_key, key_starts in enumerate(_locate_runs(np.bincount(row_keys), column_keys)):
-        rows = np.flatnonzero(row_keys == row_key)
+    entries, column_count = matrix.reshape(-1), matrix.shape[1]
+    for key, row_count in enumerate(row_counts):
+        rows, sorted_rows = sorted_rows[:row_count], sorted_rows[row_count:]
         for first in range(0, column_count, _SORT_COLUMN_COUNT):
-            starts = key_starts[first : first + _SORT_COLUMN_COUNT]
+            starts = key_starts[key, first : first + _SORT_COLUMN_COUNT]
             for index, row in enumerate(rows):
                 offset = row * column_count + first
                 for column in range(len(starts)):
@@ -93,17 +94,17 @@ def _fill_tile(
     It transposes squares of 16 by 16 entries. What a square holds past the end of its runs is overwritten by
     the next key's rows, or falls in the tile's 16 spare rows. Past the last column, that column is repeated.
     """
-    entries, last_column, width = tile.reshape(-1), starts.shape[1] - 1, tile.shape[1]
+    entries, last_column, width = tile.reshape(-1), len(starts) - 1, tile.shape[1]
     square, scratch = allocate_aligned(256), allocate_aligned(256)
-    for column in range(0, min(width, starts.shape[1] - first), LANE_COUNT):
+    for column in range(0, min(width, len(starts) - first), LANE_COUNT):
         key_start = 0
         for key, row_count in enumerate(row_counts):
             for row in range(0, row_count, LANE_COUNT):
                 for lane in range(LANE_COUNT):
                     run = np.uint64(min(first + column + lane, last_column))
                     next_run = np.uint64(min(first + column + lane + LANE_COUNT, last_column))
-                    prefetch_vector(values, starts[key, next_run] + row)
-                    store_vector(square, 16 * lane, load_vector(values, starts[key, run] + row))
+                    prefetch_vector(values, starts[next_run, key] + row)
+                    store_vector(square, 16 * lane, load_vector(values, starts[run, key] + row))
                 _interleave_square(square, scratch, 0, LANE_COUNT)
                 _interleave_square(scratch, entries, (key_start + row) * width + column, width)
             key_start += row_count
@@ -139,7 +140,7 @@ def _add_tiles(
     tile = allocate_aligned((len(rows) + LANE_COUNT) * width).reshape(-1, width)
     for first in range(0, column_count, width):
         _fill_tile(values, starts, row_counts, first, tile)
-        rotate_rows(tile, tile_rotations, True)
+        rotate_rows(tile, tile_rotations, np.bool_(True))
         for index, row in enumerate(rows):
             offset, tile_row, scale = row * column_count + first, tile_rows[index], scales[index]
             for column in range(0, width, LANE_COUNT):

@@ -137,7 +137,7 @@ def _search_rotations(
             continue
         energies[first], energies[second] = first_energy, second_energy
         rotations[count, 0], rotations[count, 1], rotations[count, 2] = first, second, angle_code
-        rotate_rows(gram, rotations[count : count + 1], False)
+        rotate_rows(gram, rotations[count : count + 1], np.bool_(False))
         gram[first, first] = gram[second, second] = 0
         remaining_product = math.cos(2 * angle) * product - math.sin(2 * angle) * difference / 2
         gram[first, second] = gram[second, first] = remaining_product

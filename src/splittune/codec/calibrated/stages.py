@@ -19,25 +19,28 @@ MIN_GAIN = 2.0**-100
 
 
 @numba.njit(cache=True, nogil=True)
-def _transform_hadamard(values: np.ndarray, scratch: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Apply the unnormalized Sylvester-Hadamard transform. The length is a power of 4, and at least 64.
-
-    Both arrays are overwritten. Return the one that holds the result, then the other.
-    """
-    quarter, remaining_length = len(values) // 4, len(values)
-    while remaining_length > 1:
-        for index in range(0, quarter, LANE_COUNT):
-            first, second = load_vector(values, index), load_vector(values, index + quarter)
-            third, fourth = load_vector(values, index + 2 * quarter), load_vector(values, index + 3 * quarter)
-            left = interleave_vectors(first + third, first - third)
-            right = interleave_vectors(second + fourth, second - fourth)
-            for half in range(2):
-                low, high = interleave_vectors(left[half] + right[half], left[half] - right[half])
-                store_vector(scratch, 4 * index + 2 * half * LANE_COUNT, low)
-                store_vector(scratch, 4 * index + (2 * half + 1) * LANE_COUNT, high)
-        values, scratch = scratch, values
-        remaining_length //= 4
-    return values, scratch
+def _transform_hadamard(values: np.ndarray) -> None:
+    """Apply the unnormalized Sylvester-Hadamard transform. The length is a power of 4, and at least 64."""
+    for index in range(0, len(values), 64):
+        first, second = load_vector(values, index), load_vector(values, index + 16)
+        third, fourth = load_vector(values, index + 32), load_vector(values, index + 48)
+        for _ in range(6):
+            (first, second), (third, fourth) = (
+                interleave_vectors(first + third, first - third),
+                interleave_vectors(second + fourth, second - fourth),
+            )
+        for offset, vector in enumerate((first, second, third, fourth)):
+            store_vector(values, index + LANE_COUNT * offset, vector)
+    stride = 64
+    while stride < len(values):
+        for count in range(0, len(values) // 4, LANE_COUNT):
+            index = count + 3 * (count & -stride)
+            first, second = load_vector(values, index), load_vector(values, index + stride)
+            third, fourth = load_vector(values, index + 2 * stride), load_vector(values, index + 3 * stride)
+            first, second, third, fourth = first + second, first - second, third + fourth, third - fourth
+            for offset, vector in enumerate((first + third, second + fourth, first - third, second - fourth)):
+                store_vector(values, index + stride * offset, vector)
+        stride *= 4
 
 
 @numba.njit(cache=True, nogil=True)
@@ -80,25 +83,25 @@ def search_stages(
 ) -> np.ndarray:
     """Fill `gains` and `paths`. Return by how much each block must grow for its error to be orthogonal."""
     block_size, boosts, labels = blocks.shape[1], np.zeros(len(blocks)), align_labels()
-    remainder, original, scratch = [allocate_aligned(block_size) for _ in range(3)]
+    remainder, original = allocate_aligned(block_size), allocate_aligned(block_size)
+    codeword = allocate_aligned(block_size)
     start = 0
     for block, stage_count in enumerate(stage_counts):
         if stage_count == 0:
             continue
         _apply_signs(blocks[block], signs[0], remainder)
-        remainder, scratch = _transform_hadamard(remainder, scratch)
+        _transform_hadamard(remainder)
         for stage in range(stage_count):
             _apply_signs(remainder, signs[stage + 1], remainder)
-            remainder, scratch = _transform_hadamard(remainder, scratch)
+            _transform_hadamard(remainder)
             if is_unbiased and stage == 0:
                 for index in range(block_size):
                     original[index] = remainder[index]
             elif is_unbiased:
                 _apply_signs(original, signs[stage + 1], original)
-                original, scratch = _transform_hadamard(original, scratch)
+                _transform_hadamard(original)
             path_start, path_end = _locate_stage_path(start, bit_counts[block], stage, stage_count)
             search_path(remainder, labels, paths, path_start, path_end)
-            codeword = scratch
             codeword[:] = 0
             add_codeword(codeword, 1.0, paths, path_start, path_end)
             gain = _compute_inner_product(remainder, codeword) / block_size
@@ -125,7 +128,7 @@ def sum_stages(
     blocks: np.ndarray,
 ) -> None:
     """Fill `blocks`."""
-    values, scratch = allocate_aligned(blocks.shape[1]), allocate_aligned(blocks.shape[1])
+    values = allocate_aligned(blocks.shape[1])
     start = 0
     for block, stage_count in enumerate(stage_counts):
         if stage_count == 0:
@@ -135,8 +138,8 @@ def sum_stages(
         for stage in range(stage_count - 1, -1, -1):
             path_start, path_end = _locate_stage_path(start, bit_counts[block], stage, stage_count)
             add_codeword(values, gains[stage, block], paths, path_start, path_end)
-            values, scratch = _transform_hadamard(values, scratch)
+            _transform_hadamard(values)
             _apply_signs(values, signs[stage + 1], values)
-        values, scratch = _transform_hadamard(values, scratch)
+        _transform_hadamard(values)
         _apply_signs(values, signs[0], blocks[block])
         start += bit_counts[block]
