@@ -13,8 +13,9 @@ on every processor.
 import functools
 
 import constriction
-import numba
 import numpy as np
+
+from splittune.codec.kernels import compile_kernel
 
 DIRECT_MAGNITUDE_COUNT = 16
 MAX_MAGNITUDE = 2**24 - 1
@@ -40,7 +41,7 @@ _POINTS = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + TOKEN_WIDTHS * _POI
 
 
 # No `fastmath` flag may be set here: each would let the compiler change the rounding.
-@numba.njit(cache=True, nogil=True, error_model="numpy")
+@compile_kernel()
 def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> np.ndarray:
     """Return float64 [token_count], by the midpoint rule."""
     scale_index, shape_index = divmod(table_index, SHAPE_COUNT)

@@ -3,7 +3,6 @@
 An empty `contexts` or `dither` stands for none. `positions` is each symbol's index in coding order.
 """
 
-import numba
 import numpy as np
 
 from splittune.codec.entropy_tables import (
@@ -15,13 +14,14 @@ from splittune.codec.entropy_tables import (
     TOKEN_SIGNS,
     TOKEN_WIDTHS,
 )
+from splittune.codec.kernels import compile_kernel
 
 _CONTEXT_COUNT = 256
 _DIRECT_TOKEN_COUNT = 2 * DIRECT_MAGNITUDE_COUNT - 1
 _TOKEN_MAGNITUDES = CLASS_STARTS[TOKEN_CLASSES]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def partition_symbols(
     symbol_count: int, contexts: np.ndarray, dither: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
@@ -53,7 +53,7 @@ def partition_symbols(
     return positions, runs[:run_count]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def tokenize_symbols(
     symbols: np.ndarray, dither: np.ndarray, positions: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -74,7 +74,7 @@ def tokenize_symbols(
     return tokens, low_bits[:large_count], widths[:large_count]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def sum_table_costs(tokens: np.ndarray, runs: np.ndarray, token_costs: np.ndarray) -> np.ndarray:
     """Return the bits of each context's tokens under each table, [context rank, table]."""
     costs = np.zeros((runs[-1, 0] + 1, token_costs.shape[2]), np.float32)
@@ -90,7 +90,7 @@ def sum_table_costs(tokens: np.ndarray, runs: np.ndarray, token_costs: np.ndarra
     return costs
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def list_low_bit_ranges(tokens: np.ndarray, positions: np.ndarray) -> np.ndarray:
     """Return the ranges that `tokenize_symbols` returned with `tokens`."""
     widths, large_count = np.empty_like(tokens), 0
@@ -101,7 +101,7 @@ def list_low_bit_ranges(tokens: np.ndarray, positions: np.ndarray) -> np.ndarray
     return widths[:large_count]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def restore_symbols(
     tokens: np.ndarray, low_bits: np.ndarray, dither: np.ndarray, positions: np.ndarray
 ) -> np.ndarray:

@@ -1,5 +1,7 @@
 """The error norm of the bounded-error promise. The BOS row stays out of it."""
 
+import math
+
 import torch
 
 from splittune.errors import FrameError
@@ -10,7 +12,7 @@ _CHUNK_VALUE_COUNT = 1 << 15
 
 
 def require_finite(tensor: torch.Tensor, name: str) -> None:
-    if tensor.numel() and not all(torch.isfinite(extreme) for extreme in torch.aminmax(tensor)):
+    if tensor.numel() and not all(math.isfinite(extreme) for extreme in torch.aminmax(tensor)):
         raise FrameError(f"{name} contains NaN or infinity")
 
 

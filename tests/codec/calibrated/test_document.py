@@ -80,7 +80,7 @@ def decode_documented_matrix(reader, row_count, column_count):
 
 
 @pytest.mark.parametrize("is_unbiased", [False, True])
-@pytest.mark.parametrize("shape", [(15, 70), (201, 128)])
+@pytest.mark.parametrize("shape", [(15, 70), (201, 128), (37, 600)])
 def test_documented_decoder_agrees(shape, is_unbiased):
     random_generator = np.random.default_rng(0)
     rows = random_generator.standard_normal((8, shape[1]))[random_generator.integers(8, size=shape[0])]

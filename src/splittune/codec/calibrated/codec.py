@@ -18,6 +18,7 @@ from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
 from splittune.config.codec import CodecSettings
 from splittune.model.backend import Backend, use_single_thread
+from splittune.processes import release_free_memory
 
 _MIN_BFLOAT16_ERROR_BOUND = 0.05
 """A bfloat16 product has an error of about 0.003, which under a tighter bound would cost traffic."""
@@ -43,6 +44,7 @@ class CalibratedCodec:
         with use_single_thread():
             # Computed now, so that forked phones inherit the result.
             _ = self._profile.bases[TensorKind.CUT_ACTIVATION].error_gains
+        release_free_memory()
 
     def open_step(self, context: StepContext) -> CalibratedStepCoder:
         return CalibratedStepCoder(context, self._profile, self._settings, self._epoch_count)

@@ -12,6 +12,7 @@ from splittune.codec.calibrated.simd import (
     prefetch_vector,
     store_vector,
 )
+from splittune.codec.kernels import compile_kernel
 
 _SORT_COLUMN_COUNT = 512
 _TILE_COLUMN_COUNT = 128
@@ -47,14 +48,18 @@ def add_entries(
     _add_tiles(values, starts, row_counts, tile_rows, tile_rotations, scales, rows, destination)
 
 
-def _plan_order(row_classes: np.ndarray, column_classes: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def _plan_order(
+    row_classes: np.ndarray, column_classes: np.ndarray
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return the rows by key, each key's row count, and `_locate_runs`. Keys ascend as classes descend."""
-    row_keys, column_keys = ((classes.max() - classes).astype(np.uint8) for classes in (row_classes, column_classes))
+    row_keys, column_keys = (
+        (classes.max() - classes).astype(np.uint8) for classes in (row_classes, column_classes)
+    )
     row_counts = np.bincount(row_keys)
     return row_keys.argsort(kind="stable"), row_counts, _locate_runs(row_counts, column_keys)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
     """A column's rows of one key are contiguous once sorted. Return their starts, [column, row key]."""
     positions = np.zeros(len(row_counts) + column_keys.max() + 1, np.int64)
@@ -70,9 +75,13 @@ def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
     return starts
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _scatter_rows(
-    matrix: np.ndarray, sorted_rows: np.ndarray, row_counts: np.ndarray, key_starts: np.ndarray, values: np.ndarray
+    matrix: np.ndarray,
+    sorted_rows: np.ndarray,
+    row_counts: np.ndarray,
+    key_starts: np.ndarray,
+    values: np.ndarray,
 ) -> None:
     entries, column_count = matrix.reshape(-1), matrix.shape[1]
     for key, row_count in enumerate(row_counts):
@@ -85,7 +94,7 @@ def _scatter_rows(
                     values[np.uint64(starts[column] + index)] = entries[np.uint64(offset + column)]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _fill_tile(
     values: np.ndarray, starts: np.ndarray, row_counts: np.ndarray, first: int, tile: np.ndarray
 ) -> None:
@@ -124,7 +133,7 @@ def _interleave_square(square: np.ndarray, destination: np.ndarray, start: int, 
             store_vector(destination, start + (4 * index + 2 * half + 1) * stride, high)
 
 
-@numba.njit(cache=True, nogil=True, fastmath={"contract"})
+@compile_kernel(fastmath={"contract"})
 def _add_tiles(
     values: np.ndarray,
     starts: np.ndarray,

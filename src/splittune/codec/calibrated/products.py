@@ -21,7 +21,7 @@ class FixedProduct:
 
     def __init__(self, matrix: np.ndarray, backend: Backend) -> None:
         self.backend = backend
-        self._linear = FrozenLinear(torch.from_numpy(matrix), None, backend)
+        self._linear = _create_linear(torch.from_numpy(matrix), backend)
 
     def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
         return _download_rows(self._linear.forward(_upload_rows(rows, self.backend))[: len(rows)])
@@ -32,9 +32,14 @@ def multiply_transposed(
 ) -> np.ndarray:
     """Return `left @ right.T`."""
     weight = _upload_rows(right, backend)
-    linear = FrozenLinear(weight, None, dataclasses.replace(backend, packs_weights=False))
+    linear = _create_linear(weight, backend)
     product = linear.forward(weight if left is right else _upload_rows(left, backend))
     return _download_rows(product[: len(left), : len(right)])
+
+
+def _create_linear(weight: torch.Tensor, backend: Backend) -> FrozenLinear:
+    # Packing would gain 3%, and double the memory with a copy for the backward product.
+    return FrozenLinear(weight, None, dataclasses.replace(backend, packs_weights=False))
 
 
 def _upload_rows(rows: np.ndarray, backend: Backend) -> torch.Tensor:

@@ -89,7 +89,7 @@ def _parse_basis(
     symbols = reader.read((hidden_size, hidden_size))
     reader.finish()
     transposed_axes = np.ascontiguousarray((symbols.astype(np.float32) * vectors[2, :, None] * vectors[3]).T)
-    dual_axes = torch.linalg.inv(torch.from_numpy(transposed_axes).double()).float().numpy()
+    dual_axes = torch.linalg.inv(torch.from_numpy(transposed_axes)).numpy()
     # The error bound is checked on the synthesized cut activation, so both sides must agree on it closely.
     synthesis_dtype = torch.float32 if kind == TensorKind.CUT_ACTIVATION else backend.matrix_dtype
     return TensorBasis(

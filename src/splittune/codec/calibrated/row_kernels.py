@@ -1,10 +1,11 @@
 """Elementwise work on float32 matrices, each in one pass and with no temporary matrix."""
 
-import numba
 import numpy as np
 
+from splittune.codec.kernels import compile_kernel
+
 # `reassoc` lets a sum vectorize. Unlike `fastmath=True`, it keeps NaN and infinity, which callers check for.
-_compile_kernel = numba.njit(cache=True, nogil=True, fastmath={"reassoc", "contract"}, error_model="numpy")
+_compile_kernel = compile_kernel(fastmath={"reassoc", "contract"})
 
 
 @_compile_kernel

@@ -7,13 +7,13 @@ more bits than it costs. Being orthonormal, the transform keeps the size of the 
 
 import math
 
-import numba
 import numpy as np
 
 from splittune.codec.calibrated.products import PLAIN_BACKEND, multiply_transposed
 from splittune.codec.calibrated.row_kernels import compute_column_variances
 from splittune.codec.calibrated.simd import LANE_COUNT, broadcast_value, load_vector, store_vector
 from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.kernels import compile_kernel
 from splittune.model.backend import Backend
 
 _ANGLE_COUNT = 32
@@ -58,7 +58,7 @@ def read_rotations(reader: SymbolReader, row_count: int) -> np.ndarray:
     return np.column_stack([pairs, reader.read_uniform(count, _ANGLE_COUNT)])
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> None:
     """Apply `rotations` to float32 `matrix` in place, or undo them."""
     entries, width = matrix.reshape(-1), matrix.shape[1]
@@ -82,7 +82,7 @@ def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> 
             entries[second + column] = cosine * right - sine * left
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
+@compile_kernel(fastmath=True)
 def _find_maximum(values: np.ndarray) -> int:
     """`argmax` of non-negative float32 values. They order as their bit patterns do, which vectorizes."""
     patterns = values.view(np.int32)
@@ -95,7 +95,7 @@ def _find_maximum(values: np.ndarray) -> int:
     return 0
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+@compile_kernel(fastmath=True)
 def _find_partner(gram: np.ndarray, energies: np.ndarray, row: int, scratch: np.ndarray) -> tuple[int, float]:
     """Return the row that has the largest squared correlation with `row`, and that value."""
     for index in range(len(energies)):
@@ -104,7 +104,7 @@ def _find_partner(gram: np.ndarray, energies: np.ndarray, row: int, scratch: np.
     return partner, scratch[partner] / energies[row]
 
 
-@numba.njit(cache=True, nogil=True, error_model="numpy")
+@compile_kernel()
 def _search_rotations(
     gram: np.ndarray, energies: np.ndarray, min_correlation: float, max_count: int
 ) -> np.ndarray:

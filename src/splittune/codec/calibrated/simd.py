@@ -15,6 +15,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
+from splittune.codec.kernels import compile_kernel
+
 LANE_COUNT = 16
 _LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _ARRAY = types.float32[::1]
@@ -120,7 +122,7 @@ _define_operator(operator.sub, "fsub")
 _define_operator(operator.mul, "fmul")
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def allocate_aligned(value_count: int) -> np.ndarray:
     """Return uninitialized float32 [value_count] in which no vector straddles two cache lines."""
     values = np.empty(value_count + LANE_COUNT, np.float32)

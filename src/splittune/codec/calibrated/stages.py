@@ -1,6 +1,5 @@
 """The block quantizer's inner loops: a random rotation and a trellis path for each stage of each block."""
 
-import numba
 import numpy as np
 
 from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE
@@ -14,11 +13,12 @@ from splittune.codec.calibrated.simd import (
     store_vector,
 )
 from splittune.codec.calibrated.trellis import add_codeword, align_labels, search_path
+from splittune.codec.kernels import compile_kernel
 
 MIN_GAIN = 2.0**-100
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _transform_hadamard(values: np.ndarray) -> None:
     """Apply the unnormalized Sylvester-Hadamard transform. The length is a power of 4, and at least 64."""
     for index in range(0, len(values), 64):
@@ -43,7 +43,7 @@ def _transform_hadamard(values: np.ndarray) -> None:
         stride *= 4
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _apply_signs(source: np.ndarray, signs: np.ndarray, destination: np.ndarray) -> None:
     """Copy with `signs` and with the factor that makes one Hadamard transform orthonormal."""
     factor = broadcast_value(np.float32(1 / np.sqrt(len(source))))
@@ -52,7 +52,7 @@ def _apply_signs(source: np.ndarray, signs: np.ndarray, destination: np.ndarray)
         store_vector(destination, LANE_COUNT * index, negate_lanes(vector, signs[index]))
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
+@compile_kernel(fastmath=True)
 def _compute_inner_product(left: np.ndarray, right: np.ndarray) -> float:
     total = 0.0
     for index in range(len(left)):
@@ -60,18 +60,18 @@ def _compute_inner_product(left: np.ndarray, right: np.ndarray) -> float:
     return total
 
 
-@numba.njit(cache=True, nogil=True, fastmath=True)
+@compile_kernel(fastmath=True)
 def _add_scaled(values: np.ndarray, gain: float, addend: np.ndarray) -> None:
     for index in range(len(values)):
         values[index] += np.float32(gain) * addend[index]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _locate_stage_path(start: int, bit_count: int, stage: int, stage_count: int) -> tuple[int, int]:
     return start + stage * bit_count // stage_count, start + (stage + 1) * bit_count // stage_count
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def search_stages(
     blocks: np.ndarray,
     bit_counts: np.ndarray,
@@ -118,7 +118,7 @@ def search_stages(
     return boosts
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def sum_stages(
     bit_counts: np.ndarray,
     stage_counts: np.ndarray,

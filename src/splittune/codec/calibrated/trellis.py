@@ -24,6 +24,7 @@ from splittune.codec.calibrated.simd import (
     store_vector,
 )
 from splittune.codec.dither import generate_dither
+from splittune.codec.kernels import compile_kernel
 
 STATE_COUNT = 128
 _BUTTERFLY_COUNT = STATE_COUNT // 2
@@ -34,7 +35,7 @@ _LABEL_MASKS = np.packbits(_IS_NEGATIVE, bitorder="little").view("<i8")
 LABELS = np.where(_IS_NEGATIVE, np.float32(-1), np.float32(1))
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def align_labels() -> np.ndarray:
     """Return `LABELS` in the form that `search_path` takes."""
     labels = allocate_aligned(LABELS.size)
@@ -53,7 +54,7 @@ def _advance_butterflies(low: Any, high: Any, products: Any, decisions: np.ndarr
     )
 
 
-@numba.njit(cache=True, nogil=True, error_model="numpy")
+@compile_kernel()
 def search_path(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, start: int, end: int) -> None:
     """Set the zeroed bits `start` to `end` to the path that has the largest inner product with `values`."""
     bit_count = end - start
@@ -89,7 +90,7 @@ def search_path(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, start
     _trace_path(decisions.view(np.int64), int(np.argmax(scores)), paths, start)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel()
 def _trace_path(decisions: np.ndarray, state: int, paths: np.ndarray, start: int) -> None:
     """Bit `s // 2` of `decisions[2 * step + s % 2]` is the top bit of the best predecessor of state `s`."""
     for step in range(len(decisions) // 2 - 1, -1, -1):
@@ -99,7 +100,7 @@ def _trace_path(decisions: np.ndarray, state: int, paths: np.ndarray, start: int
         state = butterfly | (((odd if bit else even) >> butterfly) & 1) << 6
 
 
-@numba.njit(cache=True, nogil=True, error_model="numpy")
+@compile_kernel()
 def add_codeword(values: np.ndarray, gain: float, paths: np.ndarray, start: int, end: int) -> None:
     """Add `gain` times the signs of the path in bits `start` to `end`. `len(values)` is a power of 2."""
     bit_count, shift, magnitude = end - start, int(np.log2(len(values))), np.float32(gain)

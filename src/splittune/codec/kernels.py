@@ -1,0 +1,23 @@
+"""Compiles the codec's numba kernels, and caches their machine code on disk."""
+
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numba
+
+_SOURCES = (path.read_bytes() for path in sorted(Path(__file__).parent.rglob("*.py")))
+_SOURCE_CHECKSUM = zlib.crc32(b"".join(source for source in _SOURCES if b"compile_kernel(" in source))
+
+
+def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:
+    """Return a decorator that applies `numba.njit(**options)`. The kernel releases the GIL."""
+
+    def decorate(function: Callable) -> Callable:
+        # numba checks only a kernel's own file, and would keep the old code of a callee in another.
+        # The cache's file names include this name, so a change in any kernel's file now invalidates them all.
+        function.__qualname__ += f"_{_SOURCE_CHECKSUM:08x}"
+        return numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function)
+
+    return decorate

@@ -1,0 +1,21 @@
+import os
+import shutil
+import subprocess
+import sys
+
+from splittune.codec import kernels
+
+KERNEL_SOURCE = "from kernels import compile_kernel\n{}\n@compile_kernel()\ndef {}():\n    return {}\n"
+
+
+def test_cached_kernel_sees_a_change_in_a_kernel_of_another_file(tmp_path):
+    shutil.copy(kernels.__file__, tmp_path)
+    (tmp_path / "caller.py").write_text(
+        KERNEL_SOURCE.format("import callee", "call_other", "callee.get_value()")
+    )
+    command = [sys.executable, "-B", "-c", "import caller; print(caller.call_other())"]
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    for value in (1, 2):
+        (tmp_path / "callee.py").write_text(KERNEL_SOURCE.format("", "get_value", value))
+        assert int(subprocess.check_output(command, cwd=tmp_path, env=environment)) == value
+        assert list(tmp_path.rglob("caller.*.nbc"))
