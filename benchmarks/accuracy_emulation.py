@@ -24,14 +24,13 @@ from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch, build_token_batch
-from splittune.model.bos_constraint import BosConstraint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data_file import hold_out_users, read_messages
 from splittune.phone.dataset import group_samples, tokenize_messages
 from splittune.report.evaluation import Evaluator
-from splittune.server.optimizer import apply_adam
-from splittune.store.records import OptimizerState
+from splittune.server.optimizer import Optimizer, create_optimizer
+from splittune.store.records import INITIAL_OPTIMIZER_STATE
 
 HELD_OUT_MESSAGES_PER_USER = 20
 
@@ -50,7 +49,6 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--schedule", choices=["round-robin", "shuffled"], default="round-robin")
     parser.add_argument("--synchronous", action="store_true")
     parser.add_argument("--eval-data", type=Path, help="held-out data; then no user of --data is held out")
-    parser.add_argument("--unconstrained", action="store_true", help="let the adapters change the BOS row")
     parser.add_argument("--pack", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=1, help="steps computed at once")
@@ -121,19 +119,15 @@ def compute_gradient(
 def train_adapters(
     spec: ModelSpec,
     compute: ComputeSettings,
-    settings: TrainingSettings,
+    optimizer: Optimizer,
     batches: Iterator[TokenBatch],
     arguments: argparse.Namespace,
-    serve_weights: Callable[[np.ndarray], np.ndarray],
 ) -> tuple[np.ndarray, list[float]]:
     """Return the final weights and each round's gradient norm."""
     phone = PhoneModel(spec, compute)
     shard = ShardModel(spec, compute, head=phone.head)
-    project = np.asarray if arguments.unconstrained else BosConstraint(spec).project_vector
-    weights = project(initialize_adapters(spec, arguments.seed).numpy())
-    state = OptimizerState(
-        first_moment=np.zeros_like(weights), second_moment=np.zeros_like(weights), step_count=0
-    )
+    settings, state = optimizer.settings, INITIAL_OPTIMIZER_STATE
+    weights = optimizer.project(initialize_adapters(spec, arguments.seed).numpy())
     in_flight: collections.deque[tuple[Future[np.ndarray], int, int]] = collections.deque()
     gradient_sum, round_token_count, applied_token_count = np.zeros_like(weights), 0, 0
     gradient_norms: list[float] = []
@@ -151,28 +145,22 @@ def train_adapters(
             round_token_count += token_count
             if round_token_count >= settings.resolved_round_token_count or not (batch or in_flight):
                 staleness, stalenesses = float(np.mean(stalenesses)), []
-                step = apply_adam(
-                    settings,
-                    weights,
-                    state,
-                    gradient_sum,
-                    round_token_count,
-                    applied_token_count,
-                    staleness,
-                    project,
+                step = optimizer.apply_gradient(
+                    weights, state, gradient_sum, round_token_count, applied_token_count, staleness
                 )
                 weights, state = step.weights, step.state
                 gradient_norms.append(step.gradient_norm)
                 applied_token_count += round_token_count
                 gradient_sum, round_token_count = np.zeros_like(weights), 0
         if batch:
-            gradient = executor.submit(compute_gradient, phone, shard, serve_weights(weights), batch)
+            gradient = executor.submit(compute_gradient, phone, shard, weights, batch)
             in_flight.append((gradient, batch.layout.token_count, len(gradient_norms)))
     return weights, gradient_norms
 
 
 def run_emulation(
-    arguments: argparse.Namespace, serve_weights: Callable[[np.ndarray], np.ndarray] = np.asarray
+    arguments: argparse.Namespace,
+    optimizer_factory: Callable[[TrainingSettings, ModelSpec], Optimizer] = create_optimizer,
 ) -> dict[str, object]:
     torch.set_num_threads(1)
     spec, compute = (
@@ -188,16 +176,17 @@ def run_emulation(
         learning_rate=arguments.learning_rate,
         round_token_count=arguments.round_tokens,
         in_flight_token_count=arguments.in_flight_tokens,
-    ).fit_to_model(spec.hidden_size, spec.block_count)
+    )
+    optimizer = optimizer_factory(settings, spec)
     start_time = time.perf_counter()
     weights, gradient_norms = train_adapters(
-        spec, compute, settings, schedule_steps(phones, arguments), arguments, serve_weights
+        spec, compute, optimizer, schedule_steps(phones, arguments), arguments
     )
     return {
         "model": arguments.model,
         "phone_count": len(phones),
         "planned_token_count": settings.planned_token_count,
-        "learning_rate": settings.learning_rate,
+        "learning_rate": optimizer.settings.learning_rate,
         "round_token_count": settings.resolved_round_token_count,
         "in_flight_token_count": settings.max_in_flight_token_count,
         "round_count": len(gradient_norms),

@@ -34,15 +34,14 @@ from splittune.config.run import RunSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch, build_token_batch
-from splittune.model.bos_constraint import BosConstraint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data_file import read_messages
 from splittune.phone.dataset import group_samples, tokenize_messages
 from splittune.references.chain import extend_reference
 from splittune.report.evaluation import Evaluator
-from splittune.server.optimizer import apply_adam, clip_gradient
-from splittune.store.records import OptimizerState
+from splittune.server.optimizer import clip_gradient, create_optimizer
+from splittune.store.records import INITIAL_OPTIMIZER_STATE
 
 CodecFactory = Callable[[ModelSpec, TrainingSettings], Codec]
 
@@ -184,11 +183,10 @@ def train_adapters(
 ) -> tuple[np.ndarray, dict[str, Any]]:
     """Return the final weights, and the traffic and time of the steps."""
     spec, adapters = _runner.shard.spec, _runner.codec.adapters
-    training = training.fit_to_model(spec.hidden_size, spec.block_count)
+    optimizer = create_optimizer(training, spec)
     phone_value_count = spec.phone_layout.value_count
-    project = BosConstraint(spec).project_vector
-    weights = project(initialize_adapters(spec, seed).numpy())
-    state = OptimizerState(first_moment=0 * weights, second_moment=0 * weights, step_count=0)
+    weights = optimizer.project(initialize_adapters(spec, seed).numpy())
+    state = INITIAL_OPTIMIZER_STATE
     canonical = adapters.quantize(torch.from_numpy(weights[:phone_value_count]), None)
     held_canonicals: dict[int, bytes] = {}
     references: dict[tuple[int, int], tuple[Reference, ...]] = {}
@@ -216,14 +214,8 @@ def train_adapters(
             gradient_sum += clip_gradient(result.gradient, training.max_update_norm * token_count)
             round_token_count += token_count
             if round_token_count >= training.resolved_round_token_count or not (step or in_flight):
-                update = apply_adam(
-                    training,
-                    weights,
-                    state,
-                    gradient_sum,
-                    round_token_count,
-                    applied_token_count,
-                    project=project,
+                update = optimizer.apply_gradient(
+                    weights, state, gradient_sum, round_token_count, applied_token_count
                 )
                 weights, state = update.weights, update.state
                 canonical = adapters.quantize(torch.from_numpy(weights[:phone_value_count]), canonical)

@@ -25,6 +25,7 @@ import sqlalchemy as sa
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.server.aggregator import Aggregator
+from splittune.server.optimizer import Optimizer
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store import schema
 from splittune.store.creation import open_database
@@ -43,7 +44,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--phones", type=int, default=5000)
     parser.add_argument("--group-size", type=int, default=1)
     parser.add_argument("--updates", type=int, default=100_000)
-    parser.add_argument("--values", type=int, default=24_576, help="adapter size; pythia-1b has 1048576")
+    parser.add_argument(
+        "--values", type=int, default=24_576, help="adapter size, a multiple of 256; pythia-1b has 1048576"
+    )
     parser.add_argument("--round-updates", type=int, default=500)
     parser.add_argument("--intervals", type=int, default=5)
     return parser.parse_args()
@@ -109,8 +112,8 @@ def count_writer_groups(arguments: argparse.Namespace) -> int:
     )
 
 
-def run_aggregator(settings: StoreSettings, run_id: bytes, training: TrainingSettings) -> None:
-    Aggregator(Ledger(settings, run_id), training, lambda weights, _: b"").run(threading.Event())
+def run_aggregator(settings: StoreSettings, run_id: bytes, optimizer: Optimizer) -> None:
+    Aggregator(Ledger(settings, run_id), optimizer, lambda weights, _: b"").run(threading.Event())
 
 
 def measure_megabytes(settings: StoreSettings) -> dict[str, float]:
@@ -153,7 +156,8 @@ def run_load(settings: StoreSettings, arguments: argparse.Namespace) -> None:
     create_run(settings, run_id, b"", np.zeros(arguments.values, np.float32), b"")
     context = multiprocessing.get_context("fork")
     results, barrier = context.Queue(), context.Barrier(arguments.writers + 1)
-    jobs = [(run_aggregator, (settings, run_id, training))] * 2 + [
+    optimizer = Optimizer(training, [(8, arguments.values // 256)] * 32)
+    jobs = [(run_aggregator, (settings, run_id, optimizer))] * 2 + [
         (run_writer, (settings, run_id, training, arguments, index, results, barrier))
         for index in range(arguments.writers)
     ]

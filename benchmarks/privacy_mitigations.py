@@ -155,9 +155,7 @@ def measure_training(messages, model):
     for activation_ratio, gradient_ratio in NOISE_RATIOS:
         weights = initialize_adapters(spec, seed=0)
         phone_adapters, shard_adapters = weights.tensor_split([spec.phone_layout.value_count])
-        optimizer = torch.optim.Adam(
-            [weights], lr=TrainingSettings().fit_to_model(spec.hidden_size, spec.block_count).learning_rate
-        )
+        optimizer = torch.optim.Adam([weights], lr=3e-3)
         for batch in batches:
             phone_pass = phone.forward(batch, phone_adapters)
             activation = add_noise(phone_pass.output, activation_ratio)

@@ -6,6 +6,7 @@ import pytest
 from splittune.config.store import StoreSettings
 from splittune.config.training import TrainingSettings
 from splittune.server.open_round import OpenRound
+from splittune.server.optimizer import Optimizer
 from splittune.store.ledger import Ledger, create_run
 from splittune.store.records import StoredReceipt, Update
 
@@ -16,6 +17,7 @@ PHONE_IDS = [b"phone-%d" % index for index in range(6)]
 TRAINING = TrainingSettings(
     planned_token_count=100_000, round_token_count=3 * TOKEN_COUNT, learning_rate=0.01
 )
+OPTIMIZER = Optimizer(TRAINING, [(2, 20), (30, 2)])
 
 
 def quantize(weights, previous):
@@ -83,7 +85,7 @@ def read_unclaimed_sum(ledger):
 
 def propose_round(ledger, groups=None):
     """Return the round that claims `groups`, by default all that are unclaimed."""
-    open_round = OpenRound(ledger.peek_checkpoint(), TRAINING)
+    open_round = OpenRound(ledger.peek_checkpoint(), OPTIMIZER)
     groups = groups or ledger.peek_backlog().groups
     gradient_sums = ledger.peek_gradient_sums([group.group_id for group in groups])
     for group in groups:

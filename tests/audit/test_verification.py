@@ -16,6 +16,7 @@ from splittune.config.training import TrainingSettings
 from splittune.errors import ConfigurationError
 from splittune.phone import history
 from splittune.server.aggregator import Aggregator
+from splittune.server.optimizer import Optimizer
 from splittune.store.ledger import Ledger, create_run
 from splittune.store.records import RunState, Update
 
@@ -25,6 +26,7 @@ STEP_COUNT = BATCH_COUNT * EPOCH_COUNT
 SETTINGS = RunSettings(
     training=TrainingSettings(epochs=EPOCH_COUNT, round_token_count=40, learning_rate=0.01)
 )
+OPTIMIZER = Optimizer(SETTINGS.training, [(4, VALUE_COUNT // 4)])
 FIRST_PHONE = f"phone_id = x'{'00' * 16}'"
 
 
@@ -36,7 +38,7 @@ class RecordedRun:
         store = StoreSettings(url=f"sqlite:///{directory / 'store.sqlite'}")
         create_run(store, RUN_ID, b"manifest", np.zeros(VALUE_COUNT, np.float32), b"canonical")
         self.ledger = Ledger(store, RUN_ID)
-        self.aggregator = Aggregator(self.ledger, SETTINGS.training, lambda weights, previous: b"canonical")
+        self.aggregator = Aggregator(self.ledger, OPTIMIZER, lambda weights, previous: b"canonical")
         self.random_generator = np.random.default_rng(0)
         self.step_count = 0
         for phone_index in range(PHONE_COUNT):
@@ -314,7 +316,7 @@ def test_sketches_alone_catch_an_update_that_is_applied_with_another_weight(open
     gradient_sum = open_run.ledger.peek_gradient_sums([group.group_id])[group.group_id] * np.float32(factor)
     open_run.execute_sql(f"UPDATE unclaimed_groups SET gradient_sum = x'{gradient_sum.tobytes().hex()}'")
     assert open_run.verify().violation_counts == {Check.SKETCHES_MATCH: 1}
-    open_run.aggregator = Aggregator(open_run.ledger, SETTINGS.training, lambda weights, previous: b"")
+    open_run.aggregator = Aggregator(open_run.ledger, OPTIMIZER, lambda weights, previous: b"")
     open_run.finish_run()
     assert open_run.verify().violation_counts == {Check.SKETCHES_MATCH: 1}
 

@@ -12,6 +12,7 @@ from splittune.config.loading import build_settings
 from splittune.errors import StoreUnavailableError
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, ReceiptEvent, read_history
 from splittune.server.initialization import initialize_run
+from splittune.server.optimizer import create_optimizer
 from splittune.simulation.local_cluster import LOOPBACK_HOST
 from splittune.store.records import RunState
 from tests.cluster_harness import create_messages
@@ -223,7 +224,7 @@ class FaultCluster(contextlib.ExitStack):
         recording.check_final_weights(
             self._recording_directory,
             self.ledger,
-            self.settings.training,
+            create_optimizer(self.settings.training, self.run.bundle.inspect_model()),
             self._initial_checkpoint,
             self.run.path.rglob(HISTORY_FILE_NAME),
         )

@@ -15,7 +15,6 @@ from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import TensorKind
 from splittune.phone.history import JoinEvent, ReceiptEvent, read_history
 from splittune.protocol.manifest import PhoneBundle
-from splittune.server.optimizer import apply_adam
 from splittune.store.ledger import Ledger
 
 
@@ -110,7 +109,7 @@ def check_decoded_tensors(directory, error_bound):
     return residual_count
 
 
-def check_final_weights(directory, ledger, settings, initial_checkpoint, history_paths):
+def check_final_weights(directory, ledger, optimizer, initial_checkpoint, history_paths):
     """Assert that the weights are those of applying each acknowledged attempt's gradient exactly once."""
     acknowledged_ids = set()
     for event in (event for path in history_paths for event in read_history(path)):
@@ -129,8 +128,8 @@ def check_final_weights(directory, ledger, settings, initial_checkpoint, history
             acknowledged_ids.remove(update.attempt_id.hex())
             gradient_sum += _load_arrays(gradient_paths[update.attempt_id.hex()][0])["gradient"]
             token_count += update.token_count
-        step = apply_adam(
-            settings, weights, state, gradient_sum, token_count, applied_token_count, record.mean_staleness
+        step = optimizer.apply_gradient(
+            weights, state, gradient_sum, token_count, applied_token_count, record.mean_staleness
         )
         weights, state, applied_token_count = step.weights, step.state, applied_token_count + token_count
     assert not acknowledged_ids, "acknowledged attempts are in no round"

@@ -10,8 +10,8 @@ from splittune.model.batch import build_token_batch
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
-from splittune.server.optimizer import apply_adam
-from splittune.store.records import OptimizerState
+from splittune.server.optimizer import create_optimizer
+from splittune.store.records import INITIAL_OPTIMIZER_STATE
 from tests.tiny_models import create_tiny_model
 
 
@@ -27,12 +27,11 @@ def test_model_without_an_attention_sink_is_unconstrained(spec):
 
 def test_training_changes_every_row_of_a_constrained_block_except_bos(spec, monkeypatch):
     monkeypatch.setattr(bos_constraint, "MIN_SINK_NORM_RATIO", 0)
-    project = BosConstraint(spec).project_vector
-    initial = weights = project(initialize_adapters(spec, 0).numpy())
-    state = OptimizerState(first_moment=0 * weights, second_moment=0 * weights, step_count=0)
-    settings = TrainingSettings(learning_rate=0.1, round_token_count=1)
+    optimizer = create_optimizer(TrainingSettings(learning_rate=0.1, round_token_count=1), spec)
+    initial = weights = optimizer.project(initialize_adapters(spec, 0).numpy())
+    state = INITIAL_OPTIMIZER_STATE
     for gradient in np.random.default_rng(0).standard_normal((5, weights.size)):
-        step = apply_adam(settings, weights, state, gradient, 1, 100, project=project)
+        step = optimizer.apply_gradient(weights, state, gradient, 1, 100)
         weights, state = step.weights, step.state
 
     phone = PhoneModel(spec, ComputeSettings(precision="float32"))

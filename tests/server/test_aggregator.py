@@ -12,6 +12,7 @@ from splittune.server.optimizer import compute_learning_rate
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
 from tests.ledger_fixtures import (
+    OPTIMIZER,
     RUN_ID,
     TRAINING,
     assert_applied_exactly_once,
@@ -42,7 +43,7 @@ def list_update_counts(ledger):
 
 def test_rounds_close_on_tokens_then_on_the_deadline(sqlite_ledger):
     clock = ManualClock()
-    aggregator = Aggregator(sqlite_ledger, TRAINING, quantize, clock)
+    aggregator = Aggregator(sqlite_ledger, OPTIMIZER, quantize, clock)
     assert not aggregator.poll_ledger()
     clock.seconds += 10 * TRAINING.round_timeout_seconds
     commit_steps(sqlite_ledger, range(2))
@@ -58,7 +59,7 @@ def test_rounds_close_on_tokens_then_on_the_deadline(sqlite_ledger):
 
 def test_standby_commits_nothing_until_the_active_aggregator_stalls(sqlite_ledger):
     clock = ManualClock()
-    active, standby = (Aggregator(sqlite_ledger, TRAINING, quantize, clock) for _ in range(2))
+    active, standby = (Aggregator(sqlite_ledger, OPTIMIZER, quantize, clock) for _ in range(2))
     commit_steps(sqlite_ledger, range(2))
     assert not standby.poll_ledger()
     commit_steps(sqlite_ledger, range(2, 9))
@@ -78,12 +79,12 @@ def test_standby_commits_nothing_until_the_active_aggregator_stalls(sqlite_ledge
 def test_restart_after_every_round_gives_the_same_versions(sqlite_ledger, tmp_path):
     other_settings = dataclasses.replace(sqlite_ledger.settings, url=f"sqlite:///{tmp_path}/other.sqlite")
     with open_new_run(other_settings) as other_ledger:
-        uninterrupted = Aggregator(sqlite_ledger, TRAINING, quantize)
+        uninterrupted = Aggregator(sqlite_ledger, OPTIMIZER, quantize)
         for start in range(0, 15, 3):
             for ledger in (sqlite_ledger, other_ledger):
                 commit_steps(ledger, range(start, start + 3))
             assert uninterrupted.poll_ledger()
-            assert Aggregator(other_ledger, TRAINING, quantize).poll_ledger()
+            assert Aggregator(other_ledger, OPTIMIZER, quantize).poll_ledger()
         assert other_ledger.read_version(5).digest == sqlite_ledger.read_version(5).digest
     assert np.all(sqlite_ledger.read_version().weights != 0)
 
@@ -105,7 +106,7 @@ def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatc
     commit_steps(sqlite_ledger, range(14))
     sqlite_ledger.set_run_state(RunState.DRAINING)
     with UnreliableLedger(sqlite_ledger.settings, RUN_ID) as unreliable:
-        aggregator = Aggregator(unreliable, TRAINING, quantize)
+        aggregator = Aggregator(unreliable, OPTIMIZER, quantize)
         aggregator.run(threading.Event())
     assert aggregator.collect_metrics()["store_errors_total"] == 3
     assert sqlite_ledger.read_status().state is RunState.SEALED
@@ -116,7 +117,7 @@ def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatc
 def test_halted_run_gets_no_further_version(sqlite_ledger):
     commit_steps(sqlite_ledger, range(3))
     sqlite_ledger.halt_run("test")
-    Aggregator(sqlite_ledger, TRAINING, quantize).run(threading.Event())
+    Aggregator(sqlite_ledger, OPTIMIZER, quantize).run(threading.Event())
     status = sqlite_ledger.read_status()
     assert (status.state, status.version_number) == (RunState.HALTED, 0)
 

@@ -22,10 +22,10 @@ from splittune.store.rounds import (
 )
 from splittune.store.sketch import compute_sketch
 from tests.ledger_fixtures import (
+    OPTIMIZER,
     PHONE_IDS,
     RUN_ID,
     TOKEN_COUNT,
-    TRAINING,
     VALUE_COUNT,
     assert_applied_exactly_once,
     build_gradient,
@@ -153,7 +153,7 @@ def test_only_one_round_extends_a_version(ledger):
     assert ledger.peek_backlog().groups == first.groups
     np.testing.assert_array_equal(ledger.read_version().weights, second.checkpoint.version.weights)
     stored = ledger.peek_checkpoint().optimizer
-    np.testing.assert_array_equal(stored.second_moment, second.checkpoint.optimizer.second_moment)
+    np.testing.assert_equal(vars(stored), vars(second.checkpoint.optimizer))
 
 
 def test_round_with_a_group_that_the_store_lost_changes_nothing(ledger, store_settings):
@@ -309,7 +309,7 @@ def test_racing_shards_and_aggregators_apply_each_acknowledged_update_once(ledge
 
     def run_aggregator():
         with Ledger(store_settings, RUN_ID) as own_ledger:
-            Aggregator(own_ledger, TRAINING, quantize).run(stop)
+            Aggregator(own_ledger, OPTIMIZER, quantize).run(stop)
 
     with ThreadPoolExecutor(6) as executor:
         aggregators = [executor.submit(run_aggregator) for _ in range(2)]

@@ -14,8 +14,9 @@ SMALL_RUN_SERIAL_STEP_COUNT = 12
 """Limits that minimum. Otherwise a tiny run computes every gradient on version 0, and diverges."""
 IN_FLIGHT_ROUND_COUNT = 2
 MIN_ROUND_COUNT = 50
-MAX_DEFAULT_LEARNING_RATE = 3e-3
-REFERENCE_HIDDEN_SIZE, REFERENCE_BLOCK_COUNT = 768, 6
+REFERENCE_LEARNING_RATE, REFERENCE_HIDDEN_SIZE, REFERENCE_BLOCK_COUNT = 4e-3, 768, 6
+MAX_LEARNING_RATE_BY_FAMILY = {"gpt_neox": 1.6e-3}
+"""The small Pythia models have attention scores of up to 10^5, and diverge at the reference rate."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,7 +34,7 @@ class TrainingSettings:
     is off, because phones that replace each other must finish before the run does (journal/pacing.md).
     """
     learning_rate: float | None = None
-    """Peak learning rate of Adam for a full round. By default 0.003, and less for a wide or deep model."""
+    """Peak RMS change of the adapters in a full round. By default it follows the model, up to 0.004."""
     round_token_count: int | None = None
     """Tokens that close a round. By default it follows the plan and the fleet."""
     round_timeout_seconds: float = 60.0
@@ -52,10 +53,13 @@ class TrainingSettings:
         require_range(self, "learning_rate", minimum=1e-9, maximum=1)
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
 
-    def fit_to_model(self, hidden_size: int, block_count: int) -> "TrainingSettings":
+    def fit_to_model(self, family: str, hidden_size: int, block_count: int) -> "TrainingSettings":
         """Return these settings with a learning rate, as the optimizer requires (journal/staleness.md)."""
         scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
-        return replace(self, learning_rate=self.learning_rate or MAX_DEFAULT_LEARNING_RATE * min(scale, 1.0))
+        max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
+        return replace(
+            self, learning_rate=self.learning_rate or min(scale * REFERENCE_LEARNING_RATE, max_rate)
+        )
 
     @property
     def resolved_round_token_count(self) -> int:

@@ -7,12 +7,9 @@ import threading
 import time
 from collections.abc import Callable
 
-import numpy as np
-
-from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
 from splittune.server.open_round import OpenRound, Quantize
-from splittune.server.optimizer import Project
+from splittune.server.optimizer import Optimizer
 from splittune.store.ledger import Ledger
 from splittune.store.records import Backlog, RunState
 
@@ -35,16 +32,15 @@ class Aggregator:
     def __init__(
         self,
         ledger: Ledger,
-        settings: TrainingSettings,
+        optimizer: Optimizer,
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
-        project: Project = np.asarray,
     ) -> None:
         self.has_store_contact = False
         self._ledger = ledger
-        self._settings = settings
+        self._optimizer = optimizer
+        self._settings = optimizer.settings
         self._quantize = quantize
-        self._project = project
         self._clock = clock
         self._round: OpenRound | None = None
         self._version_number: int | None = None
@@ -115,7 +111,7 @@ class Aggregator:
     def _collect_groups(self, backlog: Backlog) -> OpenRound | None:
         """Add the backlog to the open round. Return the round, or None if it is empty or outdated."""
         if self._round is None:
-            self._round = OpenRound(self._ledger.peek_checkpoint(), self._settings)
+            self._round = OpenRound(self._ledger.peek_checkpoint(), self._optimizer)
         open_round = self._round
         if open_round.parent.version.number != backlog.version_number:
             self._round = None
@@ -132,12 +128,12 @@ class Aggregator:
         return open_round if open_round.groups else None
 
     def _commit_round(self, open_round: OpenRound) -> bool:
-        proposal = open_round.build_proposal(self._quantize, self._project)
+        proposal = open_round.build_proposal(self._quantize)
         if not self._ledger.commit_round(proposal):
             self._metrics["round_conflicts_total"] += 1
             self._round = None
             return False
         self._metrics["committed_rounds_total"] += 1
-        self._round = OpenRound(proposal.checkpoint, self._settings)
+        self._round = OpenRound(proposal.checkpoint, self._optimizer)
         self._version_number = proposal.checkpoint.version.number
         return True

@@ -6,9 +6,9 @@ import threading
 import numpy as np
 import torch
 
-from splittune.model.bos_constraint import BosConstraint
 from splittune.server.aggregator import Aggregator
 from splittune.server.monitoring import collect_process_metrics, serve_monitoring
+from splittune.server.optimizer import create_optimizer
 from splittune.server.run_directory import RunDirectory
 
 
@@ -23,10 +23,8 @@ def run_aggregator(
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
 
-    training = run.bundle.manifest.settings.training.fit_to_model(spec.hidden_size, spec.block_count)
-    aggregator = Aggregator(
-        run.open_ledger(), training, quantize_phone_adapters, project=BosConstraint(spec).project_vector
-    )
+    optimizer = create_optimizer(run.bundle.manifest.settings.training, spec)
+    aggregator = Aggregator(run.open_ledger(), optimizer, quantize_phone_adapters)
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda number, frame: stop.set())

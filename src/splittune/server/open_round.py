@@ -4,8 +4,7 @@ from collections.abc import Callable, Iterable
 
 import numpy as np
 
-from splittune.config.training import TrainingSettings
-from splittune.server.optimizer import Project, apply_adam
+from splittune.server.optimizer import Optimizer
 from splittune.store.records import Checkpoint, GroupRecord, RoundProposal
 from splittune.store.rounds import build_version
 
@@ -19,10 +18,11 @@ Quantize = Callable[[np.ndarray, bytes], bytes]
 class OpenRound:
     """Sums groups as they arrive, so that closing the round costs one optimizer step."""
 
-    def __init__(self, parent: Checkpoint, settings: TrainingSettings) -> None:
+    def __init__(self, parent: Checkpoint, optimizer: Optimizer) -> None:
         self.parent = parent
         self.groups: dict[bytes, GroupRecord] = {}
-        self._settings = settings
+        self._optimizer = optimizer
+        self._settings = optimizer.settings
         self._gradient_sum = np.zeros(parent.version.weights.size, np.float64)
         self._token_count = 0
         self._deadline: float | None = None
@@ -57,22 +57,20 @@ class OpenRound:
         if self._deadline is None:
             self._deadline = now + self._settings.round_timeout_seconds
 
-    def build_proposal(self, quantize: Quantize, project: Project = np.asarray) -> RoundProposal:
+    def build_proposal(self, quantize: Quantize) -> RoundProposal:
         version, applied_token_count = self.parent.version, self.parent.total_token_count
         groups = tuple(self.groups.values())
         mean_version = sum(group.version_sum for group in groups) / sum(
             group.update_count for group in groups
         )
         staleness = version.number - mean_version
-        step = apply_adam(
-            self._settings,
+        step = self._optimizer.apply_gradient(
             version.weights,
             self.parent.optimizer,
             self._gradient_sum,
             self._token_count,
             applied_token_count,
             staleness,
-            project,
         )
         phone_canonical = quantize(step.weights, version.phone_canonical)
         return RoundProposal(

@@ -1,23 +1,25 @@
-"""The arithmetic of a round: clipping, the learning-rate schedule and Adam."""
+"""The arithmetic of a round: clipping, the learning-rate schedule and the optimizer."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from splittune.config.training import TrainingSettings
+from splittune.model.bos_constraint import BosConstraint
+from splittune.model.spec import ModelSpec
+from splittune.server.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.store.records import OptimizerState
 
-FIRST_MOMENT_DECAY = 0.7
-SECOND_MOMENT_DECAY = 0.9
-EPSILON = 1e-8
+MOMENTUM_DECAY = 0.5
+COVARIANCE_DECAY = 0.98
 WARM_UP_FRACTION = 0.1
 MIN_WARM_UP_ROUND_COUNT = 5
 UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
 MAX_UNDAMPED_STALENESS = 2.5
-"""In rounds. Past it the learning rate falls in proportion, or Adam would diverge (journal/staleness.md)."""
+"""In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
 
 Project = Callable[[np.ndarray], np.ndarray]
 """Projects a gradient or a change of the weights onto the subspace in which they may move."""
@@ -64,35 +66,70 @@ def compute_learning_rate(
     return settings.learning_rate * warm_up * decay * damping * min(fullness, math.sqrt(fullness))
 
 
-def apply_adam(
-    settings: TrainingSettings,
-    weights: np.ndarray,
-    state: OptimizerState,
-    gradient_sum: np.ndarray,
-    token_count: int,
-    applied_token_count: int,
-    staleness: float = 0.0,
-    project: Project = np.asarray,
-) -> OptimizerStep:
-    """Apply the mean gradient of `token_count` tokens. The arguments are not modified.
+class Optimizer:
+    """Momentum, whitened along each matrix's long side and then orthogonalized, as in Muon.
 
-    `staleness` is the mean number of rounds since the version on which the gradients were computed.
-    The moments decay per token, not per round, so a round of a few tokens has little influence on them.
+    The learning rate is the RMS of a matrix's change. `shapes` are those of the matrices in the flat weights.
     """
-    mean_gradient = project((gradient_sum / token_count).astype(np.float32))
-    gradient = clip_gradient(mean_gradient, settings.max_gradient_norm)
-    fullness = token_count / settings.resolved_round_token_count
-    step_count = state.step_count + fullness
-    first_moment = state.first_moment + (1 - FIRST_MOMENT_DECAY**fullness) * (gradient - state.first_moment)
-    second_moment = state.second_moment + (1 - SECOND_MOMENT_DECAY**fullness) * (
-        gradient**2 - state.second_moment
-    )
-    learning_rate = compute_learning_rate(settings, applied_token_count, token_count, staleness)
-    denominator = np.sqrt(second_moment / (1 - SECOND_MOMENT_DECAY**step_count)) + EPSILON
-    change = learning_rate / (1 - FIRST_MOMENT_DECAY**step_count) * first_moment / denominator
-    return OptimizerStep(
-        weights=weights - project(change),
-        state=OptimizerState(first_moment=first_moment, second_moment=second_moment, step_count=step_count),
-        learning_rate=learning_rate,
-        gradient_norm=compute_norm(mean_gradient),
-    )
+
+    def __init__(
+        self, settings: TrainingSettings, shapes: Sequence[tuple[int, int]], project: Project = np.asarray
+    ) -> None:
+        self.settings = settings
+        self.project = project
+        self._shapes = shapes
+        self._matrix_ends = np.cumsum([math.prod(shape) for shape in shapes])
+        self._covariance_ends = np.cumsum([RowCovariance.count_values(max(shape)) for shape in shapes])
+
+    def apply_gradient(
+        self,
+        weights: np.ndarray,
+        state: OptimizerState,
+        gradient_sum: np.ndarray,
+        token_count: int,
+        applied_token_count: int,
+        staleness: float = 0.0,
+    ) -> OptimizerStep:
+        """Apply the mean gradient of `token_count` tokens. The arguments are not modified.
+
+        `staleness` is the mean number of rounds since the version on which the gradients were computed.
+        The state decays per token, not per round, so a round of a few tokens has little influence on it.
+        """
+        mean_gradient = self.project((gradient_sum / token_count).astype(np.float32))
+        fullness = token_count / self.settings.resolved_round_token_count
+        momentum = state.momentum if state.momentum.size else np.zeros_like(weights)
+        # The covariance is that of the deviations, so that a steady gradient is not whitened away.
+        deviation = clip_gradient(mean_gradient, self.settings.max_gradient_norm) - momentum
+        momentum = momentum + (1 - MOMENTUM_DECAY**fullness) * deviation
+        covariances = np.zeros(self._covariance_ends[-1], np.float32)
+        covariances[: state.covariances.size] = state.covariances
+        direction = np.empty_like(weights)
+        for values, deviation_rows, momentum_rows, direction_rows in zip(
+            np.split(covariances, self._covariance_ends[:-1]),
+            *map(self._split_rows, (deviation, momentum, direction)),
+            strict=True,
+        ):
+            covariance = RowCovariance.from_values(values, deviation_rows.shape[1])
+            # Orthogonalization makes the rows, which are strongly correlated, samples of equal weight.
+            samples = compute_orthogonalizer(covariance.whiten_rows(deviation_rows)) @ deviation_rows
+            covariance = covariance.add_rows(samples, 1 - COVARIANCE_DECAY**fullness)
+            values[:] = covariance.to_values()
+            whitened = covariance.whiten_rows(momentum_rows)
+            direction_rows[:] = compute_orthogonalizer(whitened) @ whitened
+        learning_rate = compute_learning_rate(self.settings, applied_token_count, token_count, staleness)
+        return OptimizerStep(
+            weights=weights - learning_rate * self.project(direction),
+            state=OptimizerState(momentum=momentum, covariances=covariances),
+            learning_rate=learning_rate,
+            gradient_norm=compute_norm(mean_gradient),
+        )
+
+    def _split_rows(self, vector: np.ndarray) -> list[np.ndarray]:
+        """Return a [short side, long side] view of each matrix."""
+        matrices = map(np.reshape, np.split(vector, self._matrix_ends[:-1]), self._shapes)
+        return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
+
+
+def create_optimizer(settings: TrainingSettings, spec: ModelSpec) -> Optimizer:
+    fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count)
+    return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector)

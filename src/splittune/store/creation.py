@@ -7,7 +7,7 @@ from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.store import schema
 from splittune.store.database import Access, Database
-from splittune.store.records import RunState
+from splittune.store.records import INITIAL_OPTIMIZER_STATE, RunState
 from splittune.store.rounds import build_version, compute_content_digest
 from splittune.store.sketch import SKETCH_SIZE
 from splittune.store.sqlite import SqliteDatabase
@@ -39,7 +39,6 @@ def create_run(
 ) -> None:
     """Create an open run at version 0. Repeating the call with the same manifest changes nothing."""
     version = build_version(0, run_id, np.asarray(weights, np.float32), phone_canonical)
-    zeros = np.zeros_like(version.weights)
     first_round = {column.name: 0 for column in schema.rounds.c if not column.primary_key} | {
         "number": 0,
         "digest": version.digest,
@@ -63,12 +62,15 @@ def create_run(
                 raise ConfigurationError(f"run {run_id.hex()} already exists with other settings")
             for statement in (
                 schema.runs.insert().values(
-                    state=RunState.OPEN.value, halt_reason="", value_count=zeros.size, manifest=manifest
+                    state=RunState.OPEN.value,
+                    halt_reason="",
+                    value_count=version.weights.size,
+                    manifest=manifest,
                 ),
                 schema.rounds.insert().values(first_round | {"committed_at": database.current_time}),
                 schema.versions.insert().values(vars(version)),
                 schema.optimizer_states.insert().values(
-                    version_digest=version.digest, step_count=0.0, first_moment=zeros, second_moment=zeros
+                    version_digest=version.digest, **vars(INITIAL_OPTIMIZER_STATE)
                 ),
             ):
                 connection.execute(statement.values(run_id=run_id))

@@ -127,12 +127,15 @@ class GroupRecord:
 
 @dataclass(frozen=True, kw_only=True)
 class OptimizerState:
-    """Adam's state. The moments are float32 and have the shape of the weights."""
+    """Flat float32 vectors, which are empty before the first round."""
 
-    first_moment: np.ndarray
-    second_moment: np.ndarray
-    step_count: float
-    """Sum of the fullness of all rounds."""
+    momentum: np.ndarray
+    covariances: np.ndarray
+
+
+INITIAL_OPTIMIZER_STATE = OptimizerState(
+    momentum=np.zeros(0, np.float32), covariances=np.zeros(0, np.float32)
+)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -127,12 +127,7 @@ versions = _define_table(
     "versions", {"number": sa.Integer}, digest=sa.LargeBinary, phone_canonical=sa.LargeBinary, weights=Vector
 )
 optimizer_states = _define_table(
-    "optimizer_states",
-    {},
-    version_digest=sa.LargeBinary,
-    step_count=sa.Double,
-    first_moment=Vector,
-    second_moment=Vector,
+    "optimizer_states", {}, version_digest=sa.LargeBinary, momentum=Vector, covariances=Vector
 )
 
 # Vectors are incompressible, and their rows are deleted within seconds, so PostgreSQL must vacuum them early.
