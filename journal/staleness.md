@@ -31,7 +31,7 @@ With a stable learning rate, F tokens in flight cost about as much as synchronou
 the number of serial feedback loops, planned tokens divided by F.
 
 The rest uses shuffled batches, first beta 0.7, 10% warm-up and clipping at 0.5, each at its best tried rate.
-Variants are in `experiments/stale_gradient_optimizers.py`.
+The variants are in the history.
 
 | Optimizer | Synchronous | 4,096 | 8,192 | 16,384 |
 | --- | --- | --- | --- | --- |

@@ -1,5 +1,6 @@
 import pytest
 
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.config.training import MIN_SERIAL_STEP_COUNT, NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.server.optimizer import MAX_UNDAMPED_STALENESS
 
@@ -12,7 +13,7 @@ def test_default_rounds_are_many_and_fit_the_limits(planned_token_count, active_
     )
     round_token_count = settings.resolved_round_token_count
     in_flight_token_count = min(
-        settings.max_in_flight_token_count, active_phone_limit * NOMINAL_STEP_TOKEN_COUNT
+        settings.max_in_flight_token_count, active_phone_limit * MAX_PIPELINE_DEPTH * NOMINAL_STEP_TOKEN_COUNT
     )
     assert planned_token_count / round_token_count >= MIN_SERIAL_STEP_COUNT
     assert in_flight_token_count / round_token_count <= MAX_UNDAMPED_STALENESS
@@ -30,8 +31,8 @@ def test_tiny_plan_has_a_round_for_each_step():
 
 
 def test_default_learning_rate_falls_with_the_model_size_and_an_explicit_one_is_kept():
-    shapes = [(768, 6), (576, 30), (2048, 16)]
-    rates = [TrainingSettings().fit_to_model(*shape).learning_rate for shape in shapes]
-    assert rates == pytest.approx([3e-3, 2.3e-3, 0.8e-3], rel=0.03)
-    assert TrainingSettings().fit_to_model(128, 6).learning_rate == rates[0]
-    assert TrainingSettings(learning_rate=0.1).fit_to_model(2048, 16).learning_rate == 0.1
+    models = [("gpt2", 768, 6), ("llama", 576, 30), ("gpt_neox", 512, 6), ("gpt_neox", 2048, 16)]
+    rates = [TrainingSettings().fit_to_model(*model).learning_rate for model in models]
+    assert rates == pytest.approx([4e-3, 3.1e-3, 1.6e-3, 1.1e-3], rel=0.03)
+    assert TrainingSettings().fit_to_model("gpt2", 128, 6).learning_rate == rates[0]
+    assert TrainingSettings(learning_rate=0.1).fit_to_model(*models[-1]).learning_rate == 0.1

@@ -2,12 +2,11 @@ import dataclasses
 
 import numpy as np
 import pytest
-import torch
 
 from splittune.config.training import TrainingSettings
 from splittune.server import optimizer
-from splittune.server.optimizer import apply_adam, clip_gradient, compute_learning_rate
-from splittune.store.records import OptimizerState
+from splittune.server.optimizer import Optimizer, clip_gradient, compute_learning_rate
+from splittune.store.records import INITIAL_OPTIMIZER_STATE
 
 ROUND_TOKEN_COUNT = 1000
 SETTINGS = TrainingSettings(
@@ -15,35 +14,44 @@ SETTINGS = TrainingSettings(
 )
 
 
-def build_state(value_count):
-    zeros = np.zeros(value_count, np.float32)
-    return OptimizerState(first_moment=zeros, second_moment=zeros, step_count=0)
-
-
-def test_full_rounds_equal_torch_adam_with_clipping():
-    random_generator = np.random.default_rng(0)
-    weights, state = random_generator.standard_normal(50, np.float32), build_state(50)
-    expected = torch.tensor(weights, requires_grad=True)
-    betas = (optimizer.FIRST_MOMENT_DECAY, optimizer.SECOND_MOMENT_DECAY)
-    reference = torch.optim.Adam([expected], betas=betas, eps=optimizer.EPSILON)
-    for index in range(30):
-        gradient = random_generator.standard_normal(50, np.float32) * (1.0 if index % 3 else 0.01)
-        step = apply_adam(
-            SETTINGS,
-            weights,
-            state,
-            gradient * ROUND_TOKEN_COUNT,
-            ROUND_TOKEN_COUNT,
-            index * ROUND_TOKEN_COUNT,
+def test_first_round_moves_each_matrix_against_its_gradient_by_the_learning_rate():
+    gradient = np.random.default_rng(0).standard_normal(1000) * np.repeat([1, 1e-6, 0], [400, 400, 200])
+    step = Optimizer(SETTINGS, [(4, 100), (100, 4), (2, 100)]).apply_gradient(
+        np.zeros(1000, np.float32), INITIAL_OPTIMIZER_STATE, gradient, ROUND_TOKEN_COUNT, 50_000
+    )
+    assert step.weights.dtype == step.state.momentum.dtype == step.state.covariances.dtype == np.float32
+    assert step.gradient_norm == pytest.approx(np.linalg.norm(gradient) / ROUND_TOKEN_COUNT)
+    for part, shape in ((slice(400), (4, 100)), (slice(400, 800), (100, 4))):
+        left, _, right = np.linalg.svd(gradient[part].reshape(shape), full_matrices=False)
+        np.testing.assert_allclose(
+            step.weights[part] / step.learning_rate, -10 * (left @ right).ravel(), atol=0.01
         )
-        weights, state = step.weights, step.state
-        expected.grad = torch.tensor(gradient)
-        norm = torch.nn.utils.clip_grad_norm_([expected], SETTINGS.max_gradient_norm)
-        reference.param_groups[0]["lr"] = step.learning_rate
-        reference.step()
-        assert step.gradient_norm == pytest.approx(float(norm), rel=1e-5)
-    assert weights.dtype == state.first_moment.dtype == state.second_moment.dtype == np.float32
-    np.testing.assert_allclose(weights, expected.detach(), atol=1e-5)
+    assert not step.weights[800:].any()
+
+
+def minimize_quadratic_with_stale_gradients():
+    """Return the remaining fraction of a loss in which 8 of 100 axes have 1,000 times the curvature."""
+    random_generator = np.random.default_rng(0)
+    axes = np.linalg.qr(random_generator.standard_normal((100, 8))).Q
+    hessian_root = np.eye(100) + (1000**0.5 - 1) * axes @ axes.T
+    initial = 0.1 * random_generator.standard_normal((4, 100)) @ np.linalg.inv(hessian_root)
+    versions, state = [initial.astype(np.float32).ravel()] * 3, INITIAL_OPTIMIZER_STATE
+    for index in range(100):
+        noise = 0.02 * random_generator.standard_normal((4, 100))
+        gradient = (versions[-3].reshape(4, 100) @ hessian_root + noise) @ hessian_root
+        step = Optimizer(SETTINGS, [(4, 100)]).apply_gradient(
+            versions[-1], state, gradient.ravel(), ROUND_TOKEN_COUNT, index * ROUND_TOKEN_COUNT, 2
+        )
+        versions.append(step.weights)
+        state = step.state
+    losses = [np.square(weights.reshape(4, 100) @ hessian_root).sum() for weights in versions]
+    return losses[-1] / losses[0]
+
+
+def test_whitening_lets_stale_gradients_minimize_an_ill_conditioned_loss(monkeypatch):
+    loss_fraction = minimize_quadratic_with_stale_gradients()
+    monkeypatch.setattr(optimizer.RowCovariance, "whiten_rows", lambda self, rows: rows)
+    assert loss_fraction < 0.2 * min(1, minimize_quadratic_with_stale_gradients())
 
 
 def test_schedule_warms_up_decays_and_keeps_a_floor_past_the_plan():
@@ -77,11 +85,11 @@ def test_learning_rate_follows_fullness_and_staleness(fullness, staleness_ratio,
 
 @pytest.mark.parametrize("gradient_value", [0.0, 1e-30, 1e18])
 def test_extreme_gradient_of_one_token_moves_the_weights_by_little(gradient_value):
-    step = apply_adam(
-        SETTINGS, np.zeros(4, np.float32), build_state(4), np.full(4, gradient_value), 1, 50_000
+    step = Optimizer(SETTINGS, [(2, 8)]).apply_gradient(
+        np.zeros(16, np.float32), INITIAL_OPTIMIZER_STATE, np.full(16, gradient_value), 1, 50_000
     )
     assert np.abs(step.weights).max() <= SETTINGS.learning_rate / ROUND_TOKEN_COUNT
-    assert np.isfinite(step.state.second_moment).all()
+    assert np.isfinite(step.state.covariances).all()
 
 
 def test_clipping_keeps_the_direction_where_the_squared_norm_overflows_float32():

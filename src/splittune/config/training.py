@@ -2,14 +2,13 @@
 
 from dataclasses import dataclass, replace
 
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.config.validation import require_range
 
 NOMINAL_STEP_TOKEN_COUNT = 1024
 MIN_SERIAL_STEP_COUNT = 100
 """Planned tokens divided by tokens in flight. Accuracy falls quickly below this (journal/staleness.md)."""
 MIN_IN_FLIGHT_STEP_COUNT = 2
-MIN_FLEET_STEP_COUNT = 4
-"""Even one phone has several steps in flight."""
 SMALL_RUN_SERIAL_STEP_COUNT = 12
 """Limits that minimum. Otherwise a tiny run computes every gradient on version 0, and diverges."""
 IN_FLIGHT_ROUND_COUNT = 2
@@ -66,7 +65,7 @@ class TrainingSettings:
         """By default a fixed share of what the fleet can have in flight, so that staleness is the same."""
         if self.round_token_count is not None:
             return self.round_token_count
-        fleet_token_count = max(self.active_phone_limit, MIN_FLEET_STEP_COUNT) * NOMINAL_STEP_TOKEN_COUNT
+        fleet_token_count = self.active_phone_limit * MAX_PIPELINE_DEPTH * NOMINAL_STEP_TOKEN_COUNT
         token_count = min(self.max_in_flight_token_count, fleet_token_count) // IN_FLIGHT_ROUND_COUNT
         if self.planned_token_count is not None:
             token_count = min(token_count, self.planned_token_count // MIN_ROUND_COUNT)
