@@ -51,7 +51,9 @@ def decode_documented_matrix(reader, row_count, column_count):
         else []
     )
     boosts = dict(zip(boosted, map(expand_level, read_deltas(len(boosted))), strict=True))
-    bits = np.unpackbits(reader.read_uniform(math.ceil(sum(bit_counts) / 8), 256).astype(np.uint8))
+    bits = np.unpackbits(
+        reader.read_uniform(math.ceil(sum(bit_counts) / 16), 65536).astype(">u2").view(np.uint8)
+    )
     reader.finish()
 
     signs = generate_signs(seed, max(stage_counts) + 1, block_size)

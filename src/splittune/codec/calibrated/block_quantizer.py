@@ -57,7 +57,7 @@ def quantize_blocks(
     seed = random_generator.bytes(SEED_BYTES)
     signs = _generate_signs(seed, int(stage_counts.max()), block_size)
     gains = np.zeros((stage_counts.max(), len(blocks)))
-    paths = np.zeros(-(-bit_counts.sum() // 8), np.uint8)
+    paths = np.zeros(2 * _count_path_words(bit_counts), np.uint8)
     boosts = search_stages(blocks, bit_counts, stage_counts, signs, is_unbiased, gains, paths)
     offsets, boost_levels = np.full(gains.shape, 0.5), None
     if is_unbiased:
@@ -92,7 +92,7 @@ def write_blocks(writer: SymbolWriter, quantized: QuantizedBlocks, block_size: i
     writer.write_uniform(quantized.boost_levels is not None, 2)
     if quantized.boost_levels is not None:
         writer.write(np.diff(quantized.boost_levels, prepend=0))
-    writer.write_uniform(quantized.paths, 256)
+    writer.write_uniform(quantized.paths.view(">u2"), 2**16)
 
 
 def read_blocks(reader: SymbolReader, block_count: int, block_size: int) -> QuantizedBlocks:
@@ -106,7 +106,7 @@ def read_blocks(reader: SymbolReader, block_count: int, block_size: int) -> Quan
     gain_levels[is_used] = _read_levels(reader, int(is_used.sum()))
     has_boosts = reader.read_uniform(1, 2)[0]
     boost_levels = _read_levels(reader, int(is_used[1:2].sum())) if has_boosts else None
-    paths = reader.read_uniform(-(-int(bit_counts.sum()) // 8), 256).astype(np.uint8)
+    paths = reader.read_uniform(_count_path_words(bit_counts), 2**16).astype(">u2").view(np.uint8)
     return QuantizedBlocks(seed, size_codes, gain_levels, boost_levels, paths)
 
 
@@ -115,6 +115,11 @@ def _read_levels(reader: SymbolReader, count: int) -> np.ndarray:
     if np.abs(levels).max(initial=0) > _MAX_GAIN_LEVEL:
         raise FrameError(f"a gain level is outside {-_MAX_GAIN_LEVEL} to {_MAX_GAIN_LEVEL}")
     return levels
+
+
+def _count_path_words(bit_counts: np.ndarray) -> int:
+    """The entropy coder's time is per symbol, so it takes the paths as 16-bit words."""
+    return -(-int(bit_counts.sum()) // 16)
 
 
 def _count_stages(bit_counts: np.ndarray, block_size: int) -> np.ndarray:

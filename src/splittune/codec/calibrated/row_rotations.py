@@ -86,13 +86,10 @@ def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> 
 def _find_maximum(values: np.ndarray) -> int:
     """`argmax` of non-negative float32 values. They order as their bit patterns do, which vectorizes."""
     patterns = values.view(np.int32)
-    maximum = np.int32(0)
+    maximum = 0
     for index in range(len(patterns)):
-        maximum = max(maximum, patterns[index])
-    for index in range(len(patterns)):
-        if patterns[index] == maximum:
-            return index
-    return 0
+        maximum = max(maximum, patterns[index] << 32 | len(patterns) - 1 - index)
+    return len(patterns) - 1 - (maximum & 0xFFFFFFFF)
 
 
 @compile_kernel(fastmath=True)
