@@ -37,7 +37,9 @@ IGNORED_LABEL = -100
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("command", choices=["train", "evaluate"])
+    parser.add_argument(
+        "command", choices=["train", "time", "evaluate"], help="`time` trains without evaluating"
+    )
     parser.add_argument("--model", default=ModelSettings().name)
     parser.add_argument("--data", type=Path, help="training data, of which a tenth of the users is held out")
     parser.add_argument("--eval-data", type=Path, help="held-out data; then all of --data is trained on")
@@ -51,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=torch.get_num_threads())
     arguments = parser.parse_args()
-    if not arguments.data and (arguments.command == "train" or not arguments.eval_data):
+    if not arguments.data and (arguments.command != "evaluate" or not arguments.eval_data):
         parser.error("--data is required")
     return arguments
 
@@ -130,6 +132,10 @@ def train_model(model: PeftModel, samples: list[Sample], arguments: argparse.Nam
     optimizer = torch.optim.Adam(parameters, lr=arguments.learning_rate)
     schedule = get_linear_schedule_with_warmup(optimizer, len(rounds) // 20, len(rounds))
     model.train(arguments.mode == "stock")
+    if arguments.command == "time":
+        # The first pass loads the weights and starts the threads, which would distort a short run.
+        compute_loss_sum(model, rounds[0][0]).backward()
+        optimizer.zero_grad()
     start_time = time.perf_counter()
     for passes in rounds:
         round_token_count = sum(map(count_tokens, passes))
@@ -168,13 +174,16 @@ def main() -> None:
     training_samples, held_out_samples = load_samples(arguments, spec)
     result: dict[str, float] = {"held_out_token_count": count_tokens(held_out_samples)}
     # Every perplexity is computed in float32, whatever the precision of training.
-    if arguments.command == "train":
+    if arguments.command != "evaluate":
         is_tuned = arguments.mode == "tuned"
         torch.set_flush_denormal(is_tuned)
         trained = create_lora_model(
             spec, select_backend(ComputeSettings()).matrix_dtype if is_tuned else torch.float32
         )
         result |= train_model(trained, training_samples, arguments)
+        if arguments.command == "time":
+            print(json.dumps(result))
+            return
         if arguments.adapter:
             trained.save_pretrained(arguments.adapter)
         adapters = {name: value for name, value in trained.state_dict().items() if "lora_" in name}

@@ -1,15 +1,16 @@
 """Training tokens per second of a whole `simulate` run and of PEFT loops, on the same text and cores.
 
-    python -m benchmarks.throughput --corpus messages.jsonl --candidates calibrated stock stock:8 tuned:16
+    python -m benchmarks.throughput --corpus messages.jsonl --candidates calibrated stock:8 tuned svd@../old
 
-The candidates run alternately. Calibration, model loading and evaluation are timed in none of them. A PEFT
-loop's rate does not depend on its length, so it runs one epoch of a random subset. Each line of output is a
-JSON object.
+The candidates run alternately, each in new processes. `tokens_per_second` excludes calibration, model
+loading and evaluation, and `command_seconds` includes them. A PEFT loop's rate does not depend on its length,
+so it runs one epoch of a random subset. Each line of output is a JSON object.
 """
 
 import argparse
 import itertools
 import json
+import os
 import random
 import subprocess
 import sys
@@ -17,8 +18,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from benchmarks.measured_run import load_messages, measure_run
-from benchmarks.traffic.data_sets import Messages
+from benchmarks.measured_run import load_messages
 from splittune.processes import count_usable_cores
 from splittune.report.held_out import write_messages
 
@@ -39,63 +39,72 @@ def parse_arguments() -> argparse.Namespace:
         "--candidates",
         nargs="+",
         default=["calibrated", *PEFT_MODES],
-        help="codecs, `stock` or `tuned`; the suffix `:N` sets the threads of a step",
+        help="codecs, `stock` or `tuned`; the suffix `:N` sets the threads of a step, and the suffix\n"
+        "`@DIRECTORY` runs a checkout of another commit",
     )
     return parser.parse_args()
 
 
 def measure_simulation(
-    arguments: argparse.Namespace,
-    codec: str,
-    thread_count: int | None,
-    training: Messages,
-    held_out: Messages,
+    arguments: argparse.Namespace, codec: str, thread_count: str, checkout: str, directory: Path
 ) -> dict[str, Any]:
-    overrides = {
-        "model.name": arguments.model,
-        "codec.name": codec,
-        "training.epochs": arguments.epochs,
-        "samples.pack": arguments.pack,
-    } | ({"compute.threads_per_step": thread_count} if thread_count else {})
-    run = measure_run(training, held_out, arguments.config, overrides)
-    summary = run.summary
+    config = arguments.config.read_text() if arguments.config else ""
+    config += f"\n[compute]\nthreads_per_step = {thread_count}" if thread_count else ""
+    (directory / "settings.toml").write_text(config)
+    command = ["-m", "splittune", "simulate", "--codec", codec, "--epochs", arguments.epochs]
+    command += ["--config", directory / "settings.toml", "--output-dir", directory / "run"]
+    start_times = os.times()
+    run_training(command, arguments, directory, {"PYTHONPATH": f"{checkout}/src"} if checkout else {})
+    end_times, summary = os.times(), json.loads((directory / "run" / "summary.json").read_text())
     return {
-        "tokens_per_second": round(summary.tokens_per_second),
-        "tokens": summary.acknowledged_token_count,
-        "shard_cpu_seconds": round(run.shard_cpu_seconds),
-        "shard_model_thread_seconds": round(run.shard_model_seconds),
-        "phone_thread_seconds": round(summary.phone_compute_seconds),
-        "phone_codec_thread_seconds": round(summary.phone_codec_seconds),
-        "perplexity": round(summary.perplexity, 2),
+        "tokens_per_second": round(summary["acknowledged_token_count"] / summary["training_seconds"]),
+        "tokens": summary["acknowledged_token_count"],
+        "command_seconds": round(end_times.elapsed - start_times.elapsed),
+        "perplexity": round(summary["perplexity"], 2),
     }
 
 
 def measure_peft(
-    arguments: argparse.Namespace, mode: str, thread_count: int | None, training: Messages, held_out: Messages
+    arguments: argparse.Namespace, mode: str, thread_count: str, directory: Path
 ) -> dict[str, Any]:
-    texts = list(itertools.chain.from_iterable(training.values()))
-    subset = random.Random(0).sample(texts, min(arguments.peft_messages, len(texts)))
-    with tempfile.TemporaryDirectory() as directory:
-        training_path, held_out_path = Path(directory, "training.jsonl"), Path(directory, "held_out.jsonl")
-        write_messages(training_path, {"subset": subset})
-        write_messages(held_out_path, held_out)
-        command = [sys.executable, Path(__file__).with_name("centralized.py"), "train", "--mode", mode]
-        command += ["--data", training_path, "--eval-data", held_out_path, "--model", arguments.model]
-        command += ["--epochs", 1, "--threads", thread_count or count_usable_cores()]
-        command += ["--pack"] * arguments.pack
-        output = subprocess.check_output(list(map(str, command)), text=True, stderr=subprocess.DEVNULL)
+    command = [Path(__file__).with_name("centralized.py"), "time", "--mode", mode, "--epochs", 1]
+    output = run_training(
+        [*command, "--threads", thread_count or count_usable_cores()], arguments, directory, {}
+    )
     result = json.loads(output.splitlines()[-1])
     return {"tokens_per_second": round(result["tokens_per_second"]), "tokens": result["token_count"]}
+
+
+def run_training(
+    command: list[Any], arguments: argparse.Namespace, directory: Path, environment: dict[str, str]
+) -> str:
+    command = [sys.executable, *command, "--model", arguments.model, *["--pack"] * arguments.pack]
+    command += ["--data", directory / "training.jsonl", "--eval-data", directory / "held_out.jsonl"]
+    process = subprocess.run(
+        list(map(str, command)), env=os.environ | environment, capture_output=True, text=True
+    )
+    if process.returncode:
+        sys.exit(process.stderr)
+    return process.stdout
 
 
 def main() -> None:
     arguments = parse_arguments()
     training, held_out = load_messages(arguments.corpus)
     training = dict(itertools.islice(training.items(), arguments.users))
+    texts = list(itertools.chain.from_iterable(training.values()))
+    subset = {"subset": random.Random(0).sample(texts, min(arguments.peft_messages, len(texts)))}
     for _, candidate in itertools.product(range(arguments.repeats), arguments.candidates):
-        name, _, thread_suffix = candidate.partition(":")
-        measure = measure_peft if name in PEFT_MODES else measure_simulation
-        result = measure(arguments, name, int(thread_suffix) if thread_suffix else None, training, held_out)
+        name, _, checkout = candidate.partition("@")
+        name, _, thread_count = name.partition(":")
+        with tempfile.TemporaryDirectory() as directory_name:
+            directory = Path(directory_name)
+            write_messages(directory / "training.jsonl", subset if name in PEFT_MODES else training)
+            write_messages(directory / "held_out.jsonl", held_out)
+            if name in PEFT_MODES:
+                result = measure_peft(arguments, name, thread_count, directory)
+            else:
+                result = measure_simulation(arguments, name, thread_count, checkout, directory)
         print(json.dumps({"candidate": candidate} | result), flush=True)
 
 

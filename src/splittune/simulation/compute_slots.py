@@ -7,13 +7,15 @@ import random
 from collections.abc import Iterator
 from pathlib import Path
 
-from splittune.processes import release_free_memory
+from splittune.config.simulation import FleetSettings
+from splittune.processes import count_usable_cores
 
 
 class ComputeSlots:
     """Slots are file locks, which the kernel releases when a phone is killed. A semaphore would leak them."""
 
-    def __init__(self, directory: Path, slot_count: int) -> None:
+    def __init__(self, fleet_directory: Path, settings: FleetSettings) -> None:
+        directory, slot_count = fleet_directory / "slots", settings.compute_slots or count_usable_cores()
         directory.mkdir(parents=True, exist_ok=True)
         self._paths = [str(directory / str(index)) for index in range(slot_count)]
 
@@ -22,9 +24,15 @@ class ComputeSlots:
         descriptor = self._acquire_slot()
         try:
             yield
-            release_free_memory()
         finally:
             os.close(descriptor)
+
+    @contextlib.contextmanager
+    def hold_all_slots(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for _ in self._paths:
+                stack.enter_context(self.hold_slot())
+            yield
 
     def _acquire_slot(self) -> int:
         """Take a free slot, or else wait for a random one."""

@@ -9,7 +9,7 @@ import random
 import signal
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -26,7 +26,7 @@ from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.step import PhoneHooks
 from splittune.phone.storage import open_snapshot
 from splittune.phone.trainer import train_phone
-from splittune.processes import count_usable_cores, exit_with_parent, release_free_memory
+from splittune.processes import exit_with_parent, release_free_memory
 from splittune.protocol.messages import StepStage
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.link import create_link
@@ -77,7 +77,7 @@ class Fleet:
         self._directory = directory
         self._settings = settings
         self._phone_settings = phone_settings
-        self._slots = ComputeSlots(directory / "slots", settings.compute_slots or count_usable_cores())
+        self._slots = ComputeSlots(directory, settings)
 
     def run_phones(self, phone_indexes: Sequence[int]) -> Counter[PhoneExit]:
         """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
@@ -114,13 +114,20 @@ class Fleet:
         runtime.model.compile_kernels(samples.batch_token_count + samples.max_sample_tokens)
         # A first step imports modules and builds the libraries' tables.
         batch = build_token_batch(runtime.build_batches(WARM_UP_MESSAGES)[0])
-        forward_pass = runtime.model.forward(batch, torch.ones(runtime.spec.phone_layout.value_count) / 100)
+        adapters = torch.linspace(-0.01, 0.01, runtime.spec.phone_layout.value_count)
+        forward_pass = runtime.model.forward(batch, adapters)
         context = StepContext(
             layout=batch.layout, reference=Reference(), epoch_index=0, random_generator=random_generator
         )
-        runtime.codec.open_step(context).encode(TensorKind.CUT_ACTIVATION, forward_pass.output)
         _, gradient = runtime.model.head.compute_loss_gradient(forward_pass.output, batch)
-        runtime.codec.adapters.encode_gradient(forward_pass.backward(gradient), random_generator)
+        encoder, decoder = runtime.codec.open_step(context), runtime.codec.open_step(context)
+        for kind, tensor in zip(TensorKind, [forward_pass.output] * 2 + [gradient] * 2, strict=True):
+            decoder.decode(kind, encoder.encode(kind, tensor))
+        adapter_codec, adapter_gradient = runtime.codec.adapters, forward_pass.backward(gradient)
+        adapter_codec.encode_gradient(adapter_gradient, random_generator)
+        adapter_codec.decode_sync(
+            adapter_codec.encode_sync(adapter_codec.quantize(adapters, None), None), None
+        )
         gc.collect()
         gc.freeze()
         release_free_memory()
@@ -152,13 +159,34 @@ class Fleet:
             directory,
             self._phone_settings,
             max_epochs=self._settings.epochs_per_launch,
-            hooks=PhoneHooks(
-                enter_compute=self._slots.hold_slot,
-                observe_stage=self._plan_dropout(directory, random_source),
-            ),
+            hooks=self._build_hooks(self._plan_dropout(directory, random_source)),
             link=create_link(self._settings.link, random_source),
         )
         return PhoneExit.FINISHED if result.is_finished else PhoneExit.SUSPENDED
+
+    def _build_hooks(self, drop_out: Callable[[StepStage], None]) -> PhoneHooks:
+        """A phone that waits returns its free memory, at the cost of page faults when it computes again.
+
+        With several threads for each step, few steps are in flight, so they keep their memory until they end.
+        """
+        has_few_steps = (self._runtime.compute.threads_per_step or 1) > 1
+        keeps_memory = False
+
+        @contextlib.contextmanager
+        def enter_compute() -> Iterator[None]:
+            with self._slots.hold_slot():
+                yield
+                if not keeps_memory:
+                    release_free_memory()
+
+        def observe_stage(stage: StepStage) -> None:
+            nonlocal keeps_memory
+            drop_out(stage)
+            keeps_memory = has_few_steps
+            if has_few_steps and stage is StepStage.REFERENCE_STORED:
+                release_free_memory()
+
+        return PhoneHooks(enter_compute=enter_compute, observe_stage=observe_stage)
 
     def _wait_for_start(self, directory: Path, messages: Sequence[str]) -> None:
         """Sleep until `start_time`. Tokenizing comes first, since it would spread the phones' arrivals."""
@@ -167,6 +195,7 @@ class Fleet:
             return
         with lock_directory(directory), self._slots.hold_slot():
             open_snapshot(directory, runtime.bundle.run_id, lambda: runtime.build_batches(messages))
+            release_free_memory()
         time.sleep(max(0.0, start_time - time.time()))
 
     def _plan_dropout(self, directory: Path, random_source: random.Random) -> Callable[[StepStage], None]:

@@ -6,40 +6,51 @@ import json
 import math
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from splittune.config.loading import Settings, build_settings, flatten_settings
 from splittune.errors import ConfigurationError, DataError
 from splittune.files import replace_file
 from splittune.model.spec import ModelSpec, load_tokenizer
-from splittune.phone.dataset import tokenize_messages
+from splittune.phone.dataset import group_samples, tokenize_messages
 from splittune.protocol.manifest import write_phone_bundle
 from splittune.server.initialization import initialize_run
 from splittune.server.run_directory import RunDirectory
 from splittune.simulation.population import Population
 
 SIMULATION_FORMAT_VERSION = 1
-MAX_THREADS_PER_STEP = 8
+MIN_COLUMNS_PER_THREAD = 48
+"""Of the hidden size. With more threads than that, a step is no faster (journal/system-speed.md)."""
+MAX_COMPUTING_STEPS_PER_PHONE = 2
+"""One on the phone, and one on its shard."""
 SHARD_CORE_HEADROOM = 1.5
 MAX_COUNTED_LOAD_TEST_PHONES = 1000
 """The tokens of a larger load-test fleet are extrapolated from this many phones."""
 
 
-def count_training_tokens(population: Population, spec: ModelSpec, settings: Settings) -> int:
-    """Return the tokens of one epoch of all phones."""
-    tokenizer, counted_phone_count = load_tokenizer(spec), population.phone_count
+class EpochSize(NamedTuple):
+    """Of all phones."""
+
+    token_count: int
+    mean_step_token_count: float
+
+
+def measure_epoch(population: Population, spec: ModelSpec, settings: Settings) -> EpochSize:
+    tokenizer, counted_phone_count, samples = load_tokenizer(spec), population.phone_count, settings.samples
     if settings.fleet.mean_messages_per_phone is not None:
         counted_phone_count = min(counted_phone_count, MAX_COUNTED_LOAD_TEST_PHONES)
-    token_count = sum(
-        len(sample) - 1
-        for index in range(counted_phone_count)
-        for sample in tokenize_messages(population.get_messages(index), tokenizer, spec, settings.samples)
-    )
-    if token_count == 0:
+    token_counts = [
+        sum(len(sample) - 1 for sample in batch)
+        for messages in map(population.get_messages, range(counted_phone_count))
+        for batch in group_samples(tokenize_messages(messages, tokenizer, spec, samples), samples)
+    ]
+    if not token_counts:
         raise DataError("the training data has no usable samples: no message has a token")
-    return token_count * population.phone_count // counted_phone_count
+    total = sum(token_counts)
+    return EpochSize(total * population.phone_count // counted_phone_count, total / len(token_counts))
 
 
-def plan_training(settings: Settings, population: Population, spec: ModelSpec) -> Settings:
+def plan_training(settings: Settings, population: Population, epoch: EpochSize) -> Settings:
     """Fill in the training settings that follow from the data and the fleet."""
     are_all_active = (
         population.phone_count <= settings.fleet.active_phones and not settings.fleet.abandon_fraction
@@ -48,28 +59,30 @@ def plan_training(settings: Settings, population: Population, spec: ModelSpec) -
     return build_settings(
         {
             "training.pace_phones": are_all_active if pace_phones is None else pace_phones,
-            "training.planned_token_count": count_training_tokens(population, spec, settings)
-            * settings.training.epochs,
+            "training.planned_token_count": epoch.token_count * settings.training.epochs,
             "training.active_phone_limit": min(settings.fleet.active_phones, population.phone_count),
         },
         settings,
     )
 
 
-def divide_cores(settings: Settings, core_count: int) -> dict[str, object]:
+def divide_cores(
+    settings: Settings, epoch: EpochSize, hidden_size: int, core_count: int
+) -> dict[str, object]:
     """Return the settings with which shards and phones share this machine's cores.
 
     A step computes in one process at a time, so the steps in flight, not the processes, divide the cores.
     """
-    training = settings.training
+    training, shard_count = settings.training, settings.cluster.shards
+    # A shard admits at least one step, and leaves half a step of its share unused on average.
     step_count = min(
-        training.max_in_flight_token_count / settings.samples.batch_token_count,
-        training.active_phone_limit * settings.phone.pipeline_depth,
+        max(shard_count, training.max_in_flight_token_count / epoch.mean_step_token_count - shard_count / 2),
+        training.active_phone_limit * min(settings.phone.pipeline_depth, MAX_COMPUTING_STEPS_PER_PHONE),
     )
-    thread_count = settings.compute.threads_per_step or min(
-        MAX_THREADS_PER_STEP, max(1, round(core_count / step_count))
+    thread_count = settings.compute.threads_per_step or max(
+        1, min(hidden_size // MIN_COLUMNS_PER_THREAD, round(core_count / step_count))
     )
-    slot_count = max(1, core_count // thread_count)
+    slot_count = math.ceil(core_count / thread_count)
     # Shards differ in load, so each may take more than an equal share.
     worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
     return {

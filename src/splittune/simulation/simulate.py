@@ -1,8 +1,9 @@
 """The main job on one machine: start the cluster, train, export and evaluate."""
 
 import contextlib
+import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import torch
@@ -18,14 +19,17 @@ from splittune.report.held_out import HELD_OUT_FILE_NAME, write_messages
 from splittune.report.results import write_report
 from splittune.report.summary import Summary
 from splittune.server.run_directory import RunDirectory
+from splittune.server.run_tracker import START_SETTLE_SECONDS
+from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
-from splittune.simulation.preparation import divide_cores, open_run, plan_training
+from splittune.simulation.preparation import divide_cores, measure_epoch, open_run, plan_training
 from splittune.simulation.progress import ProgressObserver, ProgressTracker
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
 
 ADAPTER_DIRECTORY_NAME = "adapter"
+FLEET_DIRECTORY_NAME = "phones"
 POLL_SECONDS = 0.2
 HOLD_OUT_SEED = 0
 """Fixed, so that runs with different seeds are evaluated on the same users."""
@@ -53,7 +57,9 @@ def simulate(
         held_out = read_messages(Path(evaluation_data), settings.data)
     population = Population(messages, settings.fleet)
     spec = inspect_model(settings.model)
-    settings = plan_training(settings, population, spec)
+    epoch = measure_epoch(population, spec, settings)
+    settings = plan_training(settings, population, epoch)
+    settings = build_settings(divide_cores(settings, epoch, spec.hidden_size, count_usable_cores()), settings)
 
     with lock_directory(output_directory), reserve_shard_urls(settings.cluster.shards) as shard_urls:
         run = open_run(
@@ -74,9 +80,12 @@ def simulate(
         )
         with run.open_ledger() as ledger:
             if ledger.read_status().state is not RunState.SEALED:
-                with LocalCluster(output_directory / "logs") as cluster:
-                    fleet_arguments = _start_servers(cluster, run, settings, messages, shard_urls)
-                    _supervise_training(cluster, ledger, fleet_arguments, shard_urls, tracker, observer)
+                with LocalCluster(output_directory / "logs") as cluster, contextlib.ExitStack() as held_slots:
+                    # The fleet loads its model while the shards do. A phone first needs a compute slot.
+                    slots = ComputeSlots(run.path / FLEET_DIRECTORY_NAME, settings.fleet)
+                    held_slots.enter_context(slots.hold_all_slots())
+                    _start_processes(cluster, run, settings, messages, shard_urls)
+                    _supervise_training(cluster, ledger, held_slots.close, shard_urls, tracker, observer)
             weights = torch.tensor(ledger.read_version().weights)
         export_adapter(spec, weights, output_directory / ADAPTER_DIRECTORY_NAME)
         return write_report(
@@ -90,19 +99,15 @@ def simulate(
         )
 
 
-def _start_servers(
+def _start_processes(
     cluster: LocalCluster,
     run: RunDirectory,
     settings: Settings,
     messages: Mapping[str, list[str]],
     shard_urls: Sequence[str],
-) -> list[object]:
-    """Start the shards and aggregators, and return the arguments of the fleet's process."""
-    overrides = divide_cores(settings, count_usable_cores()) | {
-        "data.user_column": "user",
-        "data.text_column": "text",
-    }
-    settings_path, fleet_directory = run.path / "settings.toml", run.path / "phones"
+) -> None:
+    overrides = {"data.user_column": "user", "data.text_column": "text"}
+    settings_path, fleet_directory = run.path / "settings.toml", run.path / FLEET_DIRECTORY_NAME
     replace_file(settings_path, format_settings(build_settings(overrides, settings)).encode())
     fleet_directory.mkdir(exist_ok=True)
     write_messages(fleet_directory / "messages.jsonl", messages)
@@ -114,18 +119,19 @@ def _start_servers(
     for index in range(settings.cluster.aggregators):
         cluster.start_process(f"aggregator-{index}", ["aggregator", run.path])
     options = ["--data", fleet_directory / "messages.jsonl", "--config", settings_path]
-    return ["fleet", run.phone_path, "--state-dir", fleet_directory, *options]
+    cluster.start_process("fleet", ["fleet", run.phone_path, "--state-dir", fleet_directory, *options])
 
 
 def _supervise_training(
     cluster: LocalCluster,
     ledger: Ledger,
-    fleet_arguments: Sequence[object],
+    release_phones: Callable[[], None],
     shard_urls: Sequence[str],
     tracker: ProgressTracker,
     observer: ProgressObserver,
 ) -> None:
     """Return once the fleet has finished and the run is sealed."""
+    settle_time = math.inf
     while True:
         # A store that fails over is unavailable for a while; the other processes wait for it too.
         with contextlib.suppress(StoreUnavailableError):
@@ -133,11 +139,12 @@ def _supervise_training(
             observer.report_training(tracker.measure_progress(status))
             if status.state is RunState.HALTED:
                 raise LedgerRollbackError(f"ledger_rollback: {status.halt_reason}")
-            if "fleet" not in cluster.processes:
-                # Phones that start before the shards are refused, which would distort the run's figures.
-                if {shard.url for shard in status.shards}.issuperset(shard_urls):
-                    cluster.start_process("fleet", fleet_arguments)
-            elif cluster.processes["fleet"].poll() == 0:
+            if {shard.url for shard in status.shards}.issuperset(shard_urls):
+                settle_time = min(settle_time, time.monotonic() + START_SETTLE_SECONDS)
+            if time.monotonic() > settle_time:
+                # Phones that start earlier are refused, which would distort the run's figures.
+                release_phones()
+            if cluster.processes["fleet"].poll() == 0:
                 if status.state is RunState.SEALED:
                     return
                 if status.state is not RunState.DRAINING:
