@@ -4,7 +4,9 @@ import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 
+import numpy as np
 import torch
 
 from splittune.config.model import ComputeSettings
@@ -42,21 +44,30 @@ class Evaluator:
         self._shard = ShardModel(spec, compute, head=self._phone.head, is_forward_only=True)
 
     def evaluate(self, weights: torch.Tensor | None, batches: Sequence[TokenBatch]) -> Evaluation:
+        return self.evaluate_all([weights], batches)[0]
+
+    def evaluate_all(
+        self, weight_sets: Sequence[torch.Tensor | None], batches: Sequence[TokenBatch]
+    ) -> list[Evaluation]:
         token_count = sum(batch.layout.token_count for batch in batches)
         if token_count == 0:
             raise DataError("the evaluation data has no samples; add at least one message with text")
         # One thread for each batch: threads that share an operation stall each other on a busy machine.
         with use_single_thread(), ThreadPoolExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
-            scores = list(executor.map(lambda batch: self._score_batch(weights, batch), batches))
-        loss_sum, top1_count, top3_count = map(sum, zip(*scores, strict=True))
-        loss = loss_sum / token_count
-        return Evaluation(
-            perplexity=math.inf if loss > 700 else math.exp(loss),
-            loss=loss,
-            top1_accuracy=top1_count / token_count,
-            top3_accuracy=top3_count / token_count,
-            token_count=token_count,
-        )
+            score_sets = [
+                executor.map(partial(self._score_batch, weights), batches) for weights in weight_sets
+            ]
+            means = [np.sum(list(scores), axis=0) / token_count for scores in score_sets]
+        return [
+            Evaluation(
+                perplexity=math.inf if loss > 700 else math.exp(loss),
+                loss=loss,
+                top1_accuracy=top1_accuracy,
+                top3_accuracy=top3_accuracy,
+                token_count=token_count,
+            )
+            for loss, top1_accuracy, top3_accuracy in np.array(means).tolist()
+        ]
 
     def _score_batch(self, weights: torch.Tensor | None, batch: TokenBatch) -> tuple[float, int, int]:
         """Return the summed loss, and the counts of labels that are the best and among the best three."""

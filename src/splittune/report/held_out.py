@@ -85,8 +85,9 @@ def evaluate_versions(
         for target in np.linspace(0, last_number, CURVE_VERSION_COUNT)
     }
     # A run in progress may prune a version meanwhile.
-    versions = filter(None, map(ledger.find_version, sorted(numbers)))
-    return {version.number: evaluator.evaluate(torch.tensor(version.weights), subset) for version in versions}
+    versions = list(filter(None, map(ledger.find_version, sorted(numbers))))
+    evaluations = evaluator.evaluate_all([torch.tensor(version.weights) for version in versions], subset)
+    return {version.number: evaluation for version, evaluation in zip(versions, evaluations, strict=True)}
 
 
 def select_prompts(messages: Messages) -> dict[str, str]:
