@@ -9,11 +9,11 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
 
-import torch
 import uvloop
 from cryptography import x509
 
@@ -22,6 +22,7 @@ from splittune.config.model import ComputeSettings
 from splittune.config.shard import ShardSettings
 from splittune.errors import SplittuneError
 from splittune.files import lock_directory
+from splittune.model.backend import set_thread_count
 from splittune.model.parts import ShardModel
 from splittune.processes import count_usable_cores, raise_open_file_limit
 from splittune.protocol.messages import StepStage
@@ -83,10 +84,12 @@ class ShardOptions:
 def run_shard(run: RunDirectory, options: ShardOptions) -> None:
     """Serve until SIGTERM or SIGINT, or until the shard is drained."""
     raise_open_file_limit()
-    # For the event loop's thread. Threads that start later inherit the workers' count.
-    torch.set_num_threads(1)
+    set_thread_count(1)
 
     async def serve() -> None:
+        # Only workers get OpenMP teams: libgomp stops spinning once it has more threads than cores.
+        executor = ThreadPoolExecutor(initializer=set_thread_count, initargs=(1,))
+        asyncio.get_running_loop().set_default_executor(executor)
         shard = Shard(run, options)
         # A full collection of the objects that torch creates on import would stall every request for 0.1 s.
         gc.freeze()

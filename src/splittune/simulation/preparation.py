@@ -82,7 +82,7 @@ def divide_cores(
     thread_count = settings.compute.threads_per_step or max(
         1, min(hidden_size // MIN_COLUMNS_PER_THREAD, round(core_count / step_count))
     )
-    slot_count = math.ceil(core_count / thread_count)
+    slot_count = max(1, core_count // thread_count)
     # Shards differ in load, so each may take more than an equal share.
     worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
     return {
