@@ -72,6 +72,7 @@ class AdmissionController:
     ) -> None:
         self.max_active_phones = max_active_phones
         self.in_flight_token_count = 0
+        self.admitted_token_count = 0
         self._max_wait_seconds = max_wait_seconds
         self._idle_timeout_seconds = idle_timeout_seconds
         self._capacity_token_count = 0
@@ -213,6 +214,7 @@ class AdmissionController:
         step.since = now
         self._in_flight[ticket] = step
         self.in_flight_token_count += step.token_count
+        self.admitted_token_count += step.token_count
 
     def _admit_waiting_steps(self, now: float) -> list[Hashable]:
         admitted = []

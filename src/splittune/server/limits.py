@@ -4,11 +4,14 @@ import math
 import time
 from collections.abc import Sequence
 
+from splittune.server.admission import AdmissionController
 from splittune.server.step_service import StepService
 from splittune.store.records import ShardLease
 
 QUEUED_STEPS_PER_WORKER = 3
 """Steps that may be computed or queued per worker before the shard stops admitting."""
+ADMISSION_RATE_HEADROOM = 1.25
+"""Tokens are admitted at most this much faster than the workers' peak rate."""
 ACTIVE_PHONE_HEADROOM = 2
 """A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
 DEMAND_TIME_CONSTANT_SECONDS = 2.0
@@ -22,11 +25,30 @@ def compute_in_flight_share(shard_id: str, leases: Sequence[ShardLease]) -> floa
     return EQUAL_SHARE_WEIGHT / len(demands) + (1 - EQUAL_SHARE_WEIGHT) * demand / sum(demands.values())
 
 
+class AdmissionBacklog:
+    """A leaky bucket of admitted tokens.
+
+    A step reaches the workers only after its upload. Their queue alone would therefore admit every waiting
+    step in the meantime (journal/admission.md).
+    """
+
+    def __init__(self) -> None:
+        self._drained_token_count = 0.0
+
+    def drain_tokens(self, admission: AdmissionController, token_count: float) -> int:
+        """Remove `token_count` tokens, and return the number that remain."""
+        remaining = admission.admitted_token_count - self._drained_token_count - token_count
+        remaining = min(max(remaining, 0), admission.in_flight_token_count)
+        self._drained_token_count = admission.admitted_token_count - remaining
+        return round(remaining)
+
+
 class ShardLimits:
     def __init__(self, shard_id: str, url: str, steps: StepService) -> None:
         self._shard_id = shard_id
         self._url = url
         self._steps = steps
+        self._backlog = AdmissionBacklog()
         self._demand_token_count = 0.0
         self._update_time = time.monotonic()
 
@@ -55,10 +77,17 @@ class ShardLimits:
             token_count = view.claimed_token_count + view.unclaimed_token_count
             steps.pacer.observe_run(token_count, admission.in_flight_token_count > 0, now)
 
+        tokens_per_second = steps.workers.worker_count * (
+            steps.workers.peak_tokens_per_second or batch_token_count
+        )
+        drained_token_count = ADMISSION_RATE_HEADROOM * tokens_per_second * (now - self._update_time)
+        pending_token_count = max(
+            steps.workers.pending_token_count, self._backlog.drain_tokens(admission, drained_token_count)
+        )
         queue_token_count = QUEUED_STEPS_PER_WORKER * steps.workers.worker_count * batch_token_count
         local_capacity = min(
             steps.settings.max_in_flight_tokens_per_worker * steps.workers.worker_count,
-            admission.in_flight_token_count + queue_token_count - steps.workers.pending_token_count,
+            admission.in_flight_token_count + queue_token_count - pending_token_count,
         )
         demand = min(
             local_capacity, admission.in_flight_token_count + admission.waiting_count * batch_token_count

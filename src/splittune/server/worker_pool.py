@@ -4,11 +4,14 @@ import asyncio
 import itertools
 import queue
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from splittune.model.backend import set_thread_count
+
+RATE_DECAY_PER_JOB = 0.95
 
 Result = TypeVar("Result")
 
@@ -23,6 +26,8 @@ class WorkerPool:
         self.worker_count = worker_count
         self.pending_token_count = 0
         """Tokens of the jobs that are queued or running."""
+        self.peak_tokens_per_second = 0.0
+        """Of one worker, in its fastest recent job."""
         self._jobs: queue.PriorityQueue[tuple[int, int, Callable[[], Any], Future[Any]]] = (
             queue.PriorityQueue()
         )
@@ -32,8 +37,16 @@ class WorkerPool:
 
     async def run_job(self, job: Callable[[], Result], *, priority: int, token_count: int) -> Result:
         """Return the result of `job`. A lower `priority` runs first."""
+
+        def run_timed_job() -> Result:
+            start_time = time.perf_counter()
+            result = job()
+            rate = token_count / (time.perf_counter() - start_time)
+            self.peak_tokens_per_second = max(rate, RATE_DECAY_PER_JOB * self.peak_tokens_per_second)
+            return result
+
         future: Future[Result] = Future()
-        self._jobs.put((priority, next(self._job_numbers), job, future))
+        self._jobs.put((priority, next(self._job_numbers), run_timed_job, future))
         self.pending_token_count += token_count
         try:
             return await asyncio.wrap_future(future)
