@@ -29,7 +29,7 @@ from splittune.server.initialization import initialize_run
 from splittune.simulation.link import LINK_PROFILES, LinkProfile
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
-from splittune.simulation.preparation import plan_training
+from splittune.simulation.preparation import measure_epoch, plan_training
 
 POLL_SECONDS = 0.1
 
@@ -121,9 +121,9 @@ def main() -> None:
             "fleet.link": link,
         }
         settings = load_settings(arguments.config, overrides)
-        settings = plan_training(
-            settings, Population(messages, settings.fleet), inspect_model(settings.model)
-        )
+        population = Population(messages, settings.fleet)
+        epoch = measure_epoch(population, inspect_model(settings.model), settings)
+        settings = plan_training(settings, population, epoch)
         with tempfile.TemporaryDirectory() as directory:
             traffic, peak_bytes = measure_phone(Path(directory), settings, messages, arguments.shard_threads)
         transfer_seconds = compute_transfer_seconds(traffic, LINK_PROFILES[link])

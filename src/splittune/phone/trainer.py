@@ -296,7 +296,6 @@ class _Trainer:
         if refusal.code is RefusalCode.AHEAD_OF_RUN:
             # The step is not due yet, so the wait is not part of its latency.
             self._first_attempt_times.pop(self._progress.next_step_index, None)
-        self._hint_end_time = time.monotonic() + refusal.retry_after_seconds
         time.sleep(refusal.retry_after_seconds)
 
     def _leave_run(self, is_finished: bool) -> None:
