@@ -21,6 +21,7 @@ from splittune.config.calibrated import CalibratedSettings
 from splittune.config.model import ComputeSettings
 from splittune.errors import DataError, FrameError
 from splittune.files import read_text_file, replace_file
+from splittune.model.backend import use_threads
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
 
@@ -32,6 +33,8 @@ _CALIBRATION_VERSION = 2
 _TOKENS_PER_DIMENSION = 32
 _TOKEN_COUNT_RANGE = (3072, 40960)
 _MIN_TOKENS_PER_DIMENSION = 4
+_MAX_THREAD_COUNT = 12
+"""A thread holds about 1 GB for a 1B model."""
 _RELATIVE_STEPS = (0.1, 0.14, 0.2, 0.28)
 """Precisions of the stored axes, from 5.4 to 3.9 bits an entry. The first within the size limit is used."""
 
@@ -47,7 +50,8 @@ def load_or_build_profile(
         profile = path.read_bytes()
         validate_profile(profile, spec.hidden_size)
         return profile
-    statistics, predicts_head_gradient = measure_model(spec, messages, on_progress)
+    with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
+        statistics, predicts_head_gradient = measure_model(spec, messages, on_progress)
     profile = fit_profile(spec, statistics, predicts_head_gradient, on_progress)
     with contextlib.suppress(OSError):
         path.parent.mkdir(parents=True, exist_ok=True)

@@ -6,11 +6,11 @@ from collections.abc import Callable
 
 import torch
 
-from splittune.codec.calibrated.thread_pool import map_in_threads
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import flush_denormals, select_backend
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.model.task_pool import map_tasks
 
 _PROMPTS = (
     "Hey, how are you doing?\nI'm good! What about you?\n",
@@ -53,7 +53,8 @@ def generate_messages(spec: ModelSpec, token_count: int, on_progress: Callable[[
 
     @torch.no_grad()
     @flush_denormals()
-    def sample_continuations(prompt: str, quantiles: torch.Tensor) -> list[list[int]]:
+    def sample_continuations(prompt_index: int) -> list[list[int]]:
+        prompt, quantiles = _PROMPTS[prompt_index], all_quantiles[prompt_index]
         prompt_ids = [spec.bos_token_id, *tokenizer.encode(prompt).ids][: spec.max_position_count // 2]
         output = model.base_model(torch.tensor([prompt_ids]), use_cache=True)
         cache, hidden = output.cache, output.last_hidden_state[:, -1].expand(sequence_count, -1)
@@ -68,10 +69,11 @@ def generate_messages(spec: ModelSpec, token_count: int, on_progress: Callable[[
         return torch.cat(columns, dim=1).tolist()
 
     messages = []
-    for prompt_index, sequences in enumerate(map_in_threads(sample_continuations, _PROMPTS, all_quantiles)):
-        for token_ids in sequences:
-            messages += _MESSAGE_BOUNDARY.split(tokenizer.decode(token_ids))
-        on_progress((prompt_index + 1) / len(_PROMPTS))
+    with map_tasks(sample_continuations, range(len(_PROMPTS))) as results:
+        for prompt_index, sequences in enumerate(results):
+            for token_ids in sequences:
+                messages += _MESSAGE_BOUNDARY.split(tokenizer.decode(token_ids))
+            on_progress((prompt_index + 1) / len(_PROMPTS))
     return messages
 
 

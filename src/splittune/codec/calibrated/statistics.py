@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import torch
 
 from splittune.codec.calibrated.products import multiply_transposed
-from splittune.codec.calibrated.thread_pool import map_in_threads
 from splittune.codec.interface import TensorKind
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch
 from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.task_pool import map_tasks
 
 _PERTURBATION_DEVIATION = 0.01
 _MAX_NORM_RATIO = 3.0
@@ -71,8 +71,9 @@ def measure_statistics(
         for up_matrix in spec.full_layout.split_matrices(adapters)[1::2]:
             up_matrix.normal_(0, _PERTURBATION_DEVIATION, generator=generator)
 
-    def compute_tensors(index: int, batch: TokenBatch) -> tuple[torch.Tensor, ...]:
+    def compute_tensors(index: int) -> tuple[torch.Tensor, ...]:
         """Return the four tensors of a step, then the changes of the two activations."""
+        batch = batches[index]
         phone_adapters, shard_adapters = initialize_adapters(spec, seed=index).split(side_sizes)
         activation = phone.compute_output(batch, phone_adapters)
         shard_pass = shard.forward(activation, batch.layout, shard_adapters)
@@ -85,10 +86,11 @@ def measure_statistics(
         return *tensors, changed_activation - activation, changed_hidden - shard_pass.output
 
     all_moments = [*values.values(), activation_changes, hidden_changes]
-    for index, tensors in enumerate(map_in_threads(compute_tensors, range(len(batches)), batches)):
-        for moments, tensor in zip(all_moments, tensors, strict=True):
-            moments.add(tensor)
-        on_progress((index + 1) / len(batches))
+    with map_tasks(compute_tensors, range(len(batches))) as results:
+        for index, tensors in enumerate(results):
+            for moments, tensor in zip(all_moments, tensors, strict=True):
+                moments.add(tensor)
+            on_progress((index + 1) / len(batches))
     sensitivities = {
         TensorKind.CUT_ACTIVATION: values[TensorKind.CUT_GRADIENT],
         TensorKind.FINAL_HIDDEN: values[TensorKind.HEAD_GRADIENT],
