@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from benchmarks.traffic.public_text import DATA_SET_NAMES
 from splittune.config.data import DataFileSettings
 from splittune.phone.data_file import read_messages
 
@@ -10,18 +11,19 @@ FIRST_TEST_USER_INDEX = 700
 TRAINING_MESSAGE_COUNT = 11_000
 HELD_OUT_USER_COUNT = 70
 HELD_OUT_MESSAGES_PER_USER = 30
-UNSEEN_TEXT_PATH = Path(__file__).with_name("unseen_text.jsonl")
-"""Model-written text messages with abbreviations and emoji, in ten languages."""
-UNSEEN_HELD_OUT_STRIDE = 5
+PUBLIC_TEXT_HELD_OUT_STRIDE = 5
 
 Messages = dict[str, list[str]]
 
 
 def split_users(corpus_path: Path, data_set: str) -> tuple[Messages, Messages]:
-    """Return the training and the held-out messages. Training users keep all their messages."""
-    if data_set == "unseen":
-        messages = read_messages(UNSEEN_TEXT_PATH, DataFileSettings())
-        held_out = {user: messages.pop(user) for user in sorted(messages)[::UNSEEN_HELD_OUT_STRIDE]}
+    """Return the training and the held-out messages. Training users keep all their messages.
+
+    The data sets of `public_text` are read from the directory of `corpus_path`.
+    """
+    if data_set in DATA_SET_NAMES:
+        messages = read_messages(corpus_path.with_name(f"{data_set}.jsonl"), DataFileSettings())
+        held_out = {user: messages.pop(user) for user in sorted(messages)[::PUBLIC_TEXT_HELD_OUT_STRIDE]}
         return messages, held_out
     messages = read_messages(corpus_path, DataFileSettings())
     users = sorted(messages)[FIRST_TEST_USER_INDEX:]

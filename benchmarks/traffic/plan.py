@@ -1,9 +1,11 @@
 """The runs of the benchmark."""
 
+import itertools
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from benchmarks.rivals.configurations import RIVALS
+from benchmarks.traffic.public_text import DATA_SET_NAMES
 
 MODELS = {"distilgpt2": "distilbert/distilgpt2", "smollm2": "HuggingFaceTB/SmolLM2-135M"}
 SAMPLE_FORMS = ("packed", "single")
@@ -47,6 +49,8 @@ class Run:
 
 def list_runs() -> Iterator[Run]:
     for seed in SEEDS:
+        for name, model, codec in itertools.product(DATA_SET_NAMES, MODELS, ("none", "calibrated")):
+            yield Run(scenario=name, model=model, samples="single", codec=codec, seed=seed, data_set=name)
         for samples in SAMPLE_FORMS:
             for model in MODELS:
                 for codec in ("none", "calibrated", "svd"):
@@ -55,7 +59,6 @@ def list_runs() -> Iterator[Run]:
             for codec in RIVALS:
                 yield Run(scenario="main", codec=codec, **distilgpt2)
             for codec in ("none", "calibrated"):
-                yield Run(scenario="unseen-text", codec=codec, data_set="unseen", **distilgpt2)
                 far_apart = {"fleet.epochs_per_launch": 1, "fleet.active_phones": 16}
                 yield Run(scenario="far-apart", codec=codec, overrides=far_apart, **distilgpt2)
                 for epoch_count in (1, 3, 10):
