@@ -9,6 +9,8 @@ from splittune.store.records import ShardLease
 FALLBACK_SHARD_COUNT = 4
 LOAD_PER_REFERRAL = 1.0
 REFERRAL_HALF_LIFE_SECONDS = 1.0
+OWN_LOAD_FACTOR = 0.8
+"""Favours this shard for a phone that has lost its own, which spares the phone a second TLS handshake."""
 
 
 class Router:
@@ -18,7 +20,8 @@ class Router:
     which keeps a wave of phones from all going to the same one.
     """
 
-    def __init__(self, random_source: random.Random) -> None:
+    def __init__(self, shard_id: str, random_source: random.Random) -> None:
+        self._shard_id = shard_id
         self._random = random_source
         self._referrals: dict[str, float] = {}
         self._decay_time = 0.0
@@ -40,7 +43,12 @@ class Router:
                 lease.shard_id: self._referrals.get(lease.shard_id, 0.0) * decay for lease in leases
             }
             self._decay_time = now
-            chosen = min(usable[:2], key=lambda lease: lease.load + self._referrals[lease.shard_id])
+            loads = {lease.shard_id: lease.load + self._referrals[lease.shard_id] for lease in usable}
+            if request.preferred_shard_id is not None and self._shard_id in loads:
+                # Such a phone asks a random fallback, so this shard is itself a random choice.
+                usable.sort(key=lambda lease: lease.shard_id != self._shard_id)
+                loads[self._shard_id] *= OWN_LOAD_FACTOR
+            chosen = min(usable[:2], key=lambda lease: loads[lease.shard_id])
             self._referrals[chosen.shard_id] += LOAD_PER_REFERRAL
         fallbacks = [lease for lease in usable if lease is not chosen][:FALLBACK_SHARD_COUNT]
         return [ShardAddress(lease.shard_id, lease.url) for lease in (chosen, *fallbacks)]

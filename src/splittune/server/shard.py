@@ -154,7 +154,7 @@ class Shard:
             signer=signer,
             store=store,
             tracker=tracker,
-            router=Router(random.Random()),
+            router=Router(self._shard_id, random.Random()),
             admission=admission,
             references=references,
         )
