@@ -22,7 +22,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 import torch
-from replayed_phone import RecordedVisit, record_visits, replace_computation
+from replayed_phone import RecordedVisit, ReplayedFleet, record_visits, replace_computation
 
 from splittune import example
 from splittune.codec.calibrated import calibration
@@ -40,7 +40,6 @@ from splittune.processes import count_usable_cores
 from splittune.server.initialization import initialize_run
 from splittune.server.monitoring import METRICS_FILE_NAME
 from splittune.server.run_directory import RunDirectory
-from splittune.simulation.fleet import Fleet
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 from splittune.simulation.population import Population
 
@@ -173,7 +172,7 @@ def count_acknowledged_tokens(run: RunDirectory) -> int:
         return ledger.read_status().token_count
 
 
-def measure_phones(fleet: Fleet, run: RunDirectory, phone_indexes: range) -> dict[str, float]:
+def measure_phones(fleet: ReplayedFleet, run: RunDirectory, phone_indexes: range) -> dict[str, float]:
     initial_token_count, initial_metrics = count_acknowledged_tokens(run), sum_shard_metrics(run)
     initial_usage, start_time = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
     fleet.run_phones(phone_indexes)
@@ -243,7 +242,7 @@ def main() -> None:
         start_servers(cluster, run, settings, shard_urls)
         runtime = PhoneRuntime(run.bundle)
         replace_computation(runtime, visits, samples, arguments.batches)
-        fleet = Fleet(
+        fleet = ReplayedFleet(
             runtime, Population(messages, settings.fleet), run.path / "phones", settings.fleet, settings.phone
         )
         wait_for_shards(cluster, shard_urls)

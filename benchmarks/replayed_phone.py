@@ -3,7 +3,7 @@
 The phone's protocol code, references and adapter synchronization are real, and so is all of the shard's work.
 """
 
-import threading
+import gc
 from dataclasses import dataclass
 from types import SimpleNamespace
 
@@ -17,6 +17,7 @@ from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.phone.runtime import PhoneRuntime
 from splittune.references.chain import extend_reference
+from splittune.simulation.fleet import Fleet
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,7 +26,6 @@ class RecordedVisit:
     activation_frame: bytes
     head_gradient_frame: bytes | None
     adapter_gradient_frame: bytes
-    loss_sum: float
     extends_reference: bool
 
 
@@ -36,7 +36,7 @@ def record_visits(
     batch, weights = build_token_batch(samples), initialize_adapters(phone.spec, 0)
     phone_adapters, shard_adapters = weights.tensor_split([phone.spec.phone_layout.value_count])
     optimizer, random_generator = torch.optim.Adam([weights], lr=1e-3), np.random.default_rng(0)
-    reference, visits, loss_sum = Reference(), [], 0.0
+    reference, visits = Reference(), []
     for epoch_index in range(epoch_count):
         context = StepContext(
             layout=batch.layout,
@@ -52,7 +52,7 @@ def record_visits(
         if phone_coder.exchanges_head_tensors:
             hidden_frame = shard_coder.encode(TensorKind.FINAL_HIDDEN, shard_pass.output)
             hidden = phone_coder.decode(TensorKind.FINAL_HIDDEN, hidden_frame)
-            loss_sum, head_gradient = phone.head.compute_loss_gradient(hidden, batch)
+            _, head_gradient = phone.head.compute_loss_gradient(hidden, batch)
             head_frame = phone_coder.encode(TensorKind.HEAD_GRADIENT, head_gradient)
         head_gradient = shard_coder.resolve_head_gradient(
             head_frame, shard_pass.output, shard.head.expect_rows
@@ -66,7 +66,6 @@ def record_visits(
                 activation_frame=activation_frame,
                 head_gradient_frame=head_frame,
                 adapter_gradient_frame=codec.adapters.encode_gradient(phone_gradient, random_generator),
-                loss_sum=loss_sum,
                 extends_reference=link is not None,
             )
         )
@@ -99,38 +98,47 @@ class _ReplayedCoder:
     def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
         if kind == TensorKind.FINAL_HIDDEN:
             self._frames.append(frame)
-        return torch.zeros(1)
+        # Not zero, or the phone would skip its backward pass.
+        return torch.ones(1)
 
     def build_link(self) -> tuple[bytes, bytes] | None:
         return (pack_link(self._frames), b"") if self._visit.extends_reference else None
+
+
+class ReplayedFleet(Fleet):
+    def _prepare_fork(self) -> None:
+        """A replayed phone has no model or tensor coder to warm up."""
+        gc.freeze()
 
 
 def replace_computation(
     runtime: PhoneRuntime, visits: list[RecordedVisit], samples: list[list[int]], batch_count: int
 ) -> None:
     """Give every phone of `runtime` `batch_count` batches, each of which replays `visits`."""
-    codec, current = runtime.codec, threading.local()
-    current.visit = visits[0]
+    visit = visits[0]
 
     def open_step(context: StepContext) -> _ReplayedCoder:
-        current.visit = visits[context.reference.version]
-        return _ReplayedCoder(current.visit, context.reference)
+        nonlocal visit
+        visit = visits[context.reference.version]
+        return _ReplayedCoder(visit, context.reference)
+
+    def run_forward(*_: object) -> SimpleNamespace:
+        """Follows `open_step` on the phone's compute thread. The gradient of this pass is already a frame."""
+        frame = visit.adapter_gradient_frame
+        return SimpleNamespace(output=torch.from_numpy(visit.activation), backward=lambda _: frame)
 
     runtime.codec = SimpleNamespace(
         open_step=open_step,
         adapters=SimpleNamespace(
-            decode_sync=codec.adapters.decode_sync,
+            decode_sync=runtime.codec.adapters.decode_sync,
             dequantize=lambda canonical: torch.zeros(1),
-            encode_gradient=lambda *_: current.visit.adapter_gradient_frame,
+            encode_gradient=lambda frame, _: frame,
         ),
     )
     runtime.model = SimpleNamespace(
-        compile_kernels=lambda *_: None,
         estimate_pass_bytes=lambda layout: 1,
-        forward=lambda *_: SimpleNamespace(
-            output=torch.from_numpy(current.visit.activation), backward=lambda gradient: None
-        ),
-        head=SimpleNamespace(compute_loss_gradient=lambda *_: (current.visit.loss_sum, None)),
+        forward=run_forward,
+        head=SimpleNamespace(compute_loss_gradient=lambda *_: (0.0, None)),
     )
     # A different last label gives each batch its own identity, and with it its own reference.
     batches = [[*samples[:-1], [*samples[-1][:-1], index]] for index in range(batch_count)]
