@@ -164,7 +164,7 @@ def test_round_with_a_group_that_the_store_lost_changes_nothing(ledger, store_se
     execute_statement(store_settings, groups.delete().where(groups.c.group_id == proposal.groups[0].group_id))
     assert not ledger.commit_round(proposal)
     assert ledger.peek_backlog().groups == proposal.groups[1:]
-    assert ledger.peek_checkpoint().optimizer.step_count == 0
+    assert ledger.peek_checkpoint().optimizer.momentum.size == 0
     assert ledger.commit_round(propose_round(ledger))
 
 
