@@ -5,7 +5,7 @@ import functools
 import secrets
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -26,6 +26,7 @@ from splittune.phone.schedule import Step
 from splittune.phone.step_computation import StepComputation
 from splittune.phone.storage import Progress, Snapshot
 from splittune.phone.transport import Connection
+from splittune.processes import release_free_memory
 from splittune.protocol.messages import (
     ATTEMPT_ID_BYTES,
     AdmitRequest,
@@ -39,11 +40,18 @@ from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest, extend_reference
 
 
+@contextlib.contextmanager
+def _release_memory_afterwards() -> Iterator[None]:
+    """Passes in flight fragment the heap. Its free pages would add 0.27 GB to the peak of a 1B model."""
+    yield
+    release_free_memory()
+
+
 @dataclass(frozen=True, kw_only=True)
 class PhoneHooks:
     """Ways for the embedding program to pace and observe a phone."""
 
-    enter_compute: Callable[[], AbstractContextManager[object]] = contextlib.nullcontext
+    enter_compute: Callable[[], AbstractContextManager[object]] = _release_memory_afterwards
     """Entered around each stretch of computation."""
     observe_stage: Callable[[StepStage], None] = lambda stage: None
 
