@@ -26,6 +26,7 @@ from splittune.protocol.replies import decode_reply
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 4.0
+"""It includes the handshake. A probe on an open connection has only the connect timeout."""
 REPLY_TIMEOUT_SECONDS = 1800.0
 """For a shard that keeps answering probes. One that does not is given up within seconds."""
 UNRESPONSIVE_SECONDS = 5.0
@@ -110,12 +111,13 @@ class ShardClient:
         """Send one request, once. Raises RefusalError or ShardUnreachableError."""
         content = body if isinstance(body, bytes) else encode_message(body)
         request_name = path.partition("/")[0]
+        probe_timeout_seconds = CONNECT_TIMEOUT_SECONDS if connection.is_open else PROBE_TIMEOUT_SECONDS
         try:
             status, reply = connection.post(
                 f"{PATH_PREFIX}/{path}",
                 content,
                 authorization=f"Bearer {self.credential if token is None else token}",
-                timeout_seconds=PROBE_TIMEOUT_SECONDS if is_probe else REPLY_TIMEOUT_SECONDS,
+                timeout_seconds=probe_timeout_seconds if is_probe else REPLY_TIMEOUT_SECONDS,
                 max_reply_bytes=self._max_reply_bytes,
                 is_alive=None if is_probe else self._probe_shard,
                 on_progress=on_progress,

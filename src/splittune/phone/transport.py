@@ -145,6 +145,10 @@ class Connection:
         self._socket: _MeteredSocket | None = None
         self._stream: SSLTransport | None = None
 
+    @property
+    def is_open(self) -> bool:
+        return self._socket is not None
+
     def post(
         self,
         path: str,
