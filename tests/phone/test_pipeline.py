@@ -72,9 +72,9 @@ def test_reduced_depth_grows_back(start_step):
     with start_step(pipeline, 0), start_step(pipeline, 1):
         pipeline.reduce_depth()
     for index in range(2, 2 + DEPTH_INCREASE_STEP_COUNT):
-        assert pipeline.count_free_slots() == 2
+        assert len(pipeline.list_startable_steps(STEPS)) == 2
         start_step(pipeline, index).close()
-    assert pipeline.count_free_slots() == 3
+    assert len(pipeline.list_startable_steps(STEPS)) == 3
 
 
 def test_failure_is_raised_in_later_steps_only(start_step):

@@ -87,16 +87,6 @@ class ShardClient:
                 # The shard frees the slot of an attempt whose connection is closed.
                 connection.close()
 
-    def open_spare_connection(self) -> None:
-        """Unless a connection is idle, open one, so that the next request need not wait for a handshake."""
-        if not self._idle_connections:
-            connection = self._open_connection(self.shard.url)
-            try:
-                connection.connect()
-                self._idle_connections.append(connection)
-            except OSError:
-                connection.close()  # The next request reports the failure, if it persists.
-
     def send_request(
         self,
         connection: Connection,

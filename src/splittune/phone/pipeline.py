@@ -41,9 +41,6 @@ class Pipeline:
         """By step index, as is `_states`."""
         self._changed = threading.Condition()
 
-    def count_free_slots(self) -> int:
-        return int(self._depth) - len(self._states)
-
     def list_startable_steps(self, pending: Iterable[Step]) -> list[Step]:
         """Return the first steps of `pending` that fit the limits, unless processor or uplink have work."""
         with self._changed:
@@ -51,7 +48,7 @@ class Pipeline:
             if sum(state.unsent_bytes or 0 for state in states) > MAX_UNSENT_BYTES:
                 return []
             count = min(
-                self.count_free_slots(),
+                int(self._depth) - len(states),
                 self._max_pass_count - sum(state.holds_pass for state in states),
                 self._compute_lookahead_count() - sum(state.unsent_bytes is None for state in states),
             )

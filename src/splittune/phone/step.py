@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import psutil
 import torch
 from msgspec.structs import replace
 
@@ -39,12 +40,16 @@ from splittune.protocol.messages import (
 from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest, extend_reference
 
+RELEASE_THRESHOLD_BYTES = 1100 * 10**6
+"""Resident size up to which a phone keeps its free heap pages. Releasing them costs up to 20% more CPU."""
+
 
 @contextlib.contextmanager
 def _release_memory_afterwards() -> Iterator[None]:
     """Passes in flight fragment the heap. Its free pages would add 0.27 GB to the peak of a 1B model."""
     yield
-    release_free_memory()
+    if psutil.Process().memory_info().rss > RELEASE_THRESHOLD_BYTES:
+        release_free_memory()
 
 
 @dataclass(frozen=True, kw_only=True)

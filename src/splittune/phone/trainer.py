@@ -189,10 +189,9 @@ class _Trainer:
 
     def _run_pipeline(self, steps: Sequence[Step]) -> None:
         """Admit steps while earlier ones run."""
-        max_depth = min(self._settings.pipeline_depth, len(self._runner.snapshot.batches))
-        pipeline = Pipeline(max_depth, self._count_affordable_passes())
+        pipeline = Pipeline(self._settings.pipeline_depth, self._count_affordable_passes())
         self._next_step_time = 0.0
-        with ThreadPoolExecutor(max_depth + 1) as executor:
+        with ThreadPoolExecutor(self._settings.pipeline_depth) as executor:
             pending = deque(steps)
             while pending:
                 for _ in range(self._start_steps(executor, pipeline, pending)):
@@ -216,8 +215,6 @@ class _Trainer:
             self._first_attempt_times.setdefault(steps[0].index, start_time)
         with contextlib.ExitStack() as stack:
             connection = stack.enter_context(self._client.borrow_connection())
-            if not may_wait and pipeline.count_free_slots() > len(steps):
-                executor.submit(self._client.open_spare_connection)
             try:
                 attempts = self._runner.request_admission(
                     connection,

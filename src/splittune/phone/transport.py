@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import math
 import socket
 import ssl
 import threading
@@ -173,7 +172,7 @@ class Connection:
         deadline = time.monotonic() + timeout_seconds
         try:
             if self._socket is None or not self._socket.is_reusable():
-                self.connect(deadline)
+                self._connect(deadline)
             assert self._socket is not None
             self._socket.deadline = deadline
             self._socket.is_alive = is_alive
@@ -212,8 +211,7 @@ class Connection:
             raise ConfigurationError("the request path and the credential must be printable ASCII")
         return "\r\n".join([*lines, "", ""]).encode()
 
-    def connect(self, request_deadline: float = math.inf) -> None:
-        """Complete the TCP and TLS handshakes, or raise OSError. `post` does this when it needs to."""
+    def _connect(self, request_deadline: float) -> None:
         self.close()
         now = time.monotonic()
         deadline = min(request_deadline, now + self._connect_timeout_seconds)
