@@ -32,7 +32,18 @@ def test_tiny_plan_has_a_round_for_each_step():
 
 def test_default_learning_rate_falls_with_the_model_size_and_an_explicit_one_is_kept():
     models = [("gpt2", 768, 6), ("llama", 576, 30), ("gpt_neox", 512, 6), ("gpt_neox", 2048, 16)]
-    rates = [TrainingSettings().fit_to_model(*model).learning_rate for model in models]
-    assert rates == pytest.approx([4e-3, 3.1e-3, 1.6e-3, 1.1e-3], rel=0.03)
-    assert TrainingSettings().fit_to_model("gpt2", 128, 6).learning_rate == rates[0]
+    rates = [TrainingSettings(epochs=1).fit_to_model(*model).learning_rate for model in models]
+    assert rates == pytest.approx([4.5e-3, 3.5e-3, 1.6e-3, 1.2e-3], rel=0.03)
+    assert TrainingSettings(epochs=1).fit_to_model("gpt2", 128, 6).learning_rate == rates[0]
     assert TrainingSettings(learning_rate=0.1).fit_to_model(*models[-1]).learning_rate == 0.1
+
+
+@pytest.mark.parametrize(
+    ("epoch_token_count", "epochs", "expected_rate"),
+    [(322_000, 3, 4.5e-3), (38_000, 5, 1.44e-3), (38_000, 1, 4.5e-3), (1000, 3, 4.5e-3)],
+)
+def test_default_learning_rate_is_lower_for_many_small_rounds_over_repeated_samples(
+    epoch_token_count, epochs, expected_rate
+):
+    settings = TrainingSettings(planned_token_count=epoch_token_count * epochs, epochs=epochs)
+    assert settings.fit_to_model("gpt2", 768, 6).learning_rate == pytest.approx(expected_rate)

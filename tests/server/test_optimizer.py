@@ -29,6 +29,18 @@ def test_first_round_moves_each_matrix_against_its_gradient_by_the_learning_rate
     assert not step.weights[800:].any()
 
 
+def test_weight_decay_follows_the_epochs_and_is_off_without_a_plan():
+    def apply_zero_gradient(settings):
+        return Optimizer(settings, [(2, 8)]).apply_gradient(
+            np.ones(16, np.float32), INITIAL_OPTIMIZER_STATE, np.zeros(16), ROUND_TOKEN_COUNT, 50_000
+        )
+
+    # The round is 3% of an epoch, at half of the peak learning rate.
+    expected = np.exp(-optimizer.WEIGHT_DECAY_PER_EPOCH * 0.03 / 2)
+    np.testing.assert_allclose(apply_zero_gradient(SETTINGS).weights, expected, rtol=1e-6)
+    assert np.all(apply_zero_gradient(dataclasses.replace(SETTINGS, planned_token_count=None)).weights == 1)
+
+
 def minimize_quadratic_with_stale_gradients():
     """Return the remaining fraction of a loss in which 8 of 100 axes have 1,000 times the curvature."""
     random_generator = np.random.default_rng(0)
@@ -49,6 +61,7 @@ def minimize_quadratic_with_stale_gradients():
 
 
 def test_whitening_lets_stale_gradients_minimize_an_ill_conditioned_loss(monkeypatch):
+    monkeypatch.setattr(optimizer, "WEIGHT_DECAY_PER_EPOCH", 0)
     loss_fraction = minimize_quadratic_with_stale_gradients()
     monkeypatch.setattr(optimizer.RowCovariance, "whiten_rows", lambda self, rows: rows)
     assert loss_fraction < 0.2 * min(1, minimize_quadratic_with_stale_gradients())
@@ -60,7 +73,7 @@ def test_schedule_warms_up_decays_and_keeps_a_floor_past_the_plan():
         for index in range(300)
     ]
     peak_index = int(np.argmax(rates))
-    assert 0 < rates[0] < 0.2 * rates[peak_index]
+    assert rates[0] == pytest.approx(SETTINGS.learning_rate / optimizer.MIN_WARM_UP_ROUND_COUNT)
     assert 0.8 * SETTINGS.learning_rate < rates[peak_index] <= SETTINGS.learning_rate
     assert rates[peak_index:] == sorted(rates[peak_index:], reverse=True)
     assert (

@@ -1,5 +1,6 @@
 """Settings of the optimizer and of the aggregation rounds."""
 
+import math
 from dataclasses import dataclass, replace
 
 from splittune.config.phone import MAX_PIPELINE_DEPTH
@@ -13,9 +14,13 @@ SMALL_RUN_SERIAL_STEP_COUNT = 12
 """Limits that minimum. Otherwise a tiny run computes every gradient on version 0, and diverges."""
 IN_FLIGHT_ROUND_COUNT = 2
 MIN_ROUND_COUNT = 50
-REFERENCE_LEARNING_RATE, REFERENCE_HIDDEN_SIZE, REFERENCE_BLOCK_COUNT = 4e-3, 768, 6
+REFERENCE_LEARNING_RATE, REFERENCE_HIDDEN_SIZE, REFERENCE_BLOCK_COUNT = 4.5e-3, 768, 6
 MAX_LEARNING_RATE_BY_FAMILY = {"gpt_neox": 1.6e-3}
 """The small Pythia models have attention scores of up to 10^5, and diverge at the reference rate."""
+FULL_RATE_ROUND_TOKEN_COUNT = 400
+"""Times the square of `epochs`. Smaller rounds get a lower rate, or the adapters memorize the samples."""
+FULL_RATE_ROUND_COUNT = 35
+"""Limits that reduction: a plan moves the adapters at least as far as this many rounds at the full rate."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,7 +38,7 @@ class TrainingSettings:
     is off, because phones that replace each other must finish before the run does (journal/pacing.md).
     """
     learning_rate: float | None = None
-    """Peak RMS change of the adapters in a full round. By default it follows the model, up to 0.004."""
+    """Peak RMS change of the adapters in a full round. By default at most 0.0045, by model and plan."""
     round_token_count: int | None = None
     """Tokens that close a round. By default it follows the plan and the fleet."""
     round_timeout_seconds: float = 60.0
@@ -54,11 +59,20 @@ class TrainingSettings:
 
     def fit_to_model(self, family: str, hidden_size: int, block_count: int) -> "TrainingSettings":
         """Return these settings with a learning rate, as the optimizer requires (journal/staleness.md)."""
-        scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
+        if self.learning_rate is not None:
+            return self
+        model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
         max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
-        return replace(
-            self, learning_rate=self.learning_rate or min(scale * REFERENCE_LEARNING_RATE, max_rate)
+        plan_scale = max(
+            math.sqrt(self.resolved_round_token_count / FULL_RATE_ROUND_TOKEN_COUNT) / self.epochs,
+            FULL_RATE_ROUND_COUNT / self.planned_round_count,
         )
+        full_rate = min(model_scale * REFERENCE_LEARNING_RATE, max_rate)
+        return replace(self, learning_rate=full_rate * min(plan_scale, 1.0))
+
+    @property
+    def planned_round_count(self) -> float:
+        return (self.planned_token_count or math.inf) / self.resolved_round_token_count
 
     @property
     def resolved_round_token_count(self) -> int:

@@ -12,9 +12,13 @@ from splittune.model.spec import ModelSpec
 from splittune.server.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.store.records import OptimizerState
 
-MOMENTUM_DECAY = 0.5
+MOMENTUM_DECAY = 0.6
 COVARIANCE_DECAY = 0.98
-WARM_UP_FRACTION = 0.1
+WEIGHT_DECAY_PER_EPOCH = 0.6
+"""An epoch at the peak learning rate multiplies the weights by `exp(-WEIGHT_DECAY_PER_EPOCH)`."""
+MAX_DECAY_EPOCH_FRACTION = 0.03
+"""A round counts as at most this part of an epoch, or a tiny data set would forget its earlier rounds."""
+WARM_UP_FRACTION = 0.05
 MIN_WARM_UP_ROUND_COUNT = 5
 UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
@@ -64,6 +68,13 @@ def compute_learning_rate(
     damping = MAX_UNDAMPED_STALENESS / max(staleness, MAX_UNDAMPED_STALENESS)
     # Many small rounds move as far as one full round. An oversized round gains only by its lower noise.
     return settings.learning_rate * warm_up * decay * damping * min(fullness, math.sqrt(fullness))
+
+
+def compute_weight_decay(settings: TrainingSettings, learning_rate: float) -> float:
+    """Return the factor by which a round with `learning_rate` multiplies the weights; 1 without a plan."""
+    assert settings.learning_rate is not None
+    epoch_fraction = min(settings.epochs / settings.planned_round_count, MAX_DECAY_EPOCH_FRACTION)
+    return math.exp(-WEIGHT_DECAY_PER_EPOCH * epoch_fraction * learning_rate / settings.learning_rate)
 
 
 class Optimizer:
@@ -117,8 +128,9 @@ class Optimizer:
             whitened = covariance.whiten_rows(momentum_rows)
             direction_rows[:] = compute_orthogonalizer(whitened) @ whitened
         learning_rate = compute_learning_rate(self.settings, applied_token_count, token_count, staleness)
+        decayed = compute_weight_decay(self.settings, learning_rate) * weights
         return OptimizerStep(
-            weights=weights - learning_rate * self.project(direction),
+            weights=decayed - learning_rate * self.project(direction),
             state=OptimizerState(momentum=momentum, covariances=covariances),
             learning_rate=learning_rate,
             gradient_norm=compute_norm(mean_gradient),
