@@ -7,17 +7,21 @@ from splittune.config.validation import require_range
 
 @dataclass(frozen=True, kw_only=True)
 class CalibratedSettings:
-    """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless."""
+    """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless.
 
-    activation_noise_nats: float = 0.008
-    """Estimated rise of the loss, per token, that the error of the cut activation may cause."""
-    first_epoch_noise_nats: float = 0.02
-    """Replaces it in the first of several epochs, where precision is soon lost to the adapters' change."""
-    final_hidden_noise: float = 0.5
+    Above a hidden size of 1,024, the noise energy of the cut activation and of both gradients grows in
+    proportion to the hidden size.
+    """
+
+    activation_noise_nats: float = 0.01
+    """Estimated rise of the loss, per token, that the cut activation's error may cause in the last epoch."""
+    first_epoch_noise_nats: float = 0.04
+    """Replaces it in the first of several epochs. The target then falls by the same factor in each epoch."""
+    final_hidden_noise: float = 0.4
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""
-    head_gradient_noise: float = 0.2
+    head_gradient_noise: float = 0.1
     """Relative weighted noise of the head gradient. One draw serves all visits of a batch."""
-    cut_gradient_noise: float = 1.5
+    cut_gradient_noise: float = 1.0
     """Relative weighted noise of the cut gradient. It is drawn afresh in every step."""
     calibration_file: str | None = None
     """Public UTF-8 text, one message a line. By default the base model generates the calibration text."""
@@ -26,3 +30,9 @@ class CalibratedSettings:
         require_range(self, "activation_noise_nats", "first_epoch_noise_nats", minimum=1e-6, maximum=1)
         require_range(self, "final_hidden_noise", minimum=0.001, maximum=0.7)
         require_range(self, "head_gradient_noise", "cut_gradient_noise", minimum=0.01, maximum=10)
+
+    def compute_activation_noise_nats(self, epoch_index: int, epoch_count: int) -> float:
+        """Early epochs are coarser, because their precision is lost to the adapters' change."""
+        remaining_fraction = max(epoch_count - 1 - epoch_index, 0) / max(epoch_count - 1, 1)
+        epoch_factor = (self.first_epoch_noise_nats / self.activation_noise_nats) ** remaining_fraction
+        return self.activation_noise_nats * epoch_factor

@@ -188,14 +188,34 @@ def test_later_visits_cost_what_changed(profile, activation):
 
 
 @pytest.mark.parametrize(
-    ("epoch_index", "epoch_count", "is_coarse"), [(0, 3, True), (1, 3, False), (0, 1, False)]
+    ("epoch_index", "epoch_count", "is_coarse"), [(0, 3, True), (2, 3, False), (0, 1, False)]
 )
-def test_only_the_first_of_several_epochs_is_coarse(profile, activation, epoch_index, epoch_count, is_coarse):
+def test_first_of_several_epochs_is_coarse_and_the_last_is_not(
+    profile, activation, epoch_index, epoch_count, is_coarse
+):
     visits = Visits(profile, BATCH.layout, activation_noise_nats=1e-6, first_epoch_noise_nats=1)
     visits.epoch_index, visits.epoch_count = epoch_index, epoch_count
     coder = visits.open_step()
     coder.encode(ACTIVATION, activation)
     assert (coder.max_activation_error > 0.1) == is_coarse
+
+
+def test_activation_target_falls_geometrically():
+    targets = CalibratedSettings(activation_noise_nats=0.01, first_epoch_noise_nats=0.09)
+    noise_nats = [targets.compute_activation_noise_nats(index, 3) for index in range(3)]
+    assert noise_nats == pytest.approx([0.09, 0.03, 0.01])
+
+
+def test_noise_energy_follows_the_hidden_size_of_a_wide_model(profile, activation, monkeypatch):
+    def encode_frames(factor):
+        targets = {"head_gradient_noise": 0.125 * factor, "cut_gradient_noise": factor}
+        coder = Visits(profile, BATCH.layout, activation_noise_nats=1e-6 * factor**2, **targets).open_step()
+        return [coder.encode(kind, activation) for kind in TensorKind]
+
+    expected_frames = encode_frames(2)
+    assert encode_frames(1)[ACTIVATION] != expected_frames[ACTIVATION]
+    monkeypatch.setattr("splittune.codec.calibrated.step_coder._MAX_UNSCALED_HIDDEN_SIZE", 64 // 4)
+    assert encode_frames(1) == expected_frames
 
 
 def test_error_does_not_accumulate_over_visits(profile, activation):
@@ -254,8 +274,9 @@ def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
 
 @pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
 @pytest.mark.parametrize("backend", [PLAIN_BACKEND, BFLOAT16_BACKEND])
-def test_gradient_frames_are_unbiased(profile, kind, backend):
+def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
     visits = Visits(profile, BatchLayout((3, 20)), backend=backend)
+    visits.visit_tensor(activation[1:7].repeat(4, 1))
     gradient, draw_count = 1e-3 * draw_normal(0, 24, 64), 300
     decoded = [
         visits.open_step().decode(kind, visits.open_step().encode(kind, gradient)) for _ in range(draw_count)
@@ -264,8 +285,28 @@ def test_gradient_frames_are_unbiased(profile, kind, backend):
     assert 0.7 < draw_count * errors.mean(0).square().sum() / errors.square().mean(0).sum() < 1.3
 
 
-def test_zero_gradient_decodes_to_zero(profile):
+def test_cut_gradient_is_more_precise_in_sums_over_equal_activation_rows(profile, activation):
+    visits, gradient = Visits(profile, BatchLayout((127, 128))), draw_normal(0, 256, 64)
+    visits.visit_tensor(activation.std() * draw_normal(1, 16, 64).repeat(16, 1))
+    frame = visits.open_step().encode(CUT_GRADIENT, gradient)
+    error = visits.open_step().decode(CUT_GRADIENT, frame) - gradient
+    # Independent errors would give a ratio of 1.
+    assert error.view(16, 16, 64).sum(0).square().sum() / error.square().sum() < 0.4
+
+
+def test_repetitive_head_gradient_gets_less_noise_than_its_target(profile):
+    visits, errors = Visits(profile, BatchLayout((127, 128)), head_gradient_noise=0.2), []
+    basis = visits.profile.bases[HEAD_GRADIENT]
+    for coefficients in (draw_normal(0, 256, 64), draw_normal(0, 16, 64).repeat(16, 1)):
+        gradient = torch.from_numpy(basis.synthesize(coefficients.numpy()))
+        decoded = visits.open_step().decode(HEAD_GRADIENT, visits.open_step().encode(HEAD_GRADIENT, gradient))
+        errors.append(basis.analyze((decoded - gradient).numpy()).std())
+    assert 0.15 < errors[0] < 0.3 and errors[1] < 0.05
+
+
+def test_zero_gradient_decodes_to_zero(profile, activation):
     visits = Visits(profile, BATCH.layout)
+    visits.visit_tensor(activation)
     frame = visits.open_step().encode(CUT_GRADIENT, torch.zeros(BATCH.layout.row_count, 64))
     assert not visits.open_step().decode(CUT_GRADIENT, frame).any()
 

@@ -5,18 +5,21 @@ import numpy as np
 QUANTIZER_EFFICIENCY = 0.9
 """The block quantizer needs `1 / QUANTIZER_EFFICIENCY` times the bits of the rate-distortion function."""
 _BISECTION_COUNT = 24
-_LOG_WATER_LEVEL_RANGE = (-1.0, 24.0)
+_LOG_WATER_LEVEL_RANGE = (-8.0, 24.0)
 
 
-def compute_ideal_rates(variances: np.ndarray, noise_variance: float, is_unbiased: bool) -> np.ndarray:
+def compute_ideal_rates(
+    variances: np.ndarray, noise_variance: float, is_unbiased: bool, min_rate: float = 0.0
+) -> np.ndarray:
     """Return the bits a value of an ideal quantizer, for equally large blocks.
 
     Noise `d` on variance `v` costs `log2(v / d) / 2`, or `log2(1 + v / d) / 2` if it must have mean zero
     for every input. Minimizing the total gives `d = min(v, w)` (reverse water-filling) in the first case and
-    `d * (d + v) = w * v` in the second, for one water level `w`.
+    `d * (d + v) = w * v` in the second, for one water level `w`. The level is then lowered, to at least
+    `noise_variance / 256`, until the mean rate reaches `min_rate`.
     """
     ratios = np.maximum(variances / noise_variance, 1e-30)
-    if not is_unbiased and ratios.mean() <= 1:
+    if not (is_unbiased or min_rate) and ratios.mean() <= 1:
         return np.zeros(len(ratios))
     low, high = _LOG_WATER_LEVEL_RANGE
     for _ in range(_BISECTION_COUNT):
@@ -26,5 +29,6 @@ def compute_ideal_rates(variances: np.ndarray, noise_variance: float, is_unbiase
             noise = 2 * water_level / (1 + np.sqrt(1 + 4 * water_level / ratios))
         else:
             noise = np.minimum(ratios, water_level)
-        low, high = (low, middle) if noise.mean() > 1 else (middle, high)
-    return np.log2(ratios / noise + is_unbiased) / 2
+        rates = np.log2(ratios / noise + is_unbiased) / 2
+        low, high = (low, middle) if noise.mean() > 1 or rates.mean() < min_rate else (middle, high)
+    return rates

@@ -13,14 +13,23 @@ from splittune.codec.calibrated.tensor_coder import TensorCoder, Unrepresentable
 
 
 def pack_expected_rows(
-    coder: TensorCoder, rows: torch.Tensor, noise_variance: float, random_generator: np.random.Generator
+    coder: TensorCoder,
+    rows: torch.Tensor,
+    noise_variance: float,
+    min_rate: float,
+    random_generator: np.random.Generator,
 ) -> bytes:
     """Return b"" if `rows` cannot be stored with that noise. They are then recomputed."""
     mean_row = rows[1:].mean(dim=0).numpy()
     coefficients = coder.basis.analyze(rows.numpy() - mean_row)
     try:
         payload = coder.encode_keyframe(
-            coefficients, noise_variance, random_generator, is_unbiased=True, rotates_rows=True
+            coefficients,
+            noise_variance,
+            random_generator,
+            is_unbiased=True,
+            rotates_rows=True,
+            min_rate=min_rate,
         )
     except UnrepresentableError:
         return b""

@@ -60,9 +60,13 @@ def encode_matrix(
     *,
     is_unbiased: bool,
     rotates_rows: bool,
+    min_rate: float = 0.0,
     backend: Backend = PLAIN_BACKEND,
 ) -> MatrixCode:
-    """Encode a float32 matrix whose entries are below `MAX_MAGNITUDE`. `matrix` is overwritten."""
+    """Encode a float32 matrix whose entries are below `MAX_MAGNITUDE`. `matrix` is overwritten.
+
+    The noise is lower than 1 where that would take fewer than `min_rate` bits a value.
+    """
     rotations = select_rotations(matrix, 1.0, backend) if rotates_rows else np.zeros((0, 3), np.int32)
     rotate_rows(matrix, rotations, False)
     row_classes, column_classes = _classify_variances(matrix)
@@ -71,7 +75,9 @@ def encode_matrix(
     blocks[-1] = 0
     sort_entries(matrix, row_classes, column_classes, blocks.ravel())
     variances = compute_row_energies(blocks, None) / block_size
-    rates = compute_ideal_rates(variances, matrix.size / blocks.size, is_unbiased)
+    rates = compute_ideal_rates(
+        variances, matrix.size / blocks.size, is_unbiased, min_rate * QUANTIZER_EFFICIENCY
+    )
     bit_counts = rates * block_size / QUANTIZER_EFFICIENCY
     if is_unbiased:
         bit_counts = np.where(variances > 0, np.maximum(bit_counts, MIN_BLOCK_BITS), 0)

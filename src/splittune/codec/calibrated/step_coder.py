@@ -1,6 +1,7 @@
 """One attempt of the `calibrated` codec: what each tensor sends on a first visit and on a later one."""
 
 import contextlib
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -10,6 +11,7 @@ from splittune.codec.calibrated.activation_encoder import ActivationEncoder
 from splittune.codec.calibrated.expected_rows import pack_expected_rows, subtract_expected_rows
 from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
+from splittune.codec.calibrated.row_weighting import RowWeighting, derive_row_weighting
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
 from splittune.codec.frames import pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import count_half_precision_bytes
@@ -22,6 +24,10 @@ _UNPREDICTED_HIDDEN_NOISE = 0.02
 """Replaces `final_hidden_noise` if the shard cannot cancel the error of the final hidden state."""
 _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the expected rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
+_MIN_HEAD_GRADIENT_RATE = 0.85
+"""Bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
+_MAX_UNSCALED_HIDDEN_SIZE = 1024
+"""Past it, noise energies follow the hidden size, as do the bytes that it takes to halve them."""
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
@@ -37,6 +43,7 @@ class CalibratedStepCoder(FramingCoder):
         self._settings = settings
         self._coders = {kind: TensorCoder(profile.bases[kind], context.layout) for kind in TensorKind}
         self._derived = context.reference.derived
+        self._width_factor = max(self.shape[1] / _MAX_UNSCALED_HIDDEN_SIZE, 1)
 
     @property
     def exchanges_head_tensors(self) -> bool:
@@ -63,7 +70,8 @@ class CalibratedStepCoder(FramingCoder):
             raise FrameError(f"the {kind.name} frame is a residual frame; expected a keyframe")
         earlier_payloads = [] if is_keyframe else self._parse_activation_chain()
         with np.errstate(all="ignore"):
-            return self._coders[kind].decode([*earlier_payloads, self._coders[kind].parse(payload)])
+            payloads = [*earlier_payloads, self._coders[kind].parse(payload)]
+            return self._coders[kind].decode(payloads, self._derive_row_weighting(kind))
 
     def resolve_head_gradient(
         self,
@@ -97,11 +105,11 @@ class CalibratedStepCoder(FramingCoder):
             [self._parse_first_visit(TensorKind.FINAL_HIDDEN)]
         )
         first_rows = compute_expected_rows(first_hidden)
-        relative_noise = _DERIVED_NOISE_FRACTION * self._settings.calibrated.head_gradient_noise
+        relative_noise = _DERIVED_NOISE_FRACTION * self._get_relative_noise(TensorKind.HEAD_GRADIENT)
         with np.errstate(all="ignore"):
             noise_variance = relative_noise**2 * coder.decoded_energy
             self._derived = pack_expected_rows(
-                coder, first_rows, noise_variance, self.context.random_generator
+                coder, first_rows, noise_variance, _MIN_HEAD_GRADIENT_RATE, self.context.random_generator
             )
         return gradient - first_rows + compute_expected_rows(final_hidden)
 
@@ -113,34 +121,44 @@ class CalibratedStepCoder(FramingCoder):
     def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor | float, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
-        targets = settings.calibrated
-        is_refined_later = self.context.epoch_index == 0 and self._epoch_count > 1
-        noise_nats = targets.first_epoch_noise_nats if is_refined_later else targets.activation_noise_nats
-        noise_variance = noise_nats / coder.basis.sensitivity
+        noise_nats = settings.calibrated.compute_activation_noise_nats(
+            self.context.epoch_index, self._epoch_count
+        )
+        noise_variance = self._width_factor * noise_nats / coder.basis.sensitivity
         if self.context.reference.version:
             reference = coder.sum_layers(self._parse_activation_chain())
             if residual := encoder.encode_residual(reference, noise_variance):
                 return *residual, False
         return *encoder.encode_keyframe(noise_variance), True
 
+    def _get_relative_noise(self, kind: TensorKind) -> float:
+        targets = self._settings.calibrated
+        if kind == TensorKind.FINAL_HIDDEN:
+            is_predicted = self._profile.predicts_head_gradient
+            return targets.final_hidden_noise if is_predicted else _UNPREDICTED_HIDDEN_NOISE
+        noise = (
+            targets.head_gradient_noise if kind == TensorKind.HEAD_GRADIENT else targets.cut_gradient_noise
+        )
+        return noise * math.sqrt(self._width_factor)
+
     def _encode_unbounded(self, kind: TensorKind, tensor: np.ndarray) -> Payload:
-        settings, is_predicted = self._settings.calibrated, self._profile.predicts_head_gradient
-        relative_noise = {
-            TensorKind.FINAL_HIDDEN: settings.final_hidden_noise
-            if is_predicted
-            else _UNPREDICTED_HIDDEN_NOISE,
-            TensorKind.HEAD_GRADIENT: settings.head_gradient_noise,
-            TensorKind.CUT_GRADIENT: settings.cut_gradient_noise,
-        }[kind]
         coefficients = self._coders[kind].basis.analyze(tensor)
+        if weighting := self._derive_row_weighting(kind):
+            weighting.transform_rows(coefficients)
         return self._coders[kind].encode_keyframe(
             coefficients,
-            relative_noise**2 * compute_mean_energy(coefficients),
+            self._get_relative_noise(kind) ** 2 * compute_mean_energy(coefficients),
             self.context.random_generator,
             is_unbiased=kind != TensorKind.FINAL_HIDDEN,
             # At the low rates of the other two tensors, no rotation saves its own bits.
             rotates_rows=kind == TensorKind.HEAD_GRADIENT,
+            min_rate=_MIN_HEAD_GRADIENT_RATE if kind == TensorKind.HEAD_GRADIENT else 0.0,
         )
+
+    def _derive_row_weighting(self, kind: TensorKind) -> RowWeighting | None:
+        if kind != TensorKind.CUT_GRADIENT:
+            return None
+        return derive_row_weighting(self._parse_first_visit(TensorKind.CUT_ACTIVATION))
 
     def _parse_activation_chain(self) -> list[Payload]:
         """Return the reference's payloads from its last keyframe on."""

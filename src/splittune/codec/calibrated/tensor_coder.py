@@ -16,6 +16,7 @@ from splittune.codec.calibrated.payload import (
     parse_payload,
 )
 from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_rows
+from splittune.codec.calibrated.row_weighting import RowWeighting
 from splittune.codec.error_bound import require_finite
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
 from splittune.model.batch import BatchLayout
@@ -44,8 +45,10 @@ class TensorCoder:
                 layer_sum.add(layer)
         return layer_sum
 
-    def decode(self, payloads: list[Payload]) -> torch.Tensor:
+    def decode(self, payloads: list[Payload], weighting: RowWeighting | None = None) -> torch.Tensor:
         coefficients = self.sum_layers(payloads).coefficients
+        if weighting:
+            weighting.restore_rows(coefficients)
         self.decoded_energy = compute_mean_energy(coefficients)
         tensor = self.apply_verbatim_rows(self.basis.synthesize(coefficients), payloads[-1])
         require_finite(tensor, "the decoded tensor")
@@ -94,6 +97,7 @@ class TensorCoder:
         *,
         is_unbiased: bool,
         rotates_rows: bool,
+        min_rate: float = 0.0,
     ) -> Payload:
         """Return one layer with the same noise target in all segments, and no error bound."""
         if not coefficients.any():
@@ -105,6 +109,7 @@ class TensorCoder:
             random_generator,
             is_unbiased=is_unbiased,
             rotates_rows=rotates_rows,
+            min_rate=min_rate,
             backend=self.basis.analysis.backend,
         )
         return Payload([Layer(is_covered, levels, code)])
