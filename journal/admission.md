@@ -1,7 +1,8 @@
 # Admission and the keyframe budget
 
-All figures come from discrete-event simulations of the real classes, not from a cluster:
-`python -m experiments.admission_policies`. Each is the worst of 3 seeds.
+Unless a section names machines, figures come from discrete-event simulations of the real classes:
+`python -m experiments.admission_policies`. Each is the worst of 3 seeds. The first design, in "Retry hints" and "Waits that
+follow the step duration", is at commit a96909d with its experiment. "Queue positions" replaced it.
 
 ## Problem
 At 10 times capacity, with every phone starting in one second, a shard must stay busy, hold no unbounded queue and
@@ -11,7 +12,7 @@ The workload has capacity for 32 steps and 320 phones of 20 steps each. A step s
 20% of phones on 3G. **Peak** is the same workload with an unbounded FIFO on the shard, which never leaves capacity idle.
 
 ## Retry hints
-Chosen: a FIFO bounded by its expected wait, part of it reserved for phones that waited out a hint, and a virtual queue
+First design: a FIFO bounded by its expected wait, part of it reserved for phones that waited out a hint, and a virtual queue
 that spaces refused steps at the completion rate. The virtual queue stores an amount of work and not a time, so a
 corrected rate applies to all later hints.
 
@@ -90,3 +91,83 @@ left room for about one waiting step, so a phone that had waited out its hint of
 is now one mean step duration, from 2 to 10 s. In the discrete-event simulation (6 slots, 10x load, 1.5 s of shard time
 a step, 3 seeds) p99 latency fell from 277-286 s to 160-187 s and the median rose from 67-70 s to 82-83 s, at equal
 goodput. It was not measured again on real machines.
+
+## Queue positions
+
+Three misses had one cause: the virtual queue did not know who was in it.
+
+- A phone that returned from its hint to a full FIFO went to the back again, so single phones waited several cycles.
+- A step got its turn only by being refused. The real phone also asked again as soon as its previous step ended, without
+  waiting for the hint, which the simulation did not model: 1.8 refusals a step on machines, against 1.06.
+- The phones of a lost shard queued like all others, after they had already waited there and for the detection.
+
+Chosen: each active phone has at most one position, which it keeps while it sleeps. The cap on active phones bounds the
+memory. A hint is 0.9 times the position's expected wait less 0.75 s, so an error in the rate changes how long a request
+waits on the shard and not the order. While other steps wait, a grant queues the phone's next step and carries its hint.
+
+A phone's first step on a shard has priority, in three of four admissions. The shard decides that by itself, so there is
+no flag to claim. A phone that leaves and returns gets it again, which the fourth admission bounds.
+
+Cells are whole-run goodput over peak / refusals per step / p99 latency in seconds. In the last column, 80 phones arrive
+at a shard that has 320; it is the time until the last of them completes a step.
+
+| Policy | Mixed | All 3G | Compute-bound | Capacity of 4 steps | Moved phones |
+| --- | --- | --- | --- | --- | --- |
+| Peak | 1 / 0 / 18 | 1 / 0 / 54 | 1 / 0 / 86 | 1 / 0 / 21 | |
+| First design | 0.98 / 1.06 / 28 | 1.00 / 1.14 / 91 | 1.00 / 1.17 / 140 | 1.00 / 1.30 / 39 | 35 s |
+| **Chosen** | 1.01 / 0.03 / 17 | 1.00 / 0.24 / 55 | 1.00 / 1.00 / 86 | 0.98 / 0.21 / 22 | 12 s |
+| No hint in the grant | 1.00 / 0.96 / 18 | 1.00 / 1.09 / 54 | 1.00 / 1.75 / 86 | 0.99 / 0.97 / 21 | 11 s |
+| No priority | 1.01 / 0.04 / 17 | 1.00 / 0.24 / 55 | 1.00 / 1.00 / 86 | 0.97 / 0.21 / 21 | 26 s |
+| Hints of the whole expected wait | 0.94 / 0.15 / 21 | 0.98 / 0.29 / 60 | 1.00 / 0.34 / 92 | 0.98 / 0.19 / 23 | 11 s |
+
+- A position taken at the grant gives slow and fast phones the same step rate. Where slots are the limit, 3G phones then
+  hold them earlier: goodput over the first 90% of the mixed run's steps is 0.85 of the peak's, and the tail is shorter.
+- A slow shard still refuses each phone several times after a simultaneous start, while the longest hint grows from 8 s.
+- Not chosen: letting every request wait on the shard. A waiting phone sends a probe every 2 s, so the bytes would only
+  move from refusals to probes.
+
+On 10 virtual machines, with the load-test model, 240 phones on mixed links and 4 one-core shards. One run of each, with
+the same faults; the second also has the shorter lease ([store-failover.md](store-failover.md)) and the rate limit below.
+
+| | First design | Chosen |
+| --- | --- | --- |
+| Refusals for overload, per step | 1.80 | 0.05 |
+| Steps a second, in the 10 s before each fault | 59, 46, 38 | 51, 46, 44 |
+| p99 latency, in the same windows | 15, 17, 53 s | 10, 9, 8 s |
+| A shard partitioned: median and last phone | 12.1, 23.6 s | 9.8, 14.9 s |
+| The primary partitioned | 31.2, 61.4 s | 22.8, 30.9 s |
+| Power loss on a second shard | 9.1, 45.9 s, and one phone not within the record | 5.0, 9.5 s |
+
+What remains under overload is not admission. A phone that sleeps on a hint notices a silent shard only 5 s after it wakes.
+After a store outage every phone needs a step, so no order can serve the last one before a whole cycle has passed.
+
+The run near peak load in docs/guarantees.md had 200 phones, but the histories of 150 were lost before they were analysed.
+Its slowest 3G phone took 9.95 s, which left no margin. Two changes followed, each measured with `benchmarks/recovery.py`
+or calculated:
+
+| Change | Effect on a 3G phone |
+| --- | --- |
+| The shard that a rerouted phone asks keeps it, unless its load is 25% above another's | One handshake less: 0.6 s, calculated |
+| A probe on an open connection times out after 3 s, like a handshake, instead of 4 s | Paused shard: from 10.1, 10.0, 10.6 s to 9.1, 8.5, 8.8 s |
+
+Left as it is: a shard that returns after its phones have moved gets only new and rerouted phones. Moving the others
+back would cost their references.
+
+## Memory under overload
+
+With distilgpt2 and 40 phones on one worker, the shard's resident memory had risen by 16% after the first quarter. It is
+not a leak. Whenever no forward pass was held, glibc's `mallinfo2` showed 587 to 656 MiB in use, with no trend over 7 minutes,
+while 2,320 to 2,550 MiB were resident. The rest is free heap, left over from the largest number of passes held at once.
+
+That number came from an oscillation. The limit of three steps per worker counted only steps whose upload had arrived,
+so whenever the workers' queue was short, the shard admitted three more every 50 ms until the first upload came. The steps in
+flight went from 25 to 3 and back to 21. A leaky bucket now limits admission to 1.25 times the workers' peak rate.
+
+| First 4 minutes, on one 3-core virtual machine each | Most passes held | Most resident MiB |
+| --- | --- | --- |
+| First design | 19 | 2,643 |
+| **Queue positions and the leaky bucket** | 5 | 1,878 |
+| The same, with `malloc_trim` every 30 s | 6 | 1,968 |
+
+Queue positions alone held 17 passes and 2,550 MiB, on another machine. Trimming lowered the mean but not the peak, and
+was not kept. The peak rate is that of the fastest recent job, because a mean would throttle a shard after slow first jobs.

@@ -4,7 +4,7 @@ Goal: lose no confirmed commit, serve all phones again within 30 s of losing the
 return with any disk. Measured with PostgreSQL 15.18, Patroni 4.1.6 and etcd 3.4.23 on a 32-core AMD EPYC
 (Zen 5), 128 GiB, shared with other work. "Outage" is the longest gap between confirmed commits.
 
-## The outage cannot be tuned below the lease
+## Stock Patroni: a lease of 20 s
 
 Patroni's `config.py` raises any `ttl` below 20 to 20. The rest of an outage, from the logs of a pause:
 
@@ -15,15 +15,42 @@ Patroni's `config.py` raises any `ttl` below 20 to 20. The rest of an outage, fr
 | Fence (below) | 0.3 s |
 | Promotion | 0.1 s |
 
-Chosen: `ttl` 20, `loop_wait` 1, `retry_timeout` 9, an etcd election timeout of 500 ms, and each Patroni talking
+First version: `ttl` 20, `loop_wait` 1, `retry_timeout` 9, an etcd election timeout of 500 ms, and each Patroni talking
 only to its local etcd server. These were set together, so their separate gains are not measured.
 Outages: kill 21.9, 20.6, 21.0 s and pause 24.2, 24.1, 22.3 s with `pg_rewind`; 22.4, 21.2, 20.6 s and 24.5, 24.4,
 22.2 s without it. That is no better than the 18.5 s of an earlier measurement with a 20 s lease. On virtual
 machines a destroyed primary cost 26.4 s, so clients have about 3 s left for their own retry.
 
-Not built: revoking the lease from outside after a few seconds of silence. It should give an outage under 10 s
-(an estimate), and the fence should make it safe, but Patroni does not document it. Moving etcd's leadership off
-the primary's machine would save about 1.5 s in the worst case (also an estimate).
+## A lease of 11 s
+
+With that lease, 3G phones missed the 30 s target. I had taken Patroni's minimum as fixed, but it is one constant in its
+configuration check, and no confirmed commit depends on the lease: a paused primary outlives any lease, which is why
+the fence exists. The launcher now lowers the minimum. Chosen: `ttl` 11 and `retry_timeout` 5, which keeps Patroni's rule
+`loop_wait + 2 * retry_timeout <= ttl`, and tolerates a stall as long as the ledger's own transaction timeout.
+
+| Outage, alternating runs on 3 shared cores | 20 s lease | 11 s lease |
+| --- | --- | --- |
+| Primary killed | 22.5, 22.6, 22.0 s | 14.3, 13.4, 13.2 s |
+| Primary paused | 22.2, 23.0, 24.2 s | 15.9, 15.8, 13.6 s |
+| All killed | 11.6, 16.7, 8.9 s | 24.6, 9.8, 8.8 s |
+| Primary partitioned, on virtual machines, between phones' receipts | 25.4 s | 15.7 s |
+
+No run lost a commit. The 24.6 s and the 16.7 s coincided with other work on the same cores.
+
+- The price: a primary that cannot reach etcd demotes itself after 5 s instead of 9 s.
+- `wal_receiver_timeout` went from 15 to 7 s, to stay below the lease. The test of the fence (below) needs that order.
+  With the fence disabled it still loses commits, and with it none.
+- The 15.2 s until one promotion on virtual machines were 12.3 s of lease, 2.0 s for the request to the old primary,
+  and 0.9 s of fence and promotion.
+
+Clients add up to 2.3 s: libpq spends 2 s on a silent host in each round of connection attempts. Shards therefore
+reconnect at different times. A shard that had been back for 1.5 s took the others for lost, and moved 15 of 240 phones
+away from their references. It now waits 3 s after an outage, and moved none in three failovers.
+
+Not built:
+- Connecting to all members at once, and retrying each by itself. It would save about 1 s on average, but multiply the
+  password handshakes that the standbys must serve during their election.
+- Revoking the lease from outside, and moving etcd's leadership off the primary's machine (about 1.5 s, an estimate).
 
 ## Strict quorum mode alone loses confirmed commits
 
@@ -52,7 +79,7 @@ lease lapses or is revoked. This lost confirmed commits once in the fault suite 
 `test_deposed_primary_that_resumes_while_the_leader_key_is_free_does_not_take_it` deletes the key at that moment. Stock
 Patroni lost confirmed commits in two runs of two. `replication/patroni_launcher.py` removes the creation from the
 renewal, and keeps a running primary out of elections; it lost none in two runs. The price is that a healthy primary
-whose key vanishes demotes itself, and that the launcher replaces two of Patroni's methods, so its version is pinned.
+whose key vanishes demotes itself, and that the launcher replaces some of Patroni's methods, so its version is pinned.
 
 Not chosen: a check of the time since the last renewal, because a pause can fall between the check and the write; and
 refusing to clone an older timeline, which keeps the data but leaves the store down with the old primary as leader.

@@ -29,9 +29,10 @@ groups:
         expr: >-
           sum(rate(splittune_shard_refusals_total{code=~"overloaded|keyframe_budget"}[5m]))
           > sum(rate(splittune_shard_acknowledged_steps_total[5m]))
+          or avg(avg_over_time(splittune_shard_waiting_steps[5m])) > 1
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Shards refuse more steps than they acknowledge."}
+        annotations: {summary: "Steps queue for admission, or shards refuse more than they acknowledge."}
       - alert: SplittuneSlowSteps
         expr: histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[5m]))) > 60
         for: 15m
