@@ -26,6 +26,8 @@ from tests.tiny_models import create_random_samples
 
 ACTIVATION, HIDDEN, HEAD_GRADIENT, CUT_GRADIENT = TensorKind
 BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))
+FLOAT32_TOLERANCE = 1e-5
+"""The encoder multiplies fewer rows at once than the decoder, which may change the rounding."""
 BFLOAT16_BACKEND = select_backend(ComputeSettings(precision="bfloat16"))
 
 
@@ -63,8 +65,10 @@ class Visits:
         decoded = [decoder.decode(kind, frame) for kind, frame in zip(kinds, frames, strict=True)]
         assert max(map(len, frames)) <= get_max_frame_bytes(*tensor.shape)
         max_error = compute_sample_errors(decoded[0], tensor, self.layout).max()
-        assert max_error <= encoder.max_activation_error <= self.settings.error_bound
-        assert max_error == encoder.max_activation_error or not read_frame_header(frames[0]).is_keyframe
+        assert max(max_error, encoder.max_activation_error) <= self.settings.error_bound
+        assert max_error <= encoder.max_activation_error + FLOAT32_TOLERANCE
+        if read_frame_header(frames[0]).is_keyframe:
+            assert encoder.max_activation_error <= max_error + FLOAT32_TOLERANCE
         assert encoder.build_link() == decoder.build_link()
         self.reference = extend_reference(self.reference, *encoder.build_link())
         return frames[0]
@@ -169,8 +173,8 @@ def test_residual_is_measured_only_near_the_bound(profile, activation, noise_nat
     )
     decoded = visits.open_step().decode(ACTIVATION, encoder.encode(ACTIVATION, tensor))
     error = compute_sample_errors(decoded, tensor, BATCH.layout).max()
-    assert error <= encoder.max_activation_error < 1.5 * error
-    assert (error == encoder.max_activation_error) == is_measured
+    assert error - FLOAT32_TOLERANCE <= encoder.max_activation_error < 1.5 * error
+    assert (encoder.max_activation_error <= error + FLOAT32_TOLERANCE) == is_measured
 
 
 def test_later_visits_cost_what_changed(profile, activation):

@@ -57,18 +57,16 @@ class ActivationEncoder:
         min_errors = _MIN_RELATIVE_ERROR**2 * largest_energy * coder.segment_row_counts
         self._is_coded = self._allowed_errors > min_errors
 
-    def encode_keyframe(self, noise_variance: float) -> tuple[Payload, torch.Tensor]:
-        """Return the payload and the tensor that it decodes to."""
+    def encode_keyframe(self, noise_variance: float) -> tuple[Payload, float]:
+        """Return the payload and the largest relative error of a sample."""
         self._sum, self._layers = self._coder.sum_layers([]), []
         self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
-        return self._enforce_bound()
+        return self._enforce_bound(np.full(len(self._energies), np.inf))
 
-    def encode_residual(
-        self, reference: LayerSum, noise_variance: float
-    ) -> tuple[Payload, torch.Tensor | float] | None:
+    def encode_residual(self, reference: LayerSum, noise_variance: float) -> tuple[Payload, float] | None:
         """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer.
 
-        If the coefficients prove that every sample is within the bound, the proven error replaces the tensor.
+        A sample whose coefficients prove that it is within the bound counts with its proven error.
         """
         self._sum, self._layers = reference, []
         noise_variances = self._limit_noise(noise_variance)
@@ -80,12 +78,7 @@ class ActivationEncoder:
                 if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * self._target_energies[1:].sum():
                     return None
                 self._add_dense_layer(noise_variances, self._is_coded)
-        max_errors = self._compute_max_errors()
-        if self._is_coded.all() and (max_errors < self._allowed_errors).all():
-            return Payload(self._layers), float(
-                np.sqrt(max_errors[1:] / self._energies[1:]).max() / BOUND_MARGIN
-            )
-        return self._enforce_bound()
+        return self._enforce_bound(self._compute_max_errors())
 
     def _compute_max_errors(self) -> np.ndarray:
         """Return an upper bound on each sample's squared error, without a product with the basis."""
@@ -153,15 +146,35 @@ class ActivationEncoder:
                 Layer(self._is_coded, levels, quantize_factors(residual, svd, rank), is_rotated)
             )
 
-    def _enforce_bound(self) -> tuple[Payload, torch.Tensor]:
-        fraction = 1.0
+    def _measure_errors(self, is_selected: np.ndarray) -> np.ndarray:
+        """Decode the selected samples, and return their squared errors."""
+        basis, rows = self._coder.basis, np.repeat(is_selected, self._coder.segment_row_counts)
+        decoded = basis.synthesis.multiply_rows(self._sum.coefficients[rows])
+        decoded += basis.means[1]
+        return self._sum_errors(decoded, is_selected)
+
+    def _sum_errors(self, decoded: np.ndarray, is_selected: np.ndarray) -> np.ndarray:
+        rows = np.repeat(is_selected, self._coder.segment_row_counts)
+        row_errors = np.zeros(len(rows))
+        row_errors[rows] = compute_row_energies(decoded, self._tensor[rows])
+        return self._sum_segments(row_errors)[is_selected]
+
+    def _build_result(self, errors: np.ndarray, is_verbatim: np.ndarray) -> tuple[Payload, float]:
+        payload = self._coder.build_payload(self._layers, self._tensor, is_verbatim)
+        if is_verbatim.any():
+            errors[is_verbatim] = self._sum_errors(self._coder.decode_verbatim_rows(payload), is_verbatim)
+        return payload, float(np.sqrt(np.where(errors == 0, 0, errors / self._energies)[1:].max()))
+
+    def _enforce_bound(self, errors: np.ndarray) -> tuple[Payload, float]:
+        """`errors` holds upper bounds on the squared errors. Those above the allowed error are measured."""
+        fraction, errors[0] = 1.0, 0
+        is_violated = self._is_coded & ~(errors <= self._allowed_errors)
         while True:
-            decoded = self._coder.basis.synthesize(self._sum.coefficients)
-            errors = self._sum_segments(compute_row_energies(decoded, self._tensor))
-            is_violated = self._is_coded & ~(errors <= self._allowed_errors)
+            if is_violated.any():
+                errors[is_violated] = self._measure_errors(is_violated)
+                is_violated = is_violated & ~(errors <= self._allowed_errors)
             if not is_violated.any() or len(self._layers) == MAX_LAYER_COUNT:
-                payload = self._coder.build_payload(self._layers, self._tensor, is_violated | ~self._is_coded)
-                return payload, self._coder.apply_verbatim_rows(decoded, payload)
+                return self._build_result(errors, is_violated | ~self._is_coded)
             # Each further layer aims lower, so that the loop ends before the layers run out.
             fraction *= _CORRECTION_FRACTION
             reductions = fraction * self._allowed_errors / errors

@@ -53,6 +53,7 @@ class CalibratedStepCoder(FramingCoder):
         self, kind: TensorKind, tensor: torch.Tensor
     ) -> tuple[bytes, torch.Tensor | float | None, bool]:
         coder, tensor = self._coders[kind], tensor.contiguous()
+        decoded: torch.Tensor | float | None
         stream, decoded, is_keyframe = None, None, True
         with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
             if kind == TensorKind.CUT_ACTIVATION:
@@ -118,7 +119,7 @@ class CalibratedStepCoder(FramingCoder):
         kinds = _LINKED_KINDS if holds_head_tensors else _LINKED_KINDS[:1]
         return pack_link([self.frames[kind] for kind in kinds]), self._derived
 
-    def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, torch.Tensor | float, bool]:
+    def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, float, bool]:
         coder, settings = self._coders[TensorKind.CUT_ACTIVATION], self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
         noise_nats = settings.calibrated.compute_activation_noise_nats(

@@ -54,10 +54,13 @@ class TensorCoder:
         require_finite(tensor, "the decoded tensor")
         return tensor
 
+    def decode_verbatim_rows(self, payload: Payload) -> np.ndarray:
+        row_count = int(self.segment_row_counts[payload.is_verbatim].sum())
+        return decode_half_precision(payload.verbatim_rows, row_count, self.shape[1]).numpy()
+
     def apply_verbatim_rows(self, rows: np.ndarray, payload: Payload) -> torch.Tensor:
         if payload.is_verbatim is not None:
-            mask = np.repeat(payload.is_verbatim, self.segment_row_counts)
-            rows[mask] = decode_half_precision(payload.verbatim_rows, mask.sum(), self.shape[1]).numpy()
+            rows[np.repeat(payload.is_verbatim, self.segment_row_counts)] = self.decode_verbatim_rows(payload)
         return torch.from_numpy(rows)
 
     def build_payload(self, layers: list[Layer], tensor: np.ndarray, is_verbatim: np.ndarray) -> Payload:
