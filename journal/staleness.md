@@ -1,5 +1,7 @@
 # Stale gradients, round size and the learning rate
 
+These measurements used Adam. [optimizer.md](optimizer.md) covers its replacement, and the present learning rates.
+
 ## The wrong guess
 
 The first defaults allowed 8 rounds in flight, on the assumption that Adam on LoRA tolerates a delay of a few steps.
@@ -31,7 +33,7 @@ With a stable learning rate, F tokens in flight cost about as much as synchronou
 the number of serial feedback loops, planned tokens divided by F.
 
 The rest uses shuffled batches, first beta 0.7, 10% warm-up and clipping at 0.5, each at its best tried rate.
-The variants are in the history.
+The variants are in `experiments/stale_gradient_optimizers.py` of commit e0b333e.
 
 | Optimizer | Synchronous | 4,096 | 8,192 | 16,384 |
 | --- | --- | --- | --- | --- |
@@ -56,7 +58,7 @@ noise, so every codec setting would need to be measured again.
   million-token run needs 3%, and was given up: `simulate` gives each step several threads instead.
 - **A round is half of that**, so gradients are 1.5 to 1.7 rounds stale in real runs. Rounds of a quarter at 2e-3 gave
   37.37 against 37.23, and a rate of 5e-3 gave 37.30 (real runs, 200 phones, 966,000 tokens).
-- **The limit misses the 1% goal against centralized training** (docs/accuracy.md has the runs). The emulation had
+- **The limit misses the 1% goal against centralized training** with Adam. The emulation had
   suggested 1% at this limit; against tuned PEFT on shuffled samples it is 3.5 to 4.3%. A quarter of the limit
   reaches 1.02%, takes 65% longer on 8 cores, and at 20 million messages leaves a step in flight on only 2,000 of
   5,000 phones. The default keeps the concurrency, and the miss is documented.
@@ -103,7 +105,7 @@ The constraint does not help distilgpt2, where it covers blocks 0 and 1: 38.77 a
 flight, and 40.12 at 8,192, with the spikes still there. It therefore applies to the Llama family only. It was not
 tried on pythia-1b, whose gradient norms also spike, or on any other Llama model.
 
-## What is still missed
+## What Adam missed
 
 With 512 active phones the defaults end 2.9% above synchronous training with the same round size (36.25 against
 35.24), so staleness itself costs more than the 1% that the short emulations showed. Whitening with half the exponent

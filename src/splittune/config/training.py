@@ -58,7 +58,7 @@ class TrainingSettings:
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
 
     def fit_to_model(self, family: str, hidden_size: int, block_count: int) -> "TrainingSettings":
-        """Return these settings with a learning rate, as the optimizer requires (journal/staleness.md)."""
+        """Return these settings with a learning rate, as the optimizer requires (journal/optimizer.md)."""
         if self.learning_rate is not None:
             return self
         model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)

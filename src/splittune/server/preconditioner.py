@@ -1,7 +1,7 @@
 """Whitening and orthogonalization of one adapter matrix's gradient. Matrices are float32 [rank, width].
 
 A few axes of a block's input and output have hundreds of times the curvature of the rest. Steps along them
-oscillate when gradients are stale, which would limit the learning rate of all axes (journal/staleness.md).
+oscillate when gradients are stale, which would limit the learning rate of all axes (journal/optimizer.md).
 """
 
 import math

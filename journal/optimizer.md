@@ -1,0 +1,111 @@
+# The optimizer: whitened, orthogonalized momentum
+
+## The problem
+
+With Adam, real runs at default settings ended 3.5 to 4.3% above tuned centralized training. Adam's steps along a few
+axes of high curvature oscillate when gradients are stale, so its rate had to stay low ([staleness.md](staleness.md)).
+In distilgpt2, the leading axis of a block's input, and of its output's gradient, has 110 to 440 times the mean variance.
+
+## How the options were compared
+
+By emulation with exact staleness and paced phones, in a scratch variant of `benchmarks/accuracy_emulation.py`. Each
+figure is one seed, and seeds differ by about 0.1 to 0.2. The short cases restrict the head to the tokens that occur in
+the data, so their perplexities compare only within a case. Rates are the RMS of a round's change, except Adam's.
+
+| Case | Model | Tokens x epochs | In flight |
+| --- | --- | --- | --- |
+| Repeated | distilgpt2 | 80,000 x 3 | 5,120 (twice the default share) |
+| One epoch | distilgpt2 | 240,000 x 1 | 5,120 |
+| Pythia | pythia-70m | 80,000 x 3 | 5,120 |
+| Full | distilgpt2, whole head; centralized PEFT reaches 35.69 | 322,000 x 3 | 9,662 (the default) |
+
+## Options
+
+Each at its best tried rate, without weight decay. `experiments/stale_gradient_optimizers.py` has Adam, Muon, and the
+diagonal and static variants; commit e0b333e has whitened Adam.
+
+| Optimizer | Repeated | One epoch | Pythia | Full |
+| --- | --- | --- | --- | --- |
+| Synchronous Adam, rounds of 1,024 tokens | 32.81 | 33.80 | 38.51 | |
+| Adam | 34.07 | | 41.91 | 37.23 (real run) |
+| Adam, whitened along 16 tracked axes with half the exponent | 33.02 | | | |
+| Adam, whitened statically along 64 axes from generated text | 33.57 | | | |
+| Shampoo on the rank side, columns scaled by their RMS | 33.69 | | | |
+| Muon (orthogonalized momentum) | 33.39 | | | |
+| Muon, columns scaled by their RMS | 33.08 | 34.68 | 39.52 | 35.99 |
+| Muon, whitened statically | 33.05 | 34.23 | 38.49 | |
+| The same, half before and half after Muon | 33.13 | 34.50 | 38.45 | |
+| The same, fully before and after (a natural gradient) | 33.98 | 35.53 | 39.81 | |
+| Muon, the gradient's 24 tracked axes scaled down to the 24th | | 34.44 | | |
+| Muon, 24 tracked axes of the orthogonalized deviations, scaled halfway to the rest | | 34.05 | 38.70 | |
+| The same with 16 axes | | 34.14 | | |
+| The same with 24 axes, scaled fully to the rest (**chosen**) | | 33.91 | 38.34 | 35.93 (real run) |
+
+Tracked axes beat static ones, and need no text, no work in `init` and no file. They double the optimizer's state, to
+four times the adapter. A step takes 41 ms for pythia-1b, 36 ms for SmolLM2-135M and 7 ms for distilgpt2 on one core.
+
+Changes to the chosen one that gained nothing (one epoch, against 33.91):
+
+| Change | Perplexity |
+| --- | --- |
+| Nesterov momentum 0.75 | 33.93 |
+| Constant rate for the first half | 33.92 |
+| 1.5 times the rate | 34.06 |
+| A at half, or twice, the rate of B | 33.94, 34.15 |
+| Whitening exponent 1.3 | 34.23 |
+| Whitening again after Muon, exponent 0.25 | 34.22 |
+| The phone's blocks at half the rate | 34.13 |
+
+The last row moves the cut activation 25% less, which would save traffic, but costs 0.6%. On earlier variants, an initial
+A of four times the scale lost 0.8 to 1.2%, and preconditioning B by `A C Aᵀ` lost 1.1%. Averaging the final weights
+changed the full case by 0.03 at most.
+
+White noise of three times the energy on the phone's gradient costs 1.0%.
+
+## The wrong guess: that a faster optimizer is better everywhere
+
+The first version was tuned on the cases above. On little data with 5 epochs it memorized the samples: 39.05 against
+Adam's 33.21 (distilgpt2, packed, 38,000 tokens), and 26.49 against 18.54 on pythia-1b. Whitening speeds up the axes of
+low variance, which are those that single samples determine. The "repeated" case had hinted at it: no variant got
+below 33.0.
+
+distilgpt2, packed, 5 epochs, restricted head. Decay is the exponent per epoch at the peak rate.
+
+| Tokens | Adam | Rate / decay: perplexity |
+| --- | --- | --- |
+| 38,000 | 25.48 | 4e-3 / 1.0: 26.33; 4e-3 / 2.2: 25.56; 2.4e-3 / 1.1: 25.53; 1.4e-3 / 0.09: 25.67; 1.4e-3 / 0.35: 25.42; 1.4e-3 / 0.9: 25.72; 0.8e-3 / 0.2: 25.56 |
+| 10,000 | 25.70 | 4e-3 / 0.5: 26.52; 4e-3 / 1.2: 26.50; 3e-3 / 0.18: 26.40; 2.4e-3 / 0.6: 26.22; 1.4e-3 / 0.09: 26.53; 1.4e-3 / 0.35: 28.15 |
+
+Two rules followed:
+
+- **Weight decay of 0.6 an epoch.** One value suits 10,000 to 322,000 tokens. In the full case the emulation gives 35.63
+  with it, and 35.96 without it (with another momentum and schedule). It is capped for epochs under 33 rounds: with a cap
+  at 10 rounds the bundled example ended at 64.3 instead of 43.1.
+- **The rate falls with `sqrt(round tokens) / epochs`**, because a normalized step gives each sample a weight of
+  `epochs x rate / sqrt(round tokens)`. A floor keeps plans of few rounds moving.
+
+The final defaults against Adam's, with `accuracy_emulation.py --schedule shuffled`. All rows but the example were
+measured with the cap at 10 rounds.
+
+| Model and data | Adam | Now |
+| --- | --- | --- |
+| distilgpt2, packed, 38,000 x 5 | 33.21 | 32.94 |
+| SmolLM2-135M, packed, 39,000 x 3 | 25.70 | 25.62 |
+| pythia-70m, packed, 41,000 x 3 | 46.11 | 41.03 |
+| 1,500 x 3: distilgpt2, SmolLM2-135M, pythia-70m | 53.59, 57.22, 63.76 | 50.57, 55.21, 62.21 |
+| The bundled example, 3,400 x 10 | 61.13 | 43.06 |
+
+At 10,000 tokens x 5 epochs Adam remains better, by 2.7%.
+
+## The rate by model
+
+- pythia-1b, packed, 50,000 tokens x 1: 13.12, 12.83 and 13.42 at 0.64e-3, 1.1e-3 and 2e-3, with largest gradient norms
+  of 1.5, 2.3 and 8.3. The rule `4.5e-3 x (768 / width) x (6 / blocks)^(1/3)` gives 1.2e-3.
+- pythia-70m needs a lower rate than its size suggests, also with synchronous Adam (38.51 at 1.3e-3, 43.57 at 3e-3).
+  Three variants of Muon gave 40.0 to 64.8 at 3.2e-3 to 4e-3. GPT-NeoX is therefore capped at 1.6e-3.
+- SmolLM2-135M, 130,000 x 1, 3.2e-3: 25.22 with the BOS constraint, 24.97 without, and 25.07 for synchronous Adam. The
+  constraint stays: without it the gradient norm still spikes (3.0 against 0.5), and one seed cannot rule out a collapse.
+
+## Tokens in flight
+
+Twice the default share costs 1.5% in the full case (36.46 without weight decay), so the share stays at 1%.
