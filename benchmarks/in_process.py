@@ -179,11 +179,12 @@ def schedule_steps(phones: list[list[TokenBatch]], training: TrainingSettings, s
 
 
 def train_adapters(
-    pool: ProcessPoolExecutor, phones: list[list[TokenBatch]], training: TrainingSettings, seed: int
+    pool: ProcessPoolExecutor, phones: list[list[TokenBatch]], settings: RunSettings
 ) -> tuple[np.ndarray, dict[str, Any]]:
     """Return the final weights, and the traffic and time of the steps."""
     spec, adapters = _runner.shard.spec, _runner.codec.adapters
-    optimizer = create_optimizer(training, spec)
+    training, seed = settings.training, settings.seed
+    optimizer = create_optimizer(training, spec, settings.codec)
     phone_value_count = spec.phone_layout.value_count
     weights = optimizer.project(initialize_adapters(spec, seed).numpy())
     state = INITIAL_OPTIMIZER_STATE
@@ -275,7 +276,7 @@ def run_training(
         codec = codec_factory(spec, training)
     _runner = StepRunner(spec, codec)
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
-        weights, result = train_adapters(pool, phones, training, settings.seed)
+        weights, result = train_adapters(pool, phones, dataclasses.replace(settings, training=training))
         parts = [held_out[index::worker_count] for index in range(min(worker_count, len(held_out)))]
         held_out_token_count = sum(batch.layout.token_count for batch in held_out)
         for name, evaluated_weights in (("base_perplexity", None), ("perplexity", weights)):

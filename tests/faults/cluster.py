@@ -224,7 +224,7 @@ class FaultCluster(contextlib.ExitStack):
         recording.check_final_weights(
             self._recording_directory,
             self.ledger,
-            create_optimizer(self.settings.training, self.run.bundle.inspect_model()),
+            create_optimizer(self.settings.training, self.run.bundle.inspect_model(), self.settings.codec),
             self._initial_checkpoint,
             self.run.path.rglob(HISTORY_FILE_NAME),
         )

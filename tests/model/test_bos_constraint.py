@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 import torch
 
+from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
 from splittune.model import bos_constraint
@@ -27,7 +28,9 @@ def test_model_without_an_attention_sink_is_unconstrained(spec):
 
 def test_training_changes_every_row_of_a_constrained_block_except_bos(spec, monkeypatch):
     monkeypatch.setattr(bos_constraint, "MIN_SINK_NORM_RATIO", 0)
-    optimizer = create_optimizer(TrainingSettings(learning_rate=0.1, round_token_count=1), spec)
+    optimizer = create_optimizer(
+        TrainingSettings(learning_rate=0.1, round_token_count=1), spec, CodecSettings()
+    )
     initial = weights = optimizer.project(initialize_adapters(spec, 0).numpy())
     state = INITIAL_OPTIMIZER_STATE
     for gradient in np.random.default_rng(0).standard_normal((5, weights.size)):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from splittune.codec.interface import Codec
 from splittune.codec.uncompressed import UncompressedCodec
+from splittune.config.calibrated import ADAPTER_GRADIENT_NOISE_RATIO, compute_width_factor
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
 from splittune.config.training import TrainingSettings
@@ -43,7 +44,10 @@ def create_codec(
             spec.hidden_size,
             profile,
             training.epochs,
-            LatticeAdapterCodec(spec.phone_layout.shapes),
+            LatticeAdapterCodec(
+                spec.phone_layout.shapes,
+                ADAPTER_GRADIENT_NOISE_RATIO * compute_width_factor(spec.hidden_size),
+            ),
             PLAIN_BACKEND if spec.architecture.is_narrow else select_backend(compute or ComputeSettings()),
         )
     if settings.name == "svd":

@@ -33,7 +33,7 @@ _CHECKSUM_RANGE = 2**23
 
 class LatticeAdapterCodec:
     def __init__(
-        self, shapes: Sequence[tuple[int, int]], gradient_noise_ratio: float = 0.3, weight_error: float = 0.14
+        self, shapes: Sequence[tuple[int, int]], gradient_noise_ratio: float = 1.0, weight_error: float = 0.14
     ) -> None:
         """`gradient_noise_ratio` is a ratio of energies, and `weight_error` a ratio of Frobenius norms."""
         self._shapes = tuple(shapes)

@@ -4,12 +4,21 @@ from dataclasses import dataclass
 
 from splittune.config.validation import require_range
 
+ADAPTER_GRADIENT_NOISE_RATIO = 0.3
+"""Energy of the coding noise of the phone's adapter gradient, over that of the gradient."""
+_MAX_UNSCALED_HIDDEN_SIZE = 1024
+
+
+def compute_width_factor(hidden_size: int) -> float:
+    """Return the factor on noise energies. The bytes that it takes to halve them grow with `hidden_size`."""
+    return max(hidden_size / _MAX_UNSCALED_HIDDEN_SIZE, 1)
+
 
 @dataclass(frozen=True, kw_only=True)
 class CalibratedSettings:
     """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless.
 
-    Above a hidden size of 1,024, the noise energy of the cut activation and of both gradients grows in
+    Above a hidden size of 1,024, the noise energy of the cut activation and of all gradients grows in
     proportion to the hidden size.
     """
 

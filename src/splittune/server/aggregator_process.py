@@ -23,7 +23,8 @@ def run_aggregator(
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
 
-    optimizer = create_optimizer(run.bundle.manifest.settings.training, spec)
+    settings = run.bundle.manifest.settings
+    optimizer = create_optimizer(settings.training, spec, settings.codec)
     aggregator = Aggregator(run.open_ledger(), optimizer, quantize_phone_adapters)
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):

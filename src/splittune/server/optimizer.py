@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.config.codec import CodecSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.spec import ModelSpec
@@ -24,6 +25,7 @@ UNPLANNED_WARM_UP_ROUND_COUNT = 10
 MIN_LEARNING_RATE_FRACTION = 0.05
 MAX_UNDAMPED_STALENESS = 2.5
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
+MAX_PHONE_STEP_GAIN = 2.0
 
 Project = Callable[[np.ndarray], np.ndarray]
 """Projects a gradient or a change of the weights onto the subspace in which they may move."""
@@ -81,14 +83,20 @@ class Optimizer:
     """Momentum, whitened along each matrix's long side and then orthogonalized, as in Muon.
 
     The learning rate is the RMS of a matrix's change. `shapes` are those of the matrices in the flat weights.
+    `step_gains` multiplies the learning rate of each weight.
     """
 
     def __init__(
-        self, settings: TrainingSettings, shapes: Sequence[tuple[int, int]], project: Project = np.asarray
+        self,
+        settings: TrainingSettings,
+        shapes: Sequence[tuple[int, int]],
+        project: Project = np.asarray,
+        step_gains: np.ndarray | float = 1.0,
     ) -> None:
         self.settings = settings
         self.project = project
         self._shapes = shapes
+        self._step_gains = step_gains
         self._matrix_ends = np.cumsum([math.prod(shape) for shape in shapes])
         self._covariance_ends = np.cumsum([RowCovariance.count_values(max(shape)) for shape in shapes])
 
@@ -130,7 +138,7 @@ class Optimizer:
         learning_rate = compute_learning_rate(self.settings, applied_token_count, token_count, staleness)
         decayed = compute_weight_decay(self.settings, learning_rate) * weights
         return OptimizerStep(
-            weights=decayed - learning_rate * self.project(direction),
+            weights=decayed - learning_rate * self.project(self._step_gains * direction),
             state=OptimizerState(momentum=momentum, covariances=covariances),
             learning_rate=learning_rate,
             gradient_norm=compute_norm(mean_gradient),
@@ -142,6 +150,10 @@ class Optimizer:
         return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
 
 
-def create_optimizer(settings: TrainingSettings, spec: ModelSpec) -> Optimizer:
+def create_optimizer(settings: TrainingSettings, spec: ModelSpec, codec: CodecSettings) -> Optimizer:
+    """Coding noise takes its share of a normalized step, so the phone's adapters get a longer one."""
+    step_gains = np.ones(spec.full_layout.value_count, np.float32)
+    phone_gain = math.sqrt(codec.estimate_gradient_energy_ratio(spec.hidden_size))
+    step_gains[: spec.phone_layout.value_count] = min(phone_gain, MAX_PHONE_STEP_GAIN)
     fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count)
-    return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector)
+    return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector, step_gains)

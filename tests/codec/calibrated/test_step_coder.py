@@ -218,7 +218,7 @@ def test_noise_energy_follows_the_hidden_size_of_a_wide_model(profile, activatio
 
     expected_frames = encode_frames(2)
     assert encode_frames(1)[ACTIVATION] != expected_frames[ACTIVATION]
-    monkeypatch.setattr("splittune.codec.calibrated.step_coder._MAX_UNSCALED_HIDDEN_SIZE", 64 // 4)
+    monkeypatch.setattr("splittune.config.calibrated._MAX_UNSCALED_HIDDEN_SIZE", 64 // 4)
     assert encode_frames(1) == expected_frames
 
 

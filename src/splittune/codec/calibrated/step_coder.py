@@ -17,6 +17,7 @@ from splittune.codec.frames import pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import StepContext, TensorKind
 from splittune.codec.step_coder import FramingCoder
+from splittune.config.calibrated import compute_width_factor
 from splittune.config.codec import CodecSettings
 from splittune.errors import FrameError
 
@@ -26,8 +27,6 @@ _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the expected rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
 _MIN_HEAD_GRADIENT_RATE = 0.85
 """Bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
-_MAX_UNSCALED_HIDDEN_SIZE = 1024
-"""Past it, noise energies follow the hidden size, as do the bytes that it takes to halve them."""
 _LINKED_KINDS = (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN, TensorKind.HEAD_GRADIENT)
 
 
@@ -43,7 +42,7 @@ class CalibratedStepCoder(FramingCoder):
         self._settings = settings
         self._coders = {kind: TensorCoder(profile.bases[kind], context.layout) for kind in TensorKind}
         self._derived = context.reference.derived
-        self._width_factor = max(self.shape[1] / _MAX_UNSCALED_HIDDEN_SIZE, 1)
+        self._width_factor = compute_width_factor(self.shape[1])
 
     @property
     def exchanges_head_tensors(self) -> bool:
