@@ -30,7 +30,7 @@ class CalibratedSettings:
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""
     head_gradient_noise: float = 0.1
     """Relative weighted noise of the head gradient. One draw serves all visits of a batch."""
-    cut_gradient_noise: float = 1.0
+    cut_gradient_noise: float = 1.2
     """Relative weighted noise of the cut gradient. It is drawn afresh in every step."""
     calibration_file: str | None = None
     """Public UTF-8 text, one message a line. By default the base model generates the calibration text."""
