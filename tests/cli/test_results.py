@@ -16,6 +16,9 @@ from splittune.config.model import ModelSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
 from splittune.model.spec import inspect_model
+from splittune.server.aggregator_process import create_run_optimizer
+from splittune.server.run_directory import RunDirectory
+from splittune.store.records import INITIAL_OPTIMIZER_STATE
 from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
 from tests.tiny_models import create_tiny_model
 
@@ -117,6 +120,13 @@ def test_status(simulation, run_cli):
     assert status["token_count"] == simulation.summary.acknowledged_token_count
     assert status["retained_versions"][-1] == status["version_number"] == simulation.summary.round_count
     assert f"{status['token_count']:,} planned (100%)" in run_cli("status", simulation.path)
+
+
+def test_initial_adapter_does_not_decay(simulation):
+    run = RunDirectory(simulation.path)
+    optimizer, weights = create_run_optimizer(run, simulation.spec), simulation.initial_weights.numpy()
+    step = optimizer.apply_gradient(weights, INITIAL_OPTIMIZER_STATE, 0 * weights, 512, 0)
+    assert (step.weights == weights).all()
 
 
 def test_version_zero_is_the_initial_adapter(simulation, run_cli, tmp_path):

@@ -47,3 +47,12 @@ def test_default_learning_rate_is_lower_for_many_small_rounds_over_repeated_samp
 ):
     settings = TrainingSettings(planned_token_count=epoch_token_count * epochs, epochs=epochs)
     assert settings.fit_to_model("gpt2", 768, 6).learning_rate == pytest.approx(expected_rate)
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_decay"),
+    [({}, 0.6), ({"learning_rate": 4.5e-5}, 0.006), ({"learning_rate": 0.1}, 0.6), ({"weight_decay": 0}, 0)],
+)
+def test_default_weight_decay_falls_with_an_explicit_learning_rate(values, expected_decay):
+    settings = TrainingSettings(**values).fit_to_model("gpt2", 768, 6)
+    assert settings.weight_decay == pytest.approx(expected_decay)

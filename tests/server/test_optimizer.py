@@ -29,16 +29,16 @@ def test_first_round_moves_each_matrix_against_its_gradient_by_the_learning_rate
     assert not step.weights[800:].any()
 
 
-def test_weight_decay_follows_the_epochs_and_is_off_without_a_plan():
-    def apply_zero_gradient(settings):
-        return Optimizer(settings, [(2, 8)]).apply_gradient(
-            np.ones(16, np.float32), INITIAL_OPTIMIZER_STATE, np.zeros(16), ROUND_TOKEN_COUNT, 50_000
-        )
-
-    # The round is 3% of an epoch, at half of the peak learning rate.
-    expected = np.exp(-optimizer.WEIGHT_DECAY_PER_EPOCH * 0.03 / 2)
-    np.testing.assert_allclose(apply_zero_gradient(SETTINGS).weights, expected, rtol=1e-6)
-    assert np.all(apply_zero_gradient(dataclasses.replace(SETTINGS, planned_token_count=None)).weights == 1)
+@pytest.mark.parametrize(
+    ("planned_token_count", "applied_token_count", "expected_exponent"),
+    [(100_000, 50_000, 0.03 / 2), (1_000_000, 500_000, 0.003 / 2), (100_000, 900_000, 0), (None, 50_000, 0)],
+)
+def test_weight_decay_follows_the_planned_epochs(planned_token_count, applied_token_count, expected_exponent):
+    settings = dataclasses.replace(SETTINGS, planned_token_count=planned_token_count, weight_decay=1.0)
+    step = Optimizer(settings, [(2, 8)]).apply_gradient(
+        np.ones(16, np.float32), INITIAL_OPTIMIZER_STATE, np.zeros(16), ROUND_TOKEN_COUNT, applied_token_count
+    )
+    np.testing.assert_allclose(step.weights, np.exp(-expected_exponent), rtol=1e-6)
 
 
 def minimize_quadratic_with_stale_gradients():
@@ -61,7 +61,6 @@ def minimize_quadratic_with_stale_gradients():
 
 
 def test_whitening_lets_stale_gradients_minimize_an_ill_conditioned_loss(monkeypatch):
-    monkeypatch.setattr(optimizer, "WEIGHT_DECAY_PER_EPOCH", 0)
     loss_fraction = minimize_quadratic_with_stale_gradients()
     monkeypatch.setattr(optimizer.RowCovariance, "whiten_rows", lambda self, rows: rows)
     assert loss_fraction < 0.2 * min(1, minimize_quadratic_with_stale_gradients())

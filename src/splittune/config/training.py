@@ -21,6 +21,7 @@ FULL_RATE_ROUND_TOKEN_COUNT = 400
 """Times the square of `epochs`. Smaller rounds get a lower rate, or the adapters memorize the samples."""
 FULL_RATE_ROUND_COUNT = 35
 """Limits that reduction: a plan moves the adapters at least as far as this many rounds at the full rate."""
+DEFAULT_WEIGHT_DECAY = 0.6
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,6 +40,11 @@ class TrainingSettings:
     """
     learning_rate: float | None = None
     """Peak RMS change of the adapters in a full round. By default at most 0.0045, by model and plan."""
+    weight_decay: float | None = None
+    """A planned epoch at the peak learning rate multiplies the adapters by `exp(-weight_decay)`.
+
+    By default 0.6, in proportion less for a `learning_rate` below its default, and 0 with an initial adapter.
+    """
     round_token_count: int | None = None
     """Tokens that close a round. By default it follows the plan and the fleet."""
     round_timeout_seconds: float = 60.0
@@ -55,20 +61,24 @@ class TrainingSettings:
         require_range(self, "planned_token_count", "active_phone_limit", minimum=1)
         require_range(self, "round_token_count", "in_flight_token_count", minimum=1)
         require_range(self, "learning_rate", minimum=1e-9, maximum=1)
+        require_range(self, "weight_decay", minimum=0, maximum=100)
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
 
-    def fit_to_model(self, family: str, hidden_size: int, block_count: int) -> "TrainingSettings":
-        """Return these settings with a learning rate, as the optimizer requires (journal/optimizer.md)."""
-        if self.learning_rate is not None:
-            return self
+    def fit_to_model(
+        self, family: str, hidden_size: int, block_count: int, has_initial_adapter: bool = False
+    ) -> "TrainingSettings":
+        """Return these settings with a learning rate and a weight decay (journal/optimizer.md)."""
         model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
         max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
         plan_scale = max(
             math.sqrt(self.resolved_round_token_count / FULL_RATE_ROUND_TOKEN_COUNT) / self.epochs,
             FULL_RATE_ROUND_COUNT / self.planned_round_count,
         )
-        full_rate = min(model_scale * REFERENCE_LEARNING_RATE, max_rate)
-        return replace(self, learning_rate=full_rate * min(plan_scale, 1.0))
+        default_rate = min(model_scale * REFERENCE_LEARNING_RATE, max_rate) * min(plan_scale, 1.0)
+        rate = self.learning_rate or default_rate
+        default_decay = 0.0 if has_initial_adapter else DEFAULT_WEIGHT_DECAY * min(rate / default_rate, 1.0)
+        decay = default_decay if self.weight_decay is None else self.weight_decay
+        return replace(self, learning_rate=rate, weight_decay=decay)
 
     @property
     def planned_round_count(self) -> float:

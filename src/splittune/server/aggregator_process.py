@@ -6,10 +6,18 @@ import threading
 import numpy as np
 import torch
 
+from splittune.model.spec import ModelSpec
 from splittune.server.aggregator import Aggregator
 from splittune.server.monitoring import collect_process_metrics, serve_monitoring
-from splittune.server.optimizer import create_optimizer
+from splittune.server.optimizer import Optimizer, create_optimizer
 from splittune.server.run_directory import RunDirectory
+
+
+def create_run_optimizer(run: RunDirectory, spec: ModelSpec) -> Optimizer:
+    settings = run.bundle.manifest.settings
+    return create_optimizer(
+        settings.training, spec, settings.codec, run.server_configuration.has_initial_adapter
+    )
 
 
 def run_aggregator(
@@ -23,9 +31,7 @@ def run_aggregator(
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)
 
-    settings = run.bundle.manifest.settings
-    optimizer = create_optimizer(settings.training, spec, settings.codec)
-    aggregator = Aggregator(run.open_ledger(), optimizer, quantize_phone_adapters)
+    aggregator = Aggregator(run.open_ledger(), create_run_optimizer(run, spec), quantize_phone_adapters)
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda number, frame: stop.set())

@@ -132,6 +132,7 @@ def initialize_run(
         enrolment_secret_hash=hash_secret(bundle.enrolment_secret),
         admin_secret_hash=hash_secret(admin_secret),
         store=store,
+        has_initial_adapter=initial_adapter is not None,
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)

@@ -15,8 +15,6 @@ from splittune.store.records import OptimizerState
 
 MOMENTUM_DECAY = 0.6
 COVARIANCE_DECAY = 0.98
-WEIGHT_DECAY_PER_EPOCH = 0.6
-"""An epoch at the peak learning rate multiplies the weights by `exp(-WEIGHT_DECAY_PER_EPOCH)`."""
 MAX_DECAY_EPOCH_FRACTION = 0.03
 """A round counts as at most this part of an epoch, or a tiny data set would forget its earlier rounds."""
 WARM_UP_FRACTION = 0.05
@@ -72,11 +70,14 @@ def compute_learning_rate(
     return settings.learning_rate * warm_up * decay * damping * min(fullness, math.sqrt(fullness))
 
 
-def compute_weight_decay(settings: TrainingSettings, learning_rate: float) -> float:
-    """Return the factor by which a round with `learning_rate` multiplies the weights; 1 without a plan."""
+def compute_weight_decay(settings: TrainingSettings, applied_token_count: int, learning_rate: float) -> float:
+    """Return the factor by which a round with `learning_rate` multiplies the weights."""
     assert settings.learning_rate is not None
+    # Without a plan, or past it, the length of an epoch is unknown.
+    if not settings.weight_decay or applied_token_count >= (settings.planned_token_count or 0):
+        return 1.0
     epoch_fraction = min(settings.epochs / settings.planned_round_count, MAX_DECAY_EPOCH_FRACTION)
-    return math.exp(-WEIGHT_DECAY_PER_EPOCH * epoch_fraction * learning_rate / settings.learning_rate)
+    return math.exp(-settings.weight_decay * epoch_fraction * learning_rate / settings.learning_rate)
 
 
 class Optimizer:
@@ -136,7 +137,7 @@ class Optimizer:
             whitened = covariance.whiten_rows(momentum_rows)
             direction_rows[:] = compute_orthogonalizer(whitened) @ whitened
         learning_rate = compute_learning_rate(self.settings, applied_token_count, token_count, staleness)
-        decayed = compute_weight_decay(self.settings, learning_rate) * weights
+        decayed = compute_weight_decay(self.settings, applied_token_count, learning_rate) * weights
         return OptimizerStep(
             weights=decayed - learning_rate * self.project(self._step_gains * direction),
             state=OptimizerState(momentum=momentum, covariances=covariances),
@@ -150,10 +151,12 @@ class Optimizer:
         return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
 
 
-def create_optimizer(settings: TrainingSettings, spec: ModelSpec, codec: CodecSettings) -> Optimizer:
+def create_optimizer(
+    settings: TrainingSettings, spec: ModelSpec, codec: CodecSettings, has_initial_adapter: bool = False
+) -> Optimizer:
     """Coding noise takes its share of a normalized step, so the phone's adapters get a longer one."""
     step_gains = np.ones(spec.full_layout.value_count, np.float32)
     phone_gain = math.sqrt(codec.estimate_gradient_energy_ratio(spec.hidden_size))
     step_gains[: spec.phone_layout.value_count] = min(phone_gain, MAX_PHONE_STEP_GAIN)
-    fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count)
+    fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count, has_initial_adapter)
     return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector, step_gains)

@@ -22,6 +22,7 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     enrolment_secret_hash: str
     admin_secret_hash: str
     store: StoreSettings
+    has_initial_adapter: bool = False
 
 
 @dataclass(frozen=True)
