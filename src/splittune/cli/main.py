@@ -47,9 +47,8 @@ def build_parser() -> argparse.ArgumentParser:
 
 def main(argv: Sequence[str] | None = None) -> NoReturn:
     arguments = build_parser().parse_args(argv)
-    # An OpenMP thread spins across the gaps between a step's operations, but not while another process
-    # computes (journal/system-speed.md).
-    os.environ.setdefault("GOMP_SPINCOUNT", "50000")
+    # Processes share the cores, so an OpenMP thread that waits must soon sleep (journal/system-speed.md).
+    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("splittune").setLevel(logging.INFO)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -80,7 +80,7 @@ def flush_denormals() -> Iterator[None]:
 
 
 def set_thread_count(thread_count: int) -> None:
-    """Set the calling thread's count for good.
+    """Set the calling thread's count, so that no other thread's call changes it.
 
     At a thread's first use, PyTorch overwrites its count with the one that any thread set last.
     """

@@ -20,7 +20,7 @@ from splittune.simulation.population import Population
 
 SIMULATION_FORMAT_VERSION = 1
 MIN_COLUMNS_PER_THREAD = 48
-"""Of the hidden size. With more threads than that, a step is no faster (journal/system-speed.md)."""
+"""Of the hidden size. Further threads mostly wait for each other (journal/system-speed.md)."""
 MAX_COMPUTING_STEPS_PER_PHONE = 2
 """One on the phone, and one on its shard."""
 SHARD_CORE_HEADROOM = 1.5
