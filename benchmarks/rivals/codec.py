@@ -63,5 +63,6 @@ class RivalCodec:
 
 def create_rival_codec(rival: Rival, settings: object, spec: ModelSpec, *unused: object) -> RivalCodec:
     """After `rival`, the arguments are those of `factory.create_codec`."""
-    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, gradient_noise_ratio=1, weight_error=0.2)
+    # The optimizer compensates the gradient noise of `calibrated` only, so a rival gets little of it.
+    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, gradient_noise_ratio=0.05, weight_error=0.2)
     return RivalCodec(rival, spec.hidden_size, adapters)
