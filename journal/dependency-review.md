@@ -61,10 +61,48 @@ that writes to the file, such as the `sqlite3` shell, does not take the lock.
 ## Known, and left
 
 - `torch.set_num_threads` also sets the count of threads that start later (`lazy_init_num_threads` in
-  `ATen/Parallel.h`, and measured). A shard's other threads thus use `threads_per_step` too. That changes no result.
+  `ATen/Parallel.h`, and measured). `set_thread_count` now protects a shard's threads from that.
 - `MKL_NUM_THREADS` overrides the fleet's `OMP_NUM_THREADS=1`. I expected forked phones to deadlock, but a simulation
   with `MKL_NUM_THREADS=3` and two threads a step finished: phones compute on threads that start after the fork.
 - A backend in a replication wait does not notice that its client left. Without any standby, each read that times out
   holds a connection until one returns. From the source; not measured.
 - A shard has no limit on connections per address, and no deadline for a phone that stops reading a reply. The
   attempt's slot is freed, but the reply stays buffered until the connection closes.
+
+## Second review: CUDA, numba and the faster codec, pipeline and optimizer
+
+Another model read the CUDA path, the libraries that the first review had left out, and the changes to `src/` since
+`d3522ce`. Versions: numba 0.68.1, PyTorch 2.13.0 and 2.11.0. **Nothing here ran on a GPU**, because none was available.
+
+### Faults
+
+| Assumption | What is true | Fix |
+| --- | --- | --- |
+| numba recompiles a cached kernel when its code changes. | It checks only the file of the decorated function. In a two-file example, the caller kept returning the old value of an edited callee. `stages.py` calls `trellis.py`, so an updated checkout could run an old trellis. | `codec/kernels.py` puts a checksum of all files with kernels into the cache's names. |
+| One settings file can give a simulation's shards a GPU. | The fleet read the same file, and would fork after creating a CUDA context. `_lazy_init` in `torch/cuda/__init__.py` refuses that. From the source; not reproduced. | A fleet always uses the CPU (`tests/simulation/test_fleet.py`). |
+| Weight decay only limits memorization. | It also erased an initial adapter, which is how a halted run is recovered. By the product of the rounds' factors, `B @ A` kept 18% after 3 epochs and 6% after 5, and the same 18% at a learning rate of 1e-6. | `training.weight_decay` is 0 by default with an initial adapter. |
+
+### Checks that found nothing
+
+| Question | Method | Result |
+| --- | --- | --- |
+| Does any operation mix devices? | A tensor subclass on CPU storage reported the device `cuda`, and raised on a CPU operand, on `numpy()` and on oneDNN calls. It caught a planted fault. It says nothing about CUDA's kernels, streams or speed. | None in the three families' steps, calibration, the codec or evaluation |
+| Does the error bound hold when one side multiplies in bfloat16 and the other in float32? | distilgpt2 and SmolLM2-135M, one batch of 60 messages, five visits, bounds of 0.05, 0.1 and 0.2, both directions | At most 0.995 of the bound |
+| Do the vector kernels need AVX-512, or index out of range? | `NUMBA_CPU_NAME=generic NUMBA_BOUNDSCHECK=1 pytest tests/codec` with an empty cache. The check does not cover the vector loads and stores of `simd.py`. | 117 tests passed |
+| Can a degenerate gradient make the optimizer fail? Its round would then never commit. | 16,000 rounds of zero, denormal, rank-1, constant, single-entry and huge gradients, ranks 1 to 64, rounds of 2 to 2 million tokens | No exception, warning or non-finite value |
+| Did the tiled head and the exact GELU cost precision in bfloat16? | Error of the shard's adapter gradient against float32, on one batch | 0.54% to 0.57% on distilgpt2, 1.9% to 2.0% on SmolLM2-135M |
+| Does the oldest supported PyTorch work? | `benchmarks/gpu_shard.py --device cpu` with pythia-14m, on PyTorch 2.11.0 and Python 3.12 | It ran to its end |
+
+### Removed
+
+The ledger's second version column, `Codec.keeps_references`, the unused `zstandard` dependency, a second load of the
+model in the report, a second thread pool, and copies of `read_text_file` and of the `--json` option. The other
+repeated lines in `src/` are imports, signatures and tables of constants.
+
+### Known, and left
+
+- The kernels' checksum omits files that only define their constants (`levels.py`, `entropy_tables.py`). Those constants
+  are part of the frame format.
+- Calibration always runs on the CPU. `benchmarks/gpu_shard.py` patches it onto the device for its own use.
+- `time.thread_time` omits OpenMP's threads, so `phone_compute_seconds` and `model_cpu_seconds_total` are too low when
+  `threads_per_step` is above 1.
