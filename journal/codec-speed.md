@@ -4,7 +4,7 @@
 The codec took 26% of a phone's compute time on pythia-1b, against a target of 15%. `benchmarks/codec_speed.py` replays the five
 visits of one recorded batch of about 1,024 tokens. All times below are CPU milliseconds for those five visits, on one core of a
 Zen 5 virtual machine whose other cores were busy. The same code varied by up to 1.6 times from minute to minute, so versions ran
-alternately, three times each. The noise targets were those of `a96909d` throughout.
+alternately, three times each. The noise targets were those of `a96909d`, except under "Whole runs".
 
 ## Result
 Medians, with the range in brackets. The bytes of each tensor changed by at most 0.4%, and so did its error.
@@ -17,6 +17,18 @@ Medians, with the range in brackets. The bytes of each tensor changed by at most
 | load-test, single messages | 79 (77 to 80) | 72 (52 to 75) | 84 (81 to 87) | 66 (47 to 68) |
 
 The load-test model gains little. Its time is the interpreter's overhead on thousands of small calls, none above 4% of the profile.
+
+## Whole runs
+The codec's share of the phones' compute time in `simulate --pack --epochs 5`, with 2 or 3 phones, on one core. One run each.
+`summary.json` counts the adapter sync in neither time; it takes about 10 ms a step at 1B.
+
+| Model | Before | With the same noise targets | With those of `7d3096c` |
+| --- | --- | --- | --- |
+| pythia-1b | 22.8% | 10.8% and 11.0% | 13.2% |
+| distilgpt2 | not run | 17.5% | 18.8% |
+
+The newer targets make the bound bind in the first epochs at 1B. Each correcting layer then made the encoder synthesize the whole
+batch again. It now decodes only the samples whose error is unknown (`d9dab53`): 1,281 ms against 1,471, in one pair of runs.
 
 ## Each change
 On pythia-1b, in an earlier and slower series. Each row includes those above it.
@@ -51,7 +63,7 @@ float32, because PyTorch rounds a bfloat16 product's output, and the bound's res
 The calibration's sensitivity floor makes the axes nearly a scaled rotation: their spectral norm is 1.14 to 1.15 times their root
 mean square singular value. So the error of the coefficients bounds the true error closely, and a residual frame with an error
 below about 0.165 needs no synthesis. The reported error of such a frame is then an upper bound. Keyframes are still
-measured, so that every batch has one end-to-end check. If the noise targets rise until the bound binds, this gain is lost.
+measured, so that every batch has one end-to-end check. Where the bound binds, this gain is lost.
 
 ### Vector registers
 numba kept the 128 path scores in memory and divided once for each bit. `simd.py` gives it a 16-lane type in portable LLVM IR. The
