@@ -171,3 +171,14 @@ flight went from 25 to 3 and back to 21. A leaky bucket now limits admission to 
 
 Queue positions alone held 17 passes and 2,550 MiB, on another machine. Trimming lowered the mean but not the peak, and
 was not kept. The peak rate is that of the fastest recent job, because a mean would throttle a shard after slow first jobs.
+
+## Goodput at 10 times the load
+
+The earlier 84 to 86% compared different text: the 8 phones had five times as many messages, so their steps held 10% more
+tokens. The benchmark now trains the same phones in both runs, and gave 89% and 92% (docs/capacity.md). With 10 and 100
+phones on virtual machines, one pair each, the first design kept 73% with 7.2% of the uplink refused, and queue positions
+85% with 0.9%.
+
+The shard is busy throughout. The phones' own processor time per step also rose by 11 to 15% in the overloaded runs, so
+the remaining loss probably comes from 80 phone processes sharing the shard's cores. A shard on a machine of its own would
+settle that, and was not measured.

@@ -52,6 +52,8 @@ of small phones. They were not separated.
 
 ## Left as it is
 
+The first two were changed later ([admission.md](admission.md#queue-positions)).
+
 - Under overload a step is refused 1.5 to 1.8 times. One refusal gives the step its turn; the rest are mostly attempts
   to pipeline a second step. Each costs under 400 bytes, which matters only on the load-test model.
 - A phone whose shard is lost joins the back of another shard's queue. Giving it priority would shorten its wait under
