@@ -219,9 +219,7 @@ def build_run_settings(arguments: argparse.Namespace, calibration_path: Path) ->
     )
 
 
-def main() -> None:
-    arguments = parse_arguments()
-    torch.set_num_threads(1)
+def run_benchmark(arguments: argparse.Namespace, shard_urls: list[str]) -> None:
     arguments.output_dir.mkdir(parents=True, exist_ok=True)
     messages = read_messages(Path(example.__file__).with_name("train.jsonl"), Settings().data)
     texts = [text for user_texts in messages.values() for text in user_texts]
@@ -229,8 +227,7 @@ def main() -> None:
     words, random_generator = " ".join(texts).split(), random.Random(0)
     lines = [" ".join(random_generator.sample(words, 11)) for _ in range(CALIBRATION_LINE_COUNT)]
     calibration_path.write_text("\n".join(lines), encoding="utf-8")
-    with reserve_shard_urls(arguments.shards) as shard_urls:
-        settings = build_run_settings(arguments, calibration_path)
+    settings = build_run_settings(arguments, calibration_path)
     run = RunDirectory(Path(tempfile.mkdtemp(prefix="run-", dir=arguments.output_dir)))
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         samples, visits, result = pool.submit(
@@ -251,6 +248,13 @@ def main() -> None:
             print_result(measure_phones(fleet, run, range(start, start + arguments.phones)))
     token_count = count_acknowledged_tokens(run)
     assert token_count == settings.training.planned_token_count, f"the ledger holds {token_count} tokens"
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    torch.set_num_threads(1)
+    with reserve_shard_urls(arguments.shards) as shard_urls:
+        run_benchmark(arguments, shard_urls)
 
 
 if __name__ == "__main__":
