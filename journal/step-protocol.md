@@ -5,6 +5,7 @@
 A step needs admission before its upload, fresh adapters, an agreed reference, two tensor exchanges and a durable
 commit. On 3G each round trip costs 300 ms, and a compressed later-epoch step transfers for about as long. These
 choices were made by reasoning; the figures that test them are in `docs/performance.md` and `docs/guarantees.md`.
+[phone-pipeline.md](phone-pipeline.md) later changed how admissions and commits overlap.
 
 ## Decisions
 
