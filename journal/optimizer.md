@@ -95,7 +95,8 @@ measured with the cap at 10 rounds.
 | 1,500 x 3: distilgpt2, SmolLM2-135M, pythia-70m | 53.59, 57.22, 63.76 | 50.57, 55.21, 62.21 |
 | The bundled example, 3,400 x 10 | 61.13 | 43.06 |
 
-At 10,000 tokens x 5 epochs Adam remains better, by 2.7%.
+At 10,000 tokens x 5 epochs Adam remains better, by 2.7%. The two rules also cost 4% on text in other languages
+(distilgpt2, 58,000 x 5: 27.72 against 26.64 without them, and 27.90 with Adam).
 
 ## The rate by model
 
@@ -108,4 +109,8 @@ At 10,000 tokens x 5 epochs Adam remains better, by 2.7%.
 
 ## Tokens in flight
 
-Twice the default share costs 1.5% in the full case (36.46 without weight decay), so the share stays at 1%.
+Twice the default share costs 1.9% in a real run of the full case (36.60 against 35.93), so the share stays at 1%.
+
+With 512 active phones the perplexity fell from Adam's 36.25 to 34.25, below synchronous Adam's 35.24. Synchronous
+training gained almost as much (33.52), so the gap is still 2.2%. In the emulated full case it is 0.8% (35.63 against
+35.35). Staleness was not separated from the order of the phones in the large run.
