@@ -59,7 +59,7 @@ Measured on recorded activations, at equal noise:
 | Keep a component at 4 times the noise edge instead of 1.6 | 1.40 to 1.35 |
 | Rank limit of 16, 32 or 64 | no difference |
 
-## The defaults
+## The first defaults
 | Activation | Head gradient | Cut gradient | Hidden state | Bits | Perplexity |
 | --- | --- | --- | --- | --- | --- |
 | 0.014 | 0.25 | 1.5 | 0.5 | 4.35 | +0.8%, +0.8% |
@@ -83,13 +83,97 @@ together, packed samples cost +0.6% at 4.4 bits.
 ## Targets that follow the round size: no
 I expected larger rounds to average more noise away. With 4 times the text, 3 epochs, and rounds 2.4 times as large, the defaults cost +0.25%, but
 doubling the cut gradient's noise cost +0.7% and doubling the head gradient's +0.6%. That is no less than in the small run. A larger round averages the
-gradient's own sampling noise just as much, so the ratio of the two stays. The targets are constants.
+gradient's own sampling noise just as much, so the ratio of the two stays. The targets do not depend on the round size.
 
 Skipping the cut gradient in random steps was not built. At about equal bits it adds more variance than a coarser unbiased code, whose cost already falls with the
 inverse of its noise energy: a quarter of the steps at noise 1.5 has the energy 12, and all steps at noise 3 have 9. A low-rank prediction of the cut
 gradient from the previous visit was not built either: the earlier copy is mostly noise.
 
-## pythia-1b misses 100x
-With the same defaults, one real pair of runs gave 79x at +0.35% perplexity. The target needs 21% fewer bytes. The activation's later visits are 36% of the traffic,
-and that run's learning rate was about twice the model's default, so the default rate should leave less change to code; this was not measured. The spare accuracy suggests
-that coarser targets could also reach 100x. One seed was too little evidence for a rule that depends on the model's size.
+## Two misses of the first defaults
+One real pair of pythia-1b runs gave 79x at +0.35%, at twice the default learning rate, where the target is 100x. And the only text unlike the
+calibration's was 2,890 model-written tokens, too few to judge.
+
+All tables above use English chat. On real text (`benchmarks/traffic/public_text.py`; distilgpt2, single messages, about 60,000 tokens) the gate failed:
++1.9% on SMS, and +2.0% on German, Spanish, Russian and Chinese ("languages"). The whitening optimizer, which replaced Adam during this work, made the latter +3.5%.
+The tweets were not used until the defaults were final. From here on, bytes are per token and summed over 5 epochs; `none` has about 31,000.
+
+## Wrong guess: the activation
+I assumed that the calibrated sensitivity was too low for other text, and planned to measure it on the phone from the cut gradient. But a four times finer activation
+gave +2.8%, and the measured sensitivity of Russian is 0.5 of the calibrated one, so that rule would have made it coarser.
+
+Making one tensor finer at a time told little, because compressed runs scatter by 0.5%. Making all but one finer did (languages, first whitening optimizer, one seed):
+
+| Left at its first default | Perplexity |
+| --- | --- |
+| Nothing | +0.2% |
+| Cut activation | +0.4% |
+| Cut gradient | +0.6% |
+| Head gradient | **+1.9%** |
+| Everything | +3.5% |
+
+The head gradient's noise is drawn once, so the adapters fit it like wrong labels. And it is relative to the first visit's gradient. GPT-2 splits Russian into bytes, so that gradient
+is repetitive: it took 28 bytes a token, against 95 to 111 for German and Spanish, and had 3.2 times the energy of the gradient in epoch 4, against 1.3. In the shard's adapter
+gradient the noise had 40% of the signal's energy, against 4% (one batch each).
+
+## A factorial sweep
+Eight settings at two levels, in 16 runs for each seed: two seeds on languages and SMS, and one on packed chat, with 44,000 tokens each and the first whitening optimizer.
+A cell is the mean effect on perplexity, with a standard error of 0.2%. Bytes are those of chat.
+
+| Change | Languages | SMS | Chat | Bytes |
+| --- | --- | --- | --- | --- |
+| Head gradient from 0.14 to 0.28 | **+3.5%** | **+1.1%** | **+1.3%** | -40 |
+| Cut gradient from 1 to 2 | **+1.2%** | +0.2% | -0.7% | -105 |
+| Final hidden state from 0.3 to 0.5 | **+1.0%** | +0.4% | -0.1% | -14 |
+| Activation's last target from 0.005 to 0.012 | +0.3% | +0.3% | +0.4% | -98 |
+| Its first target from 0.012 to 0.04 | -0.7% | -0.1% | -0.2% | -28 |
+| A geometric schedule between the two, instead of one step | +0.2% | -0.1% | -0.1% | -21 |
+| Weight error of the adapter sync from 0.06 to 0.14 | -0.1% | +0.1% | -0.2% | -37 |
+| Row weighting of the cut gradient | -0.1% | +0.2% | -0.2% | -23 |
+
+The first defaults had spent most where it mattered least. The sweep cost as much as all single ablations together, and should have come first.
+That optimizer overfitted the small SMS and chat sets, which is the likely reason why some noise helps there.
+
+## Changes to the gradients
+| Change | Its own gain | Kept |
+| --- | --- | --- |
+| Head gradient: at least 0.85 bit a value | Binds on repetitive text only, where halving the noise costs 19 bytes instead of 50. On languages at 0.2, a floor of 0.75 adds 23 bytes. Its effect on perplexity was not isolated: two runs with it gave +2.9% and, with a finer cut gradient, +0.6%. | yes |
+| Head gradient: a fixed water level, or less noise in blocks of high variance | No less noise in the adapter gradient at equal bytes (4 batches) | no |
+| Cut gradient: rotate its rows as the activation's keyframe did, and weight them by that keyframe's row energies | 23 to 30 bytes on chat and languages, none on SMS. Exact weights would cut bytes times noise to between 0.4 and 0.8. The rotations without weights raise it by 15% to 86%. | yes |
+| Adapter gradient: noise energy 0.3 instead of 1 | +2.6% to +1.6% on languages, for 24 bytes. Its noise multiplies the cut gradient's, and is five times cheaper to remove. | yes |
+
+## Unbiased noise is not harmless under a normalizing optimizer
+With these changes and the final optimizer, which has weight decay and a lower rate for small plans, languages still lost 1.6%. The optimizer normalizes each matrix's step.
+If decoding multiplies a gradient's energy by `r`, the step along the exact gradient shrinks by `sqrt(r)`, and weight decay turns that into smaller adapters.
+So `create_optimizer` multiplies the phone's step by `sqrt(r)`, which it estimates from the noise targets. The limit of 2 is about the largest gain that was tried.
+
+| Text (one seed each) | Cut gradient | Gain | Bytes | Perplexity |
+| --- | --- | --- | --- | --- |
+| Languages | 1 | 1 | 480 | +1.6% |
+| Languages | 1 | 1.6 | 500 | -0.7% |
+| Languages, with half the activation's noise | 1 | 1.6 | 554 | -0.5% |
+| Languages | 1.3 | 2.1 | 484 | -0.9% |
+| SMS | 1 | 1.6 | 676 | -0.4% |
+| Chat | 1 | 1.6 | 559 | -0.3% |
+
+The default is 1.2, with a gain of 1.78. A negative cost was a warning, and the control came late: `none` with the gain 1.78 is no better on chat, but 2.2% better on SMS and 2.7% on languages.
+Against that control the codec still costs 1.8% and 2.0%. So the gain restores the step that `none` takes, on text where that step is too short. At twice the learning rate on both sides, languages cost +0.6%.
+The gain also raises the largest gradient norm, from 0.6 to between 1.9 and 2.9 on distilgpt2's single messages.
+
+## Wide models
+Halving a tensor's noise energy costs half a bit a value, so its price in bytes grows with the width while its gain in loss does not. At one price for all models,
+noise energy is proportional to the width. The rule starts at a width of 1,024. That threshold is a choice: it leaves the two small models alone and gives pythia-1b the factor 2, and no
+other wide model was measured. pythia-1b, packed chat, 27,000 tokens, Adam, one seed:
+
+| Activation | Head gradient | Cut gradient | Ratio | Perplexity |
+| --- | --- | --- | --- | --- |
+| 0.05, then 0.021 | 0.25 | 1.5 | 127x | +2.4% |
+| From 0.08 to 0.02, geometric | 0.12 | 1.3, weighted | 105x | -0.3% |
+
+The first row followed my first guess, that a wide model tolerates a coarser head gradient. The real pair with the final defaults gave 98.9x at -0.38%. A threshold of 896 would probably pass 100x,
+but there was no time for another pair, and it would be fitted to that one run.
+
+Predicting the activation's change on the shard was not built. The exact prediction needs the tokens, and after the schedule the later visits mostly pay for precision, not for change.
+
+## Calibration on a busy machine
+With seven OpenMP threads on shared cores, sampling the first of pythia-1b's twelve prompts had not finished after 150 s. With one thread for each prompt and batch, all twelve took 123 s, and the whole
+calibration about 290 s. Each was timed once, and the other load fell in between.
