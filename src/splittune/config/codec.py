@@ -45,10 +45,10 @@ class CodecSettings:
             raise ConfigurationError(f"codec is {self.name!r}; it must be one of {', '.join(CODEC_NAMES)}")
         require_range(self, "error_bound", minimum=MIN_ERROR_BOUND, maximum=1)
 
-    def estimate_gradient_energy_ratio(self, hidden_size: int) -> float:
+    def estimate_gradient_energy_ratio(self, hidden_size: int, epoch_count: int) -> float:
         """Return the energy of a phone's decoded adapter gradient over that of the exact one."""
         if self.name != "calibrated":
             return 1.0
         factor = compute_width_factor(hidden_size)
-        cut_gradient_ratio = 1 + factor * self.calibrated.cut_gradient_noise**2
+        cut_gradient_ratio = 1 + factor * self.calibrated.compute_cut_gradient_noise(epoch_count) ** 2
         return cut_gradient_ratio * (1 + factor * ADAPTER_GRADIENT_NOISE_RATIO)

@@ -156,7 +156,7 @@ def create_optimizer(
 ) -> Optimizer:
     """Coding noise takes its share of a normalized step, so the phone's adapters get a longer one."""
     step_gains = np.ones(spec.full_layout.value_count, np.float32)
-    phone_gain = math.sqrt(codec.estimate_gradient_energy_ratio(spec.hidden_size))
+    phone_gain = math.sqrt(codec.estimate_gradient_energy_ratio(spec.hidden_size, settings.epochs))
     step_gains[: spec.phone_layout.value_count] = min(phone_gain, MAX_PHONE_STEP_GAIN)
     fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count, has_initial_adapter)
     return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector, step_gains)

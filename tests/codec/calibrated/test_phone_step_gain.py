@@ -14,7 +14,11 @@ def test_coding_noise_does_not_shorten_the_step_along_the_exact_gradient(spec):
     descents = []
     for codec in (CodecSettings(name="none"), CodecSettings(name="calibrated")):
         optimizer = create_optimizer(TrainingSettings(learning_rate=0.1, round_token_count=1), spec, codec)
-        decoded = gradient + (codec.estimate_gradient_energy_ratio(spec.hidden_size) - 1) ** 0.5 * noise
+        decoded = (
+            gradient
+            + (codec.estimate_gradient_energy_ratio(spec.hidden_size, optimizer.settings.epochs) - 1) ** 0.5
+            * noise
+        )
         weights = optimizer.apply_gradient(0 * gradient, INITIAL_OPTIMIZER_STATE, decoded, 1, 0).weights
         descents.append([side.sum() for side in np.split(weights * gradient, [phone_value_count])])
     assert not np.array_equal(decoded, gradient)

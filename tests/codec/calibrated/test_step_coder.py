@@ -192,7 +192,7 @@ def test_later_visits_cost_what_changed(profile, activation):
 
 
 @pytest.mark.parametrize(
-    ("epoch_index", "epoch_count", "is_coarse"), [(0, 3, True), (2, 3, False), (0, 1, False)]
+    ("epoch_index", "epoch_count", "is_coarse"), [(0, 5, True), (4, 5, False), (0, 1, False)]
 )
 def test_first_of_several_epochs_is_coarse_and_the_last_is_not(
     profile, activation, epoch_index, epoch_count, is_coarse
@@ -204,10 +204,11 @@ def test_first_of_several_epochs_is_coarse_and_the_last_is_not(
     assert (coder.max_activation_error > 0.1) == is_coarse
 
 
-def test_activation_target_falls_geometrically():
-    targets = CalibratedSettings(activation_noise_nats=0.01, first_epoch_noise_nats=0.09)
-    noise_nats = [targets.compute_activation_noise_nats(index, 3) for index in range(3)]
-    assert noise_nats == pytest.approx([0.09, 0.03, 0.01])
+@pytest.mark.parametrize("epoch_count", [1, 3, 5])
+def test_activation_target_falls_geometrically(epoch_count):
+    targets = CalibratedSettings(activation_noise_nats=0.01, first_epoch_noise_nats=0.16)
+    noise_nats = [targets.compute_activation_noise_nats(index, epoch_count) for index in range(epoch_count)]
+    assert noise_nats == pytest.approx([0.16, 0.08, 0.04, 0.02, 0.01][-epoch_count:])
 
 
 def test_noise_energy_follows_the_hidden_size_of_a_wide_model(profile, activation, monkeypatch):
@@ -296,6 +297,16 @@ def test_cut_gradient_is_more_precise_in_sums_over_equal_activation_rows(profile
     error = visits.open_step().decode(CUT_GRADIENT, frame) - gradient
     # Independent errors would give a ratio of 1.
     assert error.view(16, 16, 64).sum(0).square().sum() / error.square().sum() < 0.4
+
+
+def test_cut_gradient_noise_energy_follows_the_epoch_count_up_to_five(profile, activation):
+    visits, gradient, energies = Visits(profile, BATCH.layout), draw_normal(0, *activation.shape), []
+    visits.visit_tensor(activation)
+    for epoch_count in (1, 5, 20):
+        visits.epoch_count = epoch_count
+        decoded = visits.open_step().decode(CUT_GRADIENT, visits.open_step().encode(CUT_GRADIENT, gradient))
+        energies.append(float((decoded - gradient).square().sum()))
+    assert np.divide(energies, energies[1]) == pytest.approx([0.2, 1, 1], rel=0.25)
 
 
 def test_repetitive_head_gradient_gets_less_noise_than_its_target(profile):

@@ -137,7 +137,9 @@ class CalibratedStepCoder(FramingCoder):
             is_predicted = self._profile.predicts_head_gradient
             return targets.final_hidden_noise if is_predicted else _UNPREDICTED_HIDDEN_NOISE
         noise = (
-            targets.head_gradient_noise if kind == TensorKind.HEAD_GRADIENT else targets.cut_gradient_noise
+            targets.head_gradient_noise
+            if kind == TensorKind.HEAD_GRADIENT
+            else targets.compute_cut_gradient_noise(self._epoch_count)
         )
         return noise * math.sqrt(self._width_factor)
 
