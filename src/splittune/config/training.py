@@ -70,15 +70,17 @@ class TrainingSettings:
         """Return these settings with a learning rate and a weight decay (journal/optimizer.md)."""
         model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
         max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
-        plan_scale = max(
-            math.sqrt(self.resolved_round_token_count / FULL_RATE_ROUND_TOKEN_COUNT) / self.epochs,
-            FULL_RATE_ROUND_COUNT / self.planned_round_count,
-        )
+        plan_scale = max(math.sqrt(self.round_size_ratio), FULL_RATE_ROUND_COUNT / self.planned_round_count)
         default_rate = min(model_scale * REFERENCE_LEARNING_RATE, max_rate) * min(plan_scale, 1.0)
         rate = self.learning_rate or default_rate
         default_decay = 0.0 if has_initial_adapter else DEFAULT_WEIGHT_DECAY * min(rate / default_rate, 1.0)
         decay = default_decay if self.weight_decay is None else self.weight_decay
         return replace(self, learning_rate=rate, weight_decay=decay)
+
+    @property
+    def round_size_ratio(self) -> float:
+        """A round's tokens over those of the smallest round that gets the full default learning rate."""
+        return self.resolved_round_token_count / (FULL_RATE_ROUND_TOKEN_COUNT * self.epochs**2)
 
     @property
     def planned_round_count(self) -> float:

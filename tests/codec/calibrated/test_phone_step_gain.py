@@ -23,3 +23,17 @@ def test_coding_noise_does_not_shorten_the_step_along_the_exact_gradient(spec):
         descents.append([side.sum() for side in np.split(weights * gradient, [phone_value_count])])
     assert not np.array_equal(decoded, gradient)
     assert descents[1] == pytest.approx(descents[0], rel=0.1)
+
+
+@pytest.mark.parametrize("epochs", [3, 5])
+def test_a_large_plan_takes_the_same_step_under_every_codec(spec, epochs):
+    settings = TrainingSettings(epochs=epochs, planned_token_count=10_000_000)
+    gradient = np.random.default_rng(0).standard_normal(spec.full_layout.value_count, np.float32)
+    exact_weights, coded_weights = (
+        create_optimizer(settings, spec, CodecSettings(name=name))
+        .apply_gradient(0 * gradient, INITIAL_OPTIMIZER_STATE, gradient, 1000, 0)
+        .weights
+        for name in ("none", "calibrated")
+    )
+    assert exact_weights.any()
+    assert np.array_equal(coded_weights, exact_weights)
