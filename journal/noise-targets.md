@@ -159,6 +159,19 @@ The default is 1.2, with a gain of 1.78. A negative cost was a warning, and the 
 Against that control the codec still costs 1.8% and 2.0%. So the gain restores the step that `none` takes, on text where that step is too short. At twice the learning rate on both sides, languages cost +0.6%.
 The gain also raises the largest gradient norm, from 0.6 to between 1.9 and 2.9 on distilgpt2's single messages.
 
+## Fewer than five epochs
+Everything above ran 5 epochs on small data, where the learning rate is low. Real runs of 3 epochs and 322,000 tokens, at the full rate, failed the gate. Their activation was coarser for most of the run,
+and the cut gradient's noise had fewer visits to average over. A short run now takes the last of a 5-epoch run's activation targets, and the cut gradient's noise energy follows the epochs. The two rules were not measured apart.
+
+| distilgpt2, single messages | 200 phones | 8 phones |
+| --- | --- | --- |
+| The targets for 5 epochs | +1.2%, +1.5% | +1.5% |
+| Without the step gain | +0.5% | |
+| Without it, and with the first epoch's activation at 0.02 | +0.6% | |
+| **Both rules, so a gain of 1.56** | +0.4%, +0.7% | +1.0%, +0.6% |
+
+So at the full rate the gain does harm. Limiting its product with the learning rate's factor for small plans is the next thing to try. It would change every 5-epoch result, which could not be measured again.
+
 ## Wide models
 Halving a tensor's noise energy costs half a bit a value, so its price in bytes grows with the width while its gain in loss does not. At one price for all models,
 noise energy is proportional to the width. The rule starts at a width of 1,024. That threshold is a choice: it leaves the two small models alone and gives pythia-1b the factor 2, and no
