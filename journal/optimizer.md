@@ -114,3 +114,16 @@ Twice the default share costs 1.9% in a real run of the full case (36.60 against
 With 512 active phones the perplexity fell from Adam's 36.25 to 34.25, below synchronous Adam's 35.24. Synchronous
 training gained almost as much (33.52), so the gap is still 2.2%. In the emulated full case it is 0.8% (35.63 against
 35.35). Staleness was not separated from the order of the phones in the large run.
+
+## Under the `calibrated` codec
+
+The first real runs of the full case gave 36.27 to 36.36, which is 1.2 to 1.5% above `none`. Two remedies were measured:
+
+| Change | 200 phones, seed 0 | Largest gradient norm |
+| --- | --- | --- |
+| None | 36.36 | 3.8 |
+| No longer step for the phone's adapters | 36.10 | 1.4 |
+| Less coding noise in runs of under five epochs (**chosen**) | 36.09 | 3.2 |
+
+The chosen one keeps the longer step, which text in other languages needs. The spikes remain. Limiting the longer step
+to plans with a reduced rate, together with the lower noise, was not measured and is the next thing to try.
