@@ -1,7 +1,7 @@
 """Unbiased transform coding of the gradient of LoRA matrices.
 
-Each matrix is taken as [length, rank]. Blocks of rows are scaled to equal energy, because Adam divides each
-value by its own scale, and so needs noise that is proportional to it. Householder reflections then turn the
+Each matrix is taken as [length, rank]. Blocks of rows are scaled to equal energy, because the optimizer
+rescales the gradient, and so needs noise that is proportional to it. Householder reflections then turn the
 strongly correlated rank columns into principal components. Components of similar variance, from all matrices,
 form one vector for `write_unbiased`.
 """
