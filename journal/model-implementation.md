@@ -67,8 +67,8 @@ does not reach oneDNN's bfloat16 rate on this processor. The explicit form also 
 
 ## Remaining distance
 Frozen products are 89% of a pythia-1b shard step, 83% of distilgpt2's, 74% of SmolLM2's and 30% of the load-test model's.
-What is left, in order: the head's softmax (4% on distilgpt2); PyTorch's tanh GELU, which is four times slower than its
-exact GELU (4.5% on distilgpt2); float32 scores through MKL (2 to 6%); and many small elementwise passes on SmolLM2.
+What is left: the head's exponentials and sums (about 5% on distilgpt2), float32 scores through MKL (2 to 6%), and many small
+elementwise passes on SmolLM2. [system-speed.md](system-speed.md) has the later changes to the head and to GELU.
 Removing them needs fused kernels, which would be a second implementation beside the CUDA path.
 
 On the load-test model an operation takes tens of microseconds, and threads queue for the GIL between operations. One

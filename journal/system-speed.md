@@ -2,69 +2,85 @@
 
 ## The problem
 
-The model code is near its roofline, but a run also waits for admission, the codec, the link and commits. These
-measurements look for the time lost there. All are on 32-core AMD EPYC virtual machines with AVX2 and no bfloat16.
-[docs/performance.md](../docs/performance.md) has the commands. No default changed as a result.
+At `d3522ce` a small packed run reached 0.6 times a stock PEFT loop on 32 AVX2 cores (739 and 782 tokens/s against 1,206).
+Accuracy limits the tokens in flight ([staleness.md](staleness.md)), so two to six steps run at once, and throughput is those
+tokens divided by a step's latency. [docs/performance.md](../docs/performance.md) names the machines and has the final
+figures. The earlier measurements of pipeline depth and of load are in this file at `d3522ce`;
+[phone-pipeline.md](phone-pipeline.md) supersedes them.
 
-## Throughput, distilgpt2, tokens/s
+## One step's timeline
 
-| Candidate | Samples | Tokens | Runs |
-| --- | --- | --- | --- |
-| `simulate` at `b2b1702`, 5 steps in flight of 6 threads | single | 510,000 | 1,770, 1,728, 1,719 |
-| Baseline commit, `none`, 16 steps in flight | single | 170,000 | 1,433, 2,174, 1,553 |
-| Stock PEFT, 8, 16 and 32 threads | single | 5,684 | 427, 542, 527 (one run each) |
-| Tuned PEFT, 32 threads | single | 8,501 | 1,648, 1,603, 1,575 |
-| `simulate` at `4f3ddc1`, 2 steps in flight of 8 threads | packed | 73,436 | timeout, 782, 739 |
-| Stock PEFT, 32 threads | packed | 9,939 | 1,212, 1,011, 1,206 |
-| Tuned PEFT, 32 threads | packed | 9,939 | 1,840, 1,656, 1,803 |
+Milliseconds between grant and receipt for a distilgpt2 step of 640 tokens, averaged over three epochs. The "trace run" has 12
+phones and 32,592 packed tokens. It ran on AVX2 at `706a211`; each column is the run of median latency out of three.
 
-The baseline's rate is bought with staleness: its one epoch ends at a perplexity of 50 to 53, against 42.5 for the three
-epochs of `b2b1702`. The PEFT runs are short, so their first steps weigh more than in a long run. The timeout was 145 s for
-the whole command, which the other two runs only just met.
+| Part | 2.5 steps in flight, 15 threads | 5.1 in flight, 5 threads |
+| --- | --- | --- |
+| Blocks, forward, phone and shard | 320 | 470 |
+| Head, phone and shard | 380 | 840 |
+| Tensor codecs | about 200 | about 280 |
+| Adapter codecs and commit | 60 | 100 |
+| The rest: mostly the backward passes | about 380 | about 500 |
+| Total | 1,340 | 2,190 |
 
-The packed run took 94 s, in which the calling threads computed for 75 s in the shards' model and 46 s on phones. So on
-average about 1.3 steps computed at once, on about 10 of 32 cores. The bottleneck is the limit on tokens in flight
-together with `MAX_THREADS_PER_STEP`. A large packed run was not measured. It is not expected to reach 2x either: the stock
-loop has no padding to lose there, and shard and phone together evaluate the head more than once.
+The group commit takes 9 to 18 ms, and a request's transport under 10 ms, so poll intervals and pacing were left alone.
 
-Options:
+## What each change gains
 
-- **More steps in flight.** Rejected: it costs accuracy ([staleness.md](staleness.md)).
-- **12 threads per step, a larger `GOMP_SPINCOUNT`, larger `malloc` thresholds.** No result. Each of these runs, and the
-  default beside them, hit a timeout of 100 s that was sized on the wrong guess that a 76,000-token run is as fast as a
-  large one. `MAX_THREADS_PER_STEP = 8` and `GOMP_SPINCOUNT = 2000` therefore remain unmeasured choices. More threads for
-  runs with two steps in flight is the first thing to try.
+| Change | Its own gain |
+| --- | --- |
+| The head in vocabulary tiles, each a single-threaded task | 1,024 rows on 6 Zen 5 threads: 173 to 213 ms became 145 to 167. On one thread, 747 to 816 became 704 to 753. The gradient's error stays 0.7%. |
+| The loss estimate reuses that evaluation's entropies | 10 ms of the calling thread became 0.4 |
+| The exact GELU instead of the tanh form, in bfloat16 only | The tanh form was 61 of 620 ms of a shard's blocks, and is four times slower. The gradient's error against float32 goes from 0.66% to 0.69%. |
+| The fleet warms up every decoder before it forks, and a phone with several threads trims its heap once a step | Decoding the cut gradient: 1,573 page faults became 14 |
+| Up to `hidden_size / 48` threads instead of 8, divided by the real step size | Not isolated in a whole run. The model's part of a step takes 1.5 to 1.9 s on 8 AVX2 threads, and 0.9 to 1.2 s on 16. |
+| No OpenMP teams in a shard's helper threads | None in throughput. The forward pass's system time fell from 12 to 6 ms. |
+| The fleet loads while the shards do; the curve's versions share one evaluation pool | Not isolated. Time outside training on 4 cores: 37 to 45 s became 27 to 38. |
 
-## Pipeline depth
+Together with the faster codec ([codec-speed.md](codec-speed.md)), the small packed run on 4 Zen 5 cores went from 807, 856 and
+768 tokens/s at `d3522ce` to 1,155, 999 and 961 at `706a211`, alternately. On 32 AVX2 cores a small packed run went from 0.6 to
+1.0 times stock PEFT (different users, not alternated). No gain is shown for large runs there: 1,728 tokens/s on single
+messages before, and 1,737 on packed ones after.
 
-Run seconds over compute seconds of one phone, 15 steps. The configurations ran side by side on disjoint cores.
+The head used to take chunks of 128 to 272 rows, each of which read the whole weight twice. Milliseconds on 4 threads:
 
-| Link | Depth | Run 1 | Run 2 | Run 3 |
-| --- | --- | --- | --- | --- |
-| 4g | 2 | 65.0 / 34.5 | 63.5 / 31.1 | 64.6 / 31.5 |
-| 4g | 3 | 49.3 / 32.8 | 47.4 / 28.4 | 50.6 / 31.6 |
-| 4g | 4 | 47.2 / 33.7 | 40.9 / 27.5 | 48.9 / 30.4 |
-| 3g | 2 | 77.0 / 31.0 | 77.9 / 30.8 | 77.2 / 32.7 |
-| 3g | 3 | 60.7 / 31.5 | 59.5 / 29.7 | 60.8 / 30.6 |
-| 3g | 4 | 54.7 / 33.2 | 48.0 / 28.5 | 54.6 / 33.4 |
+| Head | bfloat16 | float32, AVX2 instructions |
+| --- | --- | --- |
+| Row chunks, OpenMP | 228 | 890 |
+| Row chunks as tasks | 222 | 901 |
+| Tiles of 1,024 tokens, OpenMP | 236 | 941 |
+| Tiles of 1,024 tokens as tasks | 188 | 719 |
 
-The link is not the bottleneck: the default codec needs 2 s of transfer on 4g and 14 s on 3g. A step takes about 2 s on
-the phone and 5 s on one shard core, and a depth of 2 predicts 15 x 7 / 2 = 53 s before any transfer. Depth 4 had three
-cores for five busy threads, and 15 steps leave a visible fill and drain of the pipeline, so its figures are pessimistic.
+An online softmax over the tiles spent 12% of the time outside the products. Centered logits cannot underflow, so the maximum
+is subtracted only after an overflow, which leaves 9%.
 
-Depth 3 gains about 22% of the run time, but an estimated 1.65 GB at the 1B shape breaks the memory limit of 1.5 GB, so the
-default stays 2. More threads per step on the shard would shorten the wait at no cost to the phone; `simulate` has one
-`compute.threads_per_step` for both sides, so that was not measured. A link-bound case (`svd` on 3g, 190 s timeout) did not
-finish, so overlap on a saturated link is unmeasured too.
+## Tried and dropped
 
-## Load and latency
+| Idea | Result |
+| --- | --- |
+| Blocks as one task for each group of samples (`experiments/sample_tasks.py`) | Trace run on AVX2: 874, 973, 937 tokens/s against 1,246, 1,110, 1,176; with five in flight 1,037, 1,095, 1,090 against 1,465, 1,506, 1,498 (separate machines of one type). Products of 128 rows cost 20% more, and every other thread of the shard slowed too, probably waiting for the GIL. |
+| `GOMP_SPINCOUNT` of 50,000 instead of 2,000 | One step alone gains 5 to 20%. The trace run gave 1,174, 1,226, 1,187 against 1,142, 1,185, 1,034 on 32 cores, but 1,273, 1,264, 1,335 against 1,305, 1,491, 1,496 on 6. A first reading of 75% was noise, and was briefly the default. |
+| 8 threads instead of 5, with five steps in flight | 1,376, 1,390, 1,519 against 1,465, 1,506, 1,498 |
+| A GIL switch interval of 0.3 ms | 1,062, 1,213, 1,224 against 1,246, 1,110, 1,176 |
+| Large `malloc` thresholds, with or without huge pages | 0 to 9% for the model alone, and 754 against 721 tokens/s in one run. Hundreds of waiting phones cannot spare the memory. |
+| Huge pages, or splitting products with 8,192 inputs, on a pythia-1b shard | Within 2% of 14.0 CPU seconds, with the variants sharing one core |
 
-Load-test model, one shard worker, 4g. Each cell has the load, then p50 and p99 in seconds.
+Not built: evaluating the shard's head while the phone evaluates its own (an estimated 6%), and sampling the tail of the
+head's second product, which would make the head gradient inexact.
 
-| Phones | Steps | Run 1 | Run 2 | Run 3 |
-| --- | --- | --- | --- | --- |
-| 3 | 114 | 55%, 0.43, 0.71 | 61%, 0.43, 0.66 | 59%, 0.43, 0.63 |
-| 5 | 171 | 83%, 0.53, 0.88 | 84%, 0.55, 0.96 | 86%, 0.57, 0.88 |
-| 7 | 270 | 88%, 0.54, 0.87 | 86%, 0.53, 0.82 | 86%, 0.51, 0.99 |
+## The final runs
 
-The load includes the shard's event loop and store threads, so the worker alone is less busy than it suggests.
+On Zen 5, everything was about a quarter slower in the second round than in the first, with the machine otherwise idle. Time ran
+out before the third large run. The first baseline run (1,724 tokens/s) overlapped other jobs and is not used. The one run on
+single messages (1,194 tokens/s) was far slower than the packed runs around it (2,822 and 1,739), although the two are equal on
+AVX2. That was not diagnosed.
+
+## Remaining distance
+
+The model alone, as 16 steps of 2 threads, reaches about 1,300 GFLOP/s on the AVX2 machine. Three epochs average 427 MFLOP a
+token, so the limit is about 3,000 tokens/s. The large run is at 57% of it and the small one at 38%; twice stock PEFT would need
+73%. Most of the loss is in the blocks, whose forward pass is only 1.5 times as fast on 15 threads as on 5. More steps in flight would
+help most, and cost accuracy.
+
+A pythia-1b shard spends 89% of its blocks' time in oneDNN products, and 6 to 9% of its CPU time outside the model. Whole runs
+reached 74 to 82% of the median matrix rate and 60 to 62% of the peak. On a busy machine the median is itself only 73 to 84% of
+the peak, and no change found here closes that gap.
