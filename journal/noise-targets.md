@@ -168,9 +168,11 @@ and the cut gradient's noise had fewer visits to average over. A short run now t
 | The targets for 5 epochs | +1.2%, +1.5% | +1.5% |
 | Without the step gain | +0.5% | |
 | Without it, and with the first epoch's activation at 0.02 | +0.6% | |
-| **Both rules, so a gain of 1.56** | +0.4%, +0.7% | +1.0%, +0.6% |
+| Both rules, so a gain of 1.56 | +0.4%, +0.7% | +1.0%, +0.6% |
+| **Both rules, and no gain** | +0.2%, +0.4% | +0.5%, +0.8% |
 
-So at the full rate the gain does harm. Limiting its product with the learning rate's factor for small plans is the next thing to try. It would change every 5-epoch result, which could not be measured again.
+So at the full rate the gain does harm. It also costs traffic: without it the ratios rose from 30x and 35x to 33x and 37x. The gain is now at most `400 x epochs^2 / round size`, and 1 at the full rate.
+That leaves the small models' 5-epoch runs as they were, and gives the pythia-1b run 1.97 for 2. The shape between the two ends is a choice, and large plans on other languages were not measured.
 
 ## Wide models
 Halving a tensor's noise energy costs half a bit a value, so its price in bytes grows with the width while its gain in loss does not. At one price for all models,

@@ -117,13 +117,14 @@ training gained almost as much (33.52), so the gap is still 2.2%. In the emulate
 
 ## Under the `calibrated` codec
 
-The first real runs of the full case gave 36.27 to 36.36, which is 1.2 to 1.5% above `none`. Two remedies were measured:
+The first real runs of the full case gave 36.27 to 36.36, which is 1.2 to 1.5% above `none`. Two remedies were measured, apart and together:
 
 | Change | 200 phones, seed 0 | Largest gradient norm |
 | --- | --- | --- |
 | None | 36.36 | 3.8 |
 | No longer step for the phone's adapters | 36.10 | 1.4 |
-| Less coding noise in runs of under five epochs (**chosen**) | 36.09 | 3.2 |
+| Less coding noise in runs of under five epochs | 36.09 | 3.2 |
+| Both (**chosen**) | 36.02 | 0.8 |
 
-The chosen one keeps the longer step, which text in other languages needs. The spikes remain. Limiting the longer step
-to plans with a reduced rate, together with the lower noise, was not measured and is the next thing to try.
+The longer step remains in plans with a reduced rate, where text in other languages needs it
+([noise-targets.md](noise-targets.md)).
