@@ -173,6 +173,7 @@ and the cut gradient's noise had fewer visits to average over. A short run now t
 
 So at the full rate the gain does harm. It also costs traffic: without it the ratios rose from 30x and 35x to 33x and 37x. The gain is now at most `400 x epochs^2 / round size`, and 1 at the full rate.
 That leaves the small models' 5-epoch runs as they were, and gives the pythia-1b run 1.97 for 2. The shape between the two ends is a choice, and large plans on other languages were not measured.
+Seed 0 of distilgpt2's 5-epoch runs, repeated with this rule against the earlier `none` runs, gave 53x at +0.4% (packed) and 49x at +0.5% (single).
 
 ## Wide models
 Halving a tensor's noise energy costs half a bit a value, so its price in bytes grows with the width while its gain in loss does not. At one price for all models,
