@@ -22,6 +22,7 @@ from splittune.errors import (
     ShardUnreachableError,
 )
 from splittune.files import lock_directory
+from splittune.model.backend import set_thread_count
 from splittune.model.batch import build_token_batch
 from splittune.phone.client import ShardClient
 from splittune.phone.history import (
@@ -102,7 +103,7 @@ def train_phone(
             history=history,
             hooks=hooks,
             compute_thread=stack.enter_context(
-                ThreadPoolExecutor(1, initializer=torch.set_num_threads, initargs=(thread_count,))
+                ThreadPoolExecutor(1, initializer=set_thread_count, initargs=(thread_count,))
             ),
         )
         return _Trainer(runner, directory, settings).train_epochs(max_epochs)
