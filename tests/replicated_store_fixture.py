@@ -1,11 +1,14 @@
 """Fixtures for tests marked `replicated_store`. Import both into the test module."""
 
+import contextlib
 import tempfile
 from pathlib import Path
 
+import psutil
 import pytest
 import sqlalchemy
 
+from splittune.replication.processes import find_member_processes
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store.postgresql import parse_url
 
@@ -28,3 +31,24 @@ def replicated_store(running_store):
         connection.exec_driver_sql("DROP SCHEMA public CASCADE")
         connection.exec_driver_sql("CREATE SCHEMA public")
     return running_store
+
+
+def filter_processes(store, index, predicate):
+    """Return the processes of member `index` that satisfy `predicate`. Any of them may exit meanwhile."""
+    matches = []
+    for process in find_member_processes(store.members[index].directory):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if predicate(process):
+                matches.append(process)
+    return matches
+
+
+def find_processes(store, index, title):
+    """Return the processes with `title` in their command line, except forks that still have the parent's."""
+
+    def has_title(process):
+        return title in " ".join(process.cmdline())
+
+    return filter_processes(
+        store, index, lambda process: has_title(process) and not has_title(psutil.Process(process.ppid()))
+    )

@@ -82,9 +82,9 @@ class HeldProcess:
 
     def pause(self):
         """Return once all of the process's threads are stopped."""
-        os.kill(self._process.pid, signal.SIGSTOP)
-        threads = [psutil.Process(thread.id) for thread in psutil.Process(self._process.pid).threads()]
-        while any(thread.is_running() and thread.status() != psutil.STATUS_STOPPED for thread in threads):
+        process = psutil.Process(self._process.pid)
+        process.suspend()
+        while not all(_is_thread_stopped(thread.id) for thread in process.threads()):
             os.sched_yield()
 
     def resume(self):
@@ -93,6 +93,14 @@ class HeldProcess:
     def kill(self):
         self._process.kill()
         self._process.join()
+
+
+def _is_thread_stopped(thread_id):
+    """Return False also for a thread that has exited, which may have started another one first."""
+    try:
+        return psutil.Process(thread_id).status() == psutil.STATUS_STOPPED
+    except psutil.NoSuchProcess:
+        return False
 
 
 class _Breakpoint:

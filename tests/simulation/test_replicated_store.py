@@ -14,7 +14,12 @@ from splittune.replication.processes import find_member_processes, signal_proces
 from splittune.simulation.replicated_store import create_api_client
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.replicated_store_fixture import (
+    filter_processes,
+    find_processes,
+    replicated_store,  # noqa: F401
+    running_store,  # noqa: F401
+)
 
 pytestmark = pytest.mark.replicated_store
 
@@ -43,11 +48,6 @@ def run_query(store, index, query):
 
 def find_standbys(store):
     return sorted({0, 1, 2} - {store.find_primary()})
-
-
-def find_processes(store, index, title):
-    processes = find_member_processes(store.members[index].directory)
-    return [process for process in processes if title in " ".join(process.cmdline())]
 
 
 def get_leader_name(store, index):
@@ -117,8 +117,7 @@ def test_no_commit_is_confirmed_without_a_standby(store, load):
     standby_processes = [
         process
         for index in find_standbys(store)
-        for process in find_member_processes(store.members[index].directory)
-        if process.name() != "etcd"
+        for process in filter_processes(store, index, lambda process: process.name() != "etcd")
     ]
     signal_processes(standby_processes, signal.SIGSTOP)
     try:
@@ -147,8 +146,8 @@ def test_commits_of_a_primary_that_resumes_after_the_election_survive(store, loa
         winner = get_leader_name(store, standbys[0])
         signal_processes(startups[winner], signal.SIGCONT)
         time.sleep(2)
-        postgres_processes = find_member_processes(store.members[primary].directory)
-        signal_processes([p for p in postgres_processes if p.name() == "postgres"], signal.SIGCONT)
+        postgres_processes = filter_processes(store, primary, lambda process: process.name() == "postgres")
+        signal_processes(postgres_processes, signal.SIGCONT)
         load.wait_for_commits()
     finally:
         for processes in startups.values():

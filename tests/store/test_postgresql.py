@@ -8,7 +8,7 @@ import pytest
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
-from splittune.replication.processes import find_member_processes, signal_processes
+from splittune.replication.processes import signal_processes
 from splittune.store import postgresql
 from splittune.store.creation import open_database
 from splittune.store.database import Access
@@ -24,7 +24,7 @@ from tests.ledger_fixtures import (
     open_new_run,
     propose_round,
 )
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.replicated_store_fixture import find_processes, replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -64,12 +64,7 @@ def test_parse_error_does_not_quote_the_password():
 @contextlib.contextmanager
 def stall_replication(store):
     """Pause only the WAL receivers, so that Patroni keeps the primary."""
-    receivers = [
-        process
-        for member in store.members
-        for process in find_member_processes(member.directory)
-        if "walreceiver" in " ".join(process.cmdline())
-    ]
+    receivers = [process for index in range(3) for process in find_processes(store, index, "walreceiver")]
     assert len(receivers) == 2
     signal_processes(receivers, signal.SIGSTOP)
     try:
