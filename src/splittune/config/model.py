@@ -18,7 +18,7 @@ class ModelSettings:
     name: str = "distilbert/distilgpt2"
     """Hugging Face Hub name, or directory, of a GPT-2, GPT-NeoX or Llama checkpoint in safetensors format.
 
-    Checkpoints with scaled rotary embeddings, such as Llama 3.1 and 3.2, are refused.
+    Its `rope_type`, if any, must be `default`, `dynamic`, `linear` or `llama3` (Llama 3.1 to 3.3).
     """
     cut_block: int = 2
     """Number of transformer blocks that run on the phone."""

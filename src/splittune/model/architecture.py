@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from splittune.errors import ModelError
+from splittune.model.rotary import compute_rotary_frequencies
 
 _ACTIVATIONS = {
     "gelu": "gelu",
@@ -101,8 +102,11 @@ class Architecture:
     """Block weights are stored as [input, output]."""
     has_interleaved_heads: bool = False
     """The attention input projection is ordered [head, query|key|value, head_size]."""
-    rotary_size: int = 0
-    rotary_base: float = 0.0
+    rotary_frequencies: tuple[float, ...] = ()
+
+    @property
+    def rotary_size(self) -> int:
+        return 2 * len(self.rotary_frequencies)
 
     @property
     def names(self) -> ModuleNames:
@@ -165,15 +169,14 @@ def _parse_rotary_family(config: dict[str, Any]) -> Architecture:
     head_size = config.get("head_dim") or config["hidden_size"] // head_count
     # transformers 5 writes rope_parameters; earlier versions write rope_scaling and top-level fields.
     rope = config.get("rope_scaling") or config.get("rope_parameters") or {}
-    rope_type = rope.get("rope_type", rope.get("type", "default"))
-    if rope_type != "default":
-        raise ModelError(f"rope_type is {rope_type!r}; only unscaled rotary embeddings are supported")
+    if not isinstance(rope, dict):
+        raise ModelError(f"rope_scaling or rope_parameters is {rope!r}; it must be a JSON object")
+    rope = {"rope_theta": config.get("rope_theta" if is_llama else "rotary_emb_base", 1e4)} | rope
+    if original_position_count := config.get("original_max_position_embeddings"):
+        rope["original_max_position_embeddings"] = original_position_count
     if is_llama:
         _require_values(config | rope, partial_rotary_factor=1.0)
     rotary_fraction = 1.0 if is_llama else rope.get("partial_rotary_factor", config.get("rotary_pct", 0.25))
-    rotary_size = int(head_size * rotary_fraction)
-    if rotary_size % 2:
-        raise ModelError(f"the rotary embedding covers {rotary_size} values of a head; it must be even")
     return Architecture(
         family=config["model_type"],
         hidden_size=config["hidden_size"],
@@ -190,8 +193,7 @@ def _parse_rotary_family(config: dict[str, Any]) -> Architecture:
         has_rms_norm=is_llama,
         has_parallel_residual=not is_llama and config.get("use_parallel_residual", True),
         has_interleaved_heads=not is_llama,
-        rotary_size=rotary_size,
-        rotary_base=rope.get("rope_theta", config.get("rope_theta" if is_llama else "rotary_emb_base", 1e4)),
+        rotary_frequencies=compute_rotary_frequencies(rope, int(head_size * rotary_fraction)),
     )
 
 

@@ -129,7 +129,7 @@ def _build_mask(slot_positions: torch.Tensor) -> torch.Tensor:
 
 
 def _build_rotation(slot_positions: torch.Tensor, architecture: Architecture) -> torch.Tensor:
-    device, rotary_size = slot_positions.device, architecture.rotary_size
-    periods = architecture.rotary_base ** (torch.arange(0, rotary_size, 2, device=device) / rotary_size)
-    angles = torch.arange(slot_positions.shape[2], device=device)[:, None] / periods
+    device = slot_positions.device
+    frequencies = upload_tensor(torch.tensor(architecture.rotary_frequencies), device)
+    angles = torch.arange(slot_positions.shape[2], device=device)[:, None] * frequencies
     return torch.complex(angles.cos(), angles.sin())[slot_positions]
