@@ -46,6 +46,8 @@ class ActivationEncoder:
         self._target = coder.basis.analyze(tensor)
         self._sum: LayerSum
         self._layers: list[Layer] = []
+        self._measured_variances: np.ndarray | None = None
+        """Of `_sum`, or None if it has changed since they were measured."""
         self._value_counts = coder.segment_row_counts * coder.shape[1]
 
         row_energies = compute_row_energies(tensor, None)
@@ -59,7 +61,7 @@ class ActivationEncoder:
 
     def encode_keyframe(self, noise_variance: float) -> tuple[Payload, float]:
         """Return the payload and the largest relative error of a sample."""
-        self._sum, self._layers = self._coder.sum_layers([]), []
+        self._sum, self._layers, self._measured_variances = self._coder.sum_layers([]), [], None
         self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
         return self._enforce_bound(np.full(len(self._energies), np.inf))
 
@@ -68,7 +70,7 @@ class ActivationEncoder:
 
         A sample whose coefficients prove that it is within the bound counts with its proven error.
         """
-        self._sum, self._layers = reference, []
+        self._sum, self._layers, self._measured_variances = reference, [], None
         noise_variances = self._limit_noise(noise_variance)
         if self._average_coded(self._measure_noise_variances() / noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
@@ -97,10 +99,10 @@ class ActivationEncoder:
         return np.minimum(noise_variance, allowed)
 
     def _measure_noise_variances(self) -> np.ndarray:
-        return (
-            self._sum_segments(compute_row_energies(self._target, self._sum.coefficients))
-            / self._value_counts
-        )
+        if self._measured_variances is None:
+            row_errors = compute_row_energies(self._target, self._sum.coefficients)
+            self._measured_variances = self._sum_segments(row_errors) / self._value_counts
+        return self._measured_variances
 
     def _average_coded(self, segment_values: np.ndarray) -> float:
         return float(np.average(segment_values[self._is_coded], weights=self._value_counts[self._is_coded]))
@@ -108,6 +110,7 @@ class ActivationEncoder:
     def _append_layer(self, layer: Layer) -> None:
         self._layers.append(layer)
         self._sum.add(layer)
+        self._measured_variances = None
 
     def _prepare_residual(
         self, noise_variances: np.ndarray, is_covered: np.ndarray
