@@ -57,12 +57,18 @@ class RivalCodec:
     hidden_size: int
     adapters: LatticeAdapterCodec
 
+    def prepare_phone(self) -> None:
+        pass
+
     def open_step(self, context: StepContext) -> RivalStepCoder:
         return RivalStepCoder(context, self.hidden_size, self.rival)
 
 
+def create_rival_adapter_codec(settings: object, spec: ModelSpec) -> LatticeAdapterCodec:
+    # The optimizer compensates the gradient noise of `calibrated` only, so a rival gets little of it.
+    return LatticeAdapterCodec(spec.phone_layout.shapes, gradient_noise_ratio=0.05, weight_error=0.2)
+
+
 def create_rival_codec(rival: Rival, settings: object, spec: ModelSpec, *unused: object) -> RivalCodec:
     """After `rival`, the arguments are those of `factory.create_codec`."""
-    # The optimizer compensates the gradient noise of `calibrated` only, so a rival gets little of it.
-    adapters = LatticeAdapterCodec(spec.phone_layout.shapes, gradient_noise_ratio=0.05, weight_error=0.2)
-    return RivalCodec(rival, spec.hidden_size, adapters)
+    return RivalCodec(rival, spec.hidden_size, create_rival_adapter_codec(settings, spec))

@@ -8,7 +8,7 @@ import torch
 
 import splittune
 from splittune.audit.privacy import StepObserver, measure_token_recovery, split_batches
-from splittune.codec.uncompressed import UncompressedCodec
+from splittune.codec.uncompressed import HalfPrecisionAdapterCodec, UncompressedCodec
 from splittune.config.data import SampleSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.errors import DataError
@@ -20,7 +20,7 @@ from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
 def create_observer(family, directory, observer_class=StepObserver):
     model_directory = create_tiny_model(family, directory, hidden_size=64)
     spec = inspect_model(ModelSettings(name=str(model_directory), cut_block=1))
-    codec = UncompressedCodec(spec.hidden_size, spec.phone_layout.value_count)
+    codec = UncompressedCodec(spec.hidden_size, HalfPrecisionAdapterCodec(spec.phone_layout.value_count))
     return observer_class(spec, codec, ComputeSettings(precision="float32"), seed=0)
 
 

@@ -10,6 +10,7 @@ from splittune.codec.error_bound import compute_sample_errors
 from splittune.codec.frames import build_frame, open_frame, read_frame_header
 from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.codec.svd import SvdCodec
+from splittune.codec.uncompressed import HalfPrecisionAdapterCodec
 from splittune.config.codec import CodecSettings, SvdSettings
 from splittune.errors import ConfigurationError, FrameError, ReferenceMismatchError
 from splittune.model.batch import BatchLayout
@@ -26,7 +27,10 @@ class Batch:
             activation_error_bound=1, hidden_error_bound=error_bound, gradient_error_bound=error_bound
         )
         self.codec = SvdCodec(
-            CodecSettings(name="svd", error_bound=error_bound, svd=svd), hidden_size, LORA_RANK, 1
+            CodecSettings(name="svd", error_bound=error_bound, svd=svd),
+            hidden_size,
+            LORA_RANK,
+            HalfPrecisionAdapterCodec(1),
         )
         self.layout, self.error_bound, self.reference = layout, error_bound, Reference()
         self.random_generator = np.random.default_rng(0)

@@ -22,7 +22,7 @@ def open_step():
     context = StepContext(
         layout=LAYOUT, reference=Reference(), epoch_index=0, random_generator=np.random.default_rng(0)
     )
-    return UncompressedCodec(hidden_size=8, adapter_value_count=4).open_step(context)
+    return UncompressedCodec(8, HalfPrecisionAdapterCodec(4)).open_step(context)
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=300)

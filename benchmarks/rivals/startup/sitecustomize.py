@@ -3,9 +3,10 @@
 import functools
 import os
 
-from benchmarks.rivals.codec import create_rival_codec
+from benchmarks.rivals.codec import create_rival_adapter_codec, create_rival_codec
 from benchmarks.rivals.configurations import RIVALS
 from splittune.codec import factory
 
 rival = RIVALS[os.environ["BENCHMARK_RIVAL"]]
+factory.create_adapter_codec = create_rival_adapter_codec
 factory.create_codec = functools.partial(create_rival_codec, rival)

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from splittune.codec.interface import Codec
-from splittune.codec.uncompressed import UncompressedCodec
+from splittune.codec.interface import AdapterCodec, Codec
+from splittune.codec.uncompressed import HalfPrecisionAdapterCodec, UncompressedCodec
 from splittune.config.calibrated import ADAPTER_GRADIENT_NOISE_RATIO, compute_width_factor
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
@@ -24,6 +24,17 @@ def build_profile(
     return load_or_build_profile(settings.calibrated, spec, on_progress)
 
 
+def create_adapter_codec(settings: CodecSettings, spec: ModelSpec) -> AdapterCodec:
+    """Return `Codec.adapters` alone, which needs no profile."""
+    if settings.name != "calibrated":
+        return HalfPrecisionAdapterCodec(spec.phone_layout.value_count)
+    # Compressing codecs are imported on use, because numba takes time and memory that `none` does not need.
+    from splittune.codec.lattice_adapters import LatticeAdapterCodec
+
+    noise_ratio = ADAPTER_GRADIENT_NOISE_RATIO * compute_width_factor(spec.hidden_size)
+    return LatticeAdapterCodec(spec.phone_layout.shapes, noise_ratio)
+
+
 def create_codec(
     settings: CodecSettings,
     spec: ModelSpec,
@@ -32,26 +43,21 @@ def create_codec(
     compute: ComputeSettings | None = None,
 ) -> Codec:
     """`compute` gives the device and the precision of the codec's matrix products."""
-    adapter_value_count = spec.phone_layout.value_count
+    adapters = create_adapter_codec(settings, spec)
     if settings.name == "calibrated":
-        # Imported here because numba takes time and memory that `none` does not need.
         from splittune.codec.calibrated.codec import CalibratedCodec
         from splittune.codec.calibrated.products import PLAIN_BACKEND
-        from splittune.codec.lattice_adapters import LatticeAdapterCodec
 
         return CalibratedCodec(
             settings,
             spec.hidden_size,
             profile,
             training.epochs,
-            LatticeAdapterCodec(
-                spec.phone_layout.shapes,
-                ADAPTER_GRADIENT_NOISE_RATIO * compute_width_factor(spec.hidden_size),
-            ),
+            adapters,
             PLAIN_BACKEND if spec.architecture.is_narrow else select_backend(compute or ComputeSettings()),
         )
     if settings.name == "svd":
         from splittune.codec.svd import SvdCodec
 
-        return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapter_value_count)
-    return UncompressedCodec(spec.hidden_size, adapter_value_count)
+        return SvdCodec(settings, spec.hidden_size, spec.settings.lora_rank, adapters)
+    return UncompressedCodec(spec.hidden_size, adapters)

@@ -103,4 +103,7 @@ class Codec(Protocol):
     @property
     def adapters(self) -> AdapterCodec: ...
 
+    def prepare_phone(self) -> None:
+        """Compute now what a phone's steps would compute on first use, so that forked phones share it."""
+
     def open_step(self, context: StepContext) -> StepCoder: ...

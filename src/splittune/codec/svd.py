@@ -17,7 +17,7 @@ from splittune.codec.half_precision import (
     decode_half_precision,
     encode_half_precision,
 )
-from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
 from splittune.codec.svd_residual import (
     BOUND_MARGIN,
     apply_residual,
@@ -25,7 +25,7 @@ from splittune.codec.svd_residual import (
     read_residual,
     write_residual,
 )
-from splittune.codec.uncompressed import HalfPrecisionAdapterCodec, UncompressedStepCoder
+from splittune.codec.uncompressed import UncompressedStepCoder
 from splittune.config.codec import CodecSettings
 from splittune.errors import FrameError
 
@@ -100,12 +100,15 @@ class SvdStepCoder(UncompressedStepCoder):
 
 class SvdCodec:
     def __init__(
-        self, settings: CodecSettings, hidden_size: int, lora_rank: int, adapter_value_count: int
+        self, settings: CodecSettings, hidden_size: int, lora_rank: int, adapters: AdapterCodec
     ) -> None:
         self._settings = settings
         self._hidden_size = hidden_size
         self._lora_rank = lora_rank
-        self.adapters = HalfPrecisionAdapterCodec(adapter_value_count)
+        self.adapters = adapters
+
+    def prepare_phone(self) -> None:
+        pass
 
     def open_step(self, context: StepContext) -> SvdStepCoder:
         return SvdStepCoder(context, self._hidden_size, self._settings, self._lora_rank)

@@ -5,7 +5,7 @@ import torch
 
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
-from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
 from splittune.codec.step_coder import FourTensorCoder
 from splittune.errors import FrameError
 
@@ -49,9 +49,12 @@ class UncompressedStepCoder(FourTensorCoder):
 
 
 class UncompressedCodec:
-    def __init__(self, hidden_size: int, adapter_value_count: int) -> None:
+    def __init__(self, hidden_size: int, adapters: AdapterCodec) -> None:
         self._hidden_size = hidden_size
-        self.adapters = HalfPrecisionAdapterCodec(adapter_value_count)
+        self.adapters = adapters
+
+    def prepare_phone(self) -> None:
+        pass
 
     def open_step(self, context: StepContext) -> UncompressedStepCoder:
         return UncompressedStepCoder(context, self._hidden_size)

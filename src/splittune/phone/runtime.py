@@ -22,6 +22,7 @@ class PhoneRuntime:
         self.compute = compute or ComputeSettings()
         self.model = PhoneModel(self.spec, self.compute)
         self.codec = bundle.create_codec(self.spec, self.compute)
+        self.codec.prepare_phone()
         self.ssl_context = create_client_context(bundle.authority_pem)
         self._tokenizer = load_tokenizer(self.spec)
 

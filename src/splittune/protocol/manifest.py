@@ -74,7 +74,7 @@ class PhoneBundle:
             )
         return spec
 
-    def create_codec(self, spec: "ModelSpec", compute: ComputeSettings | None = None) -> "Codec":
+    def create_codec(self, spec: "ModelSpec", compute: ComputeSettings) -> "Codec":
         from splittune.codec.factory import create_codec
 
         settings = self.manifest.settings
@@ -100,7 +100,7 @@ def read_phone_bundle(directory: Path) -> PhoneBundle:
             shard_urls=tuple((directory / "shards.txt").read_text(encoding="utf-8-sig").split()),
         )
         format_version = bundle.manifest.format_version
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigurationError(
             f"{directory} is not a phone bundle written by `splittune init`: {error}"
         ) from error

@@ -6,6 +6,7 @@ import threading
 import numpy as np
 import torch
 
+from splittune.codec.factory import create_adapter_codec
 from splittune.model.spec import ModelSpec
 from splittune.server.aggregator import Aggregator
 from splittune.server.monitoring import collect_process_metrics, serve_monitoring
@@ -26,7 +27,7 @@ def run_aggregator(
     """Commit rounds until the run is sealed or halted, or until SIGTERM or SIGINT."""
     torch.set_num_threads(1)
     spec = run.bundle.inspect_model(model_name)
-    adapter_codec = run.bundle.create_codec(spec).adapters
+    adapter_codec = create_adapter_codec(run.bundle.manifest.settings.codec, spec)
 
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights[: spec.phone_layout.value_count]), previous)

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 import torch
 
-from splittune.codec.factory import build_profile
+from splittune.codec.factory import build_profile, create_adapter_codec
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
@@ -123,7 +123,8 @@ def initialize_run(
         enrolment_secret=secrets.token_urlsafe(24),
         shard_urls=tuple(shard_urls),
     )
-    canonical = bundle.create_codec(spec).adapters.quantize(weights[: spec.phone_layout.value_count], None)
+    phone_weights = weights[: spec.phone_layout.value_count]
+    canonical = create_adapter_codec(settings.codec, spec).quantize(phone_weights, None)
     create_run(run.resolve_store(store), bundle.run_id, bundle.manifest_json, weights.numpy(), canonical)
 
     admin_secret = secrets.token_urlsafe(24)

@@ -41,9 +41,11 @@ class CalibratedCodec:
         self._epoch_count = epoch_count
         self.adapters = adapters
         _compile_kernels()
-        with use_single_thread():
-            # Computed now, so that forked phones inherit the result.
-            _ = self._profile.bases[TensorKind.CUT_ACTIVATION].error_gains
+        release_free_memory()
+
+    @use_single_thread()
+    def prepare_phone(self) -> None:
+        _ = self._profile.bases[TensorKind.CUT_ACTIVATION].error_gains
         release_free_memory()
 
     def open_step(self, context: StepContext) -> CalibratedStepCoder:
