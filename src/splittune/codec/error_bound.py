@@ -7,6 +7,8 @@ import torch
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 
+BOUND_MARGIN = 0.995
+"""Encoders stay within this fraction of the bound, because a decoder's processor may round differently."""
 _CHUNK_VALUE_COUNT = 1 << 15
 """The float64 copy of a chunk stays in the cache."""
 

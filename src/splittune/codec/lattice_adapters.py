@@ -17,10 +17,11 @@ from splittune.codec.column_prediction import read_predicted_columns, write_pred
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.error_bound import require_finite
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
+from splittune.codec.levels import expand_levels
 from splittune.errors import FrameError
 
 _LEVEL_COUNT = 256
-_LEVEL_STEPS = np.ldexp(2.0 + np.arange(_LEVEL_COUNT) % 2, np.arange(_LEVEL_COUNT) // 2 - 64)
+_LEVEL_STEPS = expand_levels(np.arange(_LEVEL_COUNT) - 126, levels_per_octave=2)
 _MAX_SYMBOL = 2**15 - 1
 _MAX_LEVEL_DISTANCE = 32
 """A base whose step is further than this from the current one predicts nothing."""

@@ -7,10 +7,7 @@ training does not average out, so every sample of a gradient has a dithered rema
 import torch
 
 from splittune.codec.dither import SEED_BYTES
-from splittune.codec.error_bound import (
-    compute_sample_errors,
-    require_finite,
-)
+from splittune.codec.error_bound import BOUND_MARGIN, compute_sample_errors, require_finite
 from splittune.codec.frames import build_frame, pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import (
     count_half_precision_bytes,
@@ -18,13 +15,7 @@ from splittune.codec.half_precision import (
     encode_half_precision,
 )
 from splittune.codec.interface import AdapterCodec, StepContext, TensorKind
-from splittune.codec.svd_residual import (
-    BOUND_MARGIN,
-    apply_residual,
-    fit_residual,
-    read_residual,
-    write_residual,
-)
+from splittune.codec.svd_residual import apply_residual, fit_residual, read_residual, write_residual
 from splittune.codec.uncompressed import UncompressedStepCoder
 from splittune.config.codec import CodecSettings
 from splittune.errors import FrameError
@@ -48,7 +39,9 @@ class SvdStepCoder(UncompressedStepCoder):
             **dict.fromkeys(_GRADIENT_KINDS, settings.svd.gradient_error_bound),
         }
 
-    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+    def encode_payload(
+        self, kind: TensorKind, tensor: torch.Tensor
+    ) -> tuple[bytes, torch.Tensor | None, bool]:
         if self.context.reference.version:
             layout, error_bound = self.context.layout, self._error_bounds[kind]
             base = self._replay_reference(kind)

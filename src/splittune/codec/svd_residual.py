@@ -10,10 +10,8 @@ import torch
 
 from splittune.codec.dither import SEED_BYTES, generate_dither, scale_dither
 from splittune.codec.entropy import SymbolReader, SymbolWriter
-from splittune.codec.error_bound import (
-    compute_row_samples,
-    compute_sample_norms,
-)
+from splittune.codec.error_bound import BOUND_MARGIN, compute_row_samples, compute_sample_norms
+from splittune.codec.levels import expand_levels, round_to_levels
 from splittune.codec.low_rank import (
     LowRankFactors,
     TruncatedSvd,
@@ -27,9 +25,7 @@ from splittune.model.batch import BatchLayout
 
 _STEP_LEVELS_PER_OCTAVE = 8
 _STEP_LEVEL_COUNT = 2000
-_MIN_STEP_EXPONENT = -126
-BOUND_MARGIN = 0.995
-"""Leaves room for a decoder whose processor rounds the product of the factors differently."""
+_MIN_STEP_LEVEL = -126 * _STEP_LEVELS_PER_OCTAVE
 _MAX_REFINEMENT_COUNT = 16
 _MAX_SCALED_RESIDUAL = 2.0**16
 
@@ -56,16 +52,15 @@ def _compute_offsets(dither: np.ndarray | None, shape: tuple[int, ...]) -> torch
 
 
 def _compute_row_steps(step_levels: np.ndarray, row_samples: np.ndarray) -> torch.Tensor:
-    octaves, remainders = np.divmod(step_levels, _STEP_LEVELS_PER_OCTAVE)
-    steps = np.ldexp((1 + remainders / _STEP_LEVELS_PER_OCTAVE), octaves + _MIN_STEP_EXPONENT)
+    steps = expand_levels(step_levels + _MIN_STEP_LEVEL, _STEP_LEVELS_PER_OCTAVE)
     return torch.from_numpy(steps[row_samples, None]).float()
 
 
 def _select_step_levels(noise_norms: np.ndarray, value_counts: np.ndarray) -> np.ndarray:
     """Return the largest steps whose rounding noise, `step^2 / 12` a value, stays within `noise_norms`."""
-    mantissas, exponents = np.frexp(np.maximum(noise_norms * np.sqrt(12 / value_counts), 1e-300))
-    levels = _STEP_LEVELS_PER_OCTAVE * (exponents - 1 - _MIN_STEP_EXPONENT + 2 * mantissas - 1)
-    return np.clip(levels, 0, _STEP_LEVEL_COUNT - 1).astype(np.int32)
+    steps = np.maximum(noise_norms * np.sqrt(12 / value_counts), 1e-300)
+    levels = round_to_levels(steps, 0.0, _STEP_LEVELS_PER_OCTAVE) - _MIN_STEP_LEVEL
+    return np.clip(levels, 0, _STEP_LEVEL_COUNT - 1)
 
 
 def _select_remainder_rows(levels: np.ndarray, row_samples: np.ndarray) -> tuple[torch.Tensor, torch.Tensor]:

@@ -13,12 +13,13 @@ import torch
 
 from splittune.codec.dither import generate_dither
 from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.levels import expand_levels, round_to_levels
 from splittune.errors import FrameError
 
 _ROUND_COUNT = 3
 _GAIN_LEVEL_COUNT = 2**13
 _GAIN_LEVELS_PER_OCTAVE = 32
-_MIN_GAIN_EXPONENT = -140
+_MIN_GAIN_LEVEL = -140 * _GAIN_LEVELS_PER_OCTAVE
 _MIN_NONZERO_COUNT = 4
 """With fewer nonzero symbols, the gain and so the noise have a heavy tail."""
 _NOISE_RATIOS = (1e-6, 0.1, 0.3, 0.5, 1, 2, 4, 8, 16, 64, 256)
@@ -39,17 +40,15 @@ def _generate_signs(seed: bytes, length: int) -> np.ndarray:
 
 
 def _compute_gain(level: int) -> float:
-    octave, remainder = divmod(level, _GAIN_LEVELS_PER_OCTAVE)
-    return math.ldexp(1 + remainder / _GAIN_LEVELS_PER_OCTAVE, octave + _MIN_GAIN_EXPONENT)
+    return float(expand_levels(level + _MIN_GAIN_LEVEL, _GAIN_LEVELS_PER_OCTAVE))
 
 
 def _round_gain(gain: float, random_generator: np.random.Generator) -> int:
     """Return one of the two neighbouring levels, such that the expected gain is `gain`."""
-    mantissa, exponent = math.frexp(gain)
-    level = _GAIN_LEVELS_PER_OCTAVE * (exponent - 1 - _MIN_GAIN_EXPONENT + 2 * mantissa - 1)
-    if level >= _GAIN_LEVEL_COUNT - 1:
+    level = int(round_to_levels(gain, random_generator.random(), _GAIN_LEVELS_PER_OCTAVE)) - _MIN_GAIN_LEVEL
+    if level >= _GAIN_LEVEL_COUNT:
         raise FrameError(f"a gradient's gain is {gain:g}, which is too large to encode")
-    return max(math.floor(level + random_generator.random()), 0)
+    return max(level, 0)
 
 
 def write_unbiased(

@@ -40,9 +40,12 @@ class HalfPrecisionAdapterCodec:
 
 
 class UncompressedStepCoder(FourTensorCoder):
-    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+    def encode_payload(
+        self, kind: TensorKind, tensor: torch.Tensor
+    ) -> tuple[bytes, torch.Tensor | None, bool]:
         payload = encode_half_precision(tensor)
-        return payload, decode_half_precision(payload, *self.shape), True
+        decoded = decode_half_precision(payload, *self.shape) if kind == TensorKind.CUT_ACTIVATION else None
+        return payload, decoded, True
 
     def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
         return decode_half_precision(payload, *self.shape)

@@ -4,7 +4,6 @@ import scipy.stats
 
 from splittune.codec.calibrated.allocation import compute_ideal_rates
 from splittune.codec.calibrated.block_quantizer import dequantize_blocks, quantize_blocks
-from splittune.codec.calibrated.levels import expand_levels, round_to_levels
 from splittune.codec.calibrated.matrix_code import (
     decode_matrix,
     encode_matrix,
@@ -13,6 +12,7 @@ from splittune.codec.calibrated.matrix_code import (
 )
 from splittune.codec.calibrated.row_rotations import rotate_rows, select_rotations
 from splittune.codec.entropy import SymbolReader, SymbolWriter
+from splittune.codec.levels import expand_levels, round_to_levels
 
 
 def transmit_matrix(matrix, seed=0, is_unbiased=False, rotates_rows=True):

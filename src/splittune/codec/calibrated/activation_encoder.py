@@ -8,10 +8,9 @@ from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum,
 from splittune.codec.calibrated.row_kernels import compute_row_energies
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.calibrated.tensor_coder import TensorCoder
+from splittune.codec.error_bound import BOUND_MARGIN
 from splittune.codec.low_rank import compute_truncated_svd, quantize_factors
 
-BOUND_MARGIN = 0.995
-"""Leaves room for a decoder whose processor rounds differently."""
 _MIN_RELATIVE_ERROR = 1e-5
 """An allowed error below this fraction of the largest row is within the rounding error of float32."""
 _CORRECTION_FRACTION = 0.88

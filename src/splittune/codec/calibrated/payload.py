@@ -8,7 +8,6 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 import torch
 
-from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE, expand_levels
 from splittune.codec.calibrated.matrix_code import (
     MatrixCode,
     add_decoded_matrix,
@@ -18,6 +17,7 @@ from splittune.codec.calibrated.matrix_code import (
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.entropy import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.codec.levels import LEVELS_PER_OCTAVE, expand_levels
 from splittune.codec.low_rank import LowRankFactors, read_factors, write_factors
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from splittune.codec.calibrated.levels import LEVELS_PER_OCTAVE
 from splittune.codec.calibrated.simd import (
     LANE_COUNT,
     allocate_aligned,
@@ -14,6 +13,7 @@ from splittune.codec.calibrated.simd import (
 )
 from splittune.codec.calibrated.trellis import add_codeword, align_labels, search_path
 from splittune.codec.kernels import compile_kernel
+from splittune.codec.levels import LEVELS_PER_OCTAVE
 
 MIN_GAIN = 2.0**-100
 

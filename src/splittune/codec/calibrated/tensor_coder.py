@@ -4,7 +4,6 @@ import numpy as np
 import torch
 
 from splittune.codec.calibrated.basis import TensorBasis
-from splittune.codec.calibrated.levels import round_to_levels
 from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix
 from splittune.codec.calibrated.payload import (
     MAX_SCALE_LEVEL,
@@ -19,6 +18,7 @@ from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_
 from splittune.codec.calibrated.row_weighting import RowWeighting
 from splittune.codec.error_bound import require_finite
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
+from splittune.codec.levels import round_to_levels
 from splittune.model.batch import BatchLayout
 
 
