@@ -16,7 +16,7 @@ class SvdSettings:
     """Largest relative error of a sample in each tensor under the `svd` codec."""
 
     activation_error_bound: float = 0.03
-    """For the cut activation. `CodecSettings.error_bound` applies instead where it is smaller."""
+    """For the cut activation. `codec.error_bound` applies instead where it is smaller."""
     hidden_error_bound: float = 0.01
     """For the final hidden state. A few huge dimensions dominate its norm, so the bound must be tight."""
     gradient_error_bound: float = 0.3
@@ -32,7 +32,7 @@ class CodecSettings:
     """Part of a run's identity."""
 
     name: str = "calibrated"
-    """One of `CODEC_NAMES`."""
+    """`calibrated`, `svd` or `none`."""
     error_bound: float = 0.2
     """Largest relative error, in the Frobenius norm, of any sample's decoded cut activation."""
     svd: SvdSettings = field(default_factory=SvdSettings)
