@@ -89,6 +89,11 @@ def test_unusual_text_values(read_content, literal, expected):
     assert read_content("a.jsonl", JSON_LINES + f'{{"user":"c","text":{literal}}}').get("c") == expected
 
 
+def test_canonically_equivalent_user_ids_are_one_user(read_content):
+    content = "user,text\nZo\u00eb,hi\nZoe\u0308,cafe\u0301\n"
+    assert read_content("a.csv", content) == {"Zo\u00eb": ["hi", "cafe\u0301"]}
+
+
 def test_odd_user_ids_stay_distinct(read_content):
     users = ["007", "7", "../x", "A", "a", "12345678901234567890123", "12345678901234567890124", "😀"]
     assert list(read_content("a.csv", "user,text\n" + "".join(f"{user},hi\n" for user in users))) == users

@@ -4,6 +4,7 @@ import csv
 import itertools
 import json
 import random
+import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -47,7 +48,7 @@ def read_messages(path: Path | str, settings: DataFileSettings) -> Messages:
                 raise _LineError(
                     line_number, f"{settings.user_column!r} is empty; every message needs a user"
                 )
-            messages.setdefault(user.strip(), []).append(_normalize_text(text))
+            messages.setdefault(unicodedata.normalize("NFC", user.strip()), []).append(_normalize_text(text))
     except _LineError as error:
         raise DataError(f"{path}, {error}") from None
     except OSError as error:
