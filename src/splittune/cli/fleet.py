@@ -5,6 +5,7 @@ import dataclasses
 import os
 
 from splittune.cli import options
+from splittune.processes import configure_allocator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,6 +29,7 @@ def _parse_part(text: str) -> tuple[int, int]:
 
 def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
+    configure_allocator()
     # Thread pools do not survive a fork. The libraries read these variables when they are imported.
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", TOKENIZERS_PARALLELISM="false")
 

@@ -4,6 +4,7 @@ import argparse
 
 from splittune.cli import options
 from splittune.errors import DataError
+from splittune.processes import configure_allocator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -14,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
+    configure_allocator()
 
     import random
 

@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from splittune.cli import options
+from splittune.processes import configure_allocator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
+    configure_allocator()
 
     from splittune.server.run_directory import RunDirectory
     from splittune.server.shard import ShardOptions, run_shard

@@ -41,6 +41,10 @@ class Pipeline:
         """By step index, as is `_states`."""
         self._changed = threading.Condition()
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._states
+
     def list_startable_steps(self, pending: Iterable[Step]) -> list[Step]:
         """Return the first steps of `pending` that fit the limits, unless processor or uplink have work."""
         with self._changed:

@@ -5,13 +5,12 @@ import functools
 import secrets
 import time
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import psutil
 import torch
 from msgspec.structs import replace
 
@@ -21,13 +20,13 @@ from splittune.errors import FrameError, ReferenceMismatchError
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.client import ShardClient
 from splittune.phone.history import CommitEvent, GrantEvent, HistoryWriter
+from splittune.phone.memory import HeapTrimmer
 from splittune.phone.pipeline import Pipeline
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.schedule import Step
 from splittune.phone.step_computation import StepComputation
 from splittune.phone.storage import Progress, Snapshot
 from splittune.phone.transport import Connection
-from splittune.processes import release_free_memory
 from splittune.protocol.messages import (
     ATTEMPT_ID_BYTES,
     AdmitRequest,
@@ -40,23 +39,12 @@ from splittune.protocol.messages import (
 from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest, extend_reference
 
-RELEASE_THRESHOLD_BYTES = 1100 * 10**6
-"""Resident size up to which a phone keeps its free heap pages. Releasing them costs up to 20% more CPU."""
-
-
-@contextlib.contextmanager
-def _release_memory_afterwards() -> Iterator[None]:
-    """Passes in flight fragment the heap. Its free pages would add 0.27 GB to the peak of a 1B model."""
-    yield
-    if psutil.Process().memory_info().rss > RELEASE_THRESHOLD_BYTES:
-        release_free_memory()
-
 
 @dataclass(frozen=True, kw_only=True)
 class PhoneHooks:
     """Ways for the embedding program to pace and observe a phone."""
 
-    enter_compute: Callable[[], AbstractContextManager[object]] = _release_memory_afterwards
+    enter_compute: Callable[[], AbstractContextManager[object]] = contextlib.nullcontext
     """Entered around each stretch of computation."""
     observe_stage: Callable[[StepStage], None] = lambda stage: None
 
@@ -87,6 +75,7 @@ class StepRunner:
     references: ReferenceCache
     history: HistoryWriter
     hooks: PhoneHooks
+    heap_trimmer: HeapTrimmer
     compute_thread: Executor
     """Does the tensor work of all steps, so that they share one set of temporary tensors."""
 
@@ -191,6 +180,7 @@ class StepRunner:
                 start_seconds = time.thread_time()
                 frame = job()
                 attempt.compute_seconds += time.thread_time() - start_seconds
+                self.heap_trimmer.limit_growth()
             return frame
 
         def compute_frame(job: Callable[[], bytes]) -> bytes:

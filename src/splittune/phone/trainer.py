@@ -32,6 +32,7 @@ from splittune.phone.history import (
     JoinEvent,
     ReceiptEvent,
 )
+from splittune.phone.memory import HeapTrimmer
 from splittune.phone.pipeline import Pipeline
 from splittune.phone.retry_policy import INVALID_ATTEMPT_CODES, RetryPolicy
 from splittune.phone.runtime import PhoneRuntime
@@ -102,6 +103,7 @@ def train_phone(
             references=stack.enter_context(contextlib.closing(references)),
             history=history,
             hooks=hooks,
+            heap_trimmer=HeapTrimmer(),
             compute_thread=stack.enter_context(
                 ThreadPoolExecutor(1, initializer=set_thread_count, initargs=(thread_count,))
             ),
@@ -241,10 +243,15 @@ class _Trainer:
                 self._first_attempt_times.setdefault(attempt.step.index, start_time)
                 # The connection is returned before the step ends, so that the next step can reuse it.
                 step_stack = contextlib.ExitStack()
+                step_stack.callback(self._trim_heap_if_idle, pipeline)
                 step_stack.enter_context(pipeline.track_step(attempt.step))
                 step_stack.push(stack.pop_all())
                 executor.submit(self._finish_step, step_stack, connection, attempt, pipeline)
         return len(attempts)
+
+    def _trim_heap_if_idle(self, pipeline: Pipeline) -> None:
+        if pipeline.is_empty:
+            self._runner.heap_trimmer.trim_heap()
 
     def _wait_until_due(self, pipeline: Pipeline, step: Step) -> None:
         """Wait as the shard has asked. The step's latency counts from when no other step is in flight."""

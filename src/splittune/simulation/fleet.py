@@ -9,7 +9,7 @@ import random
 import signal
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -159,34 +159,13 @@ class Fleet:
             directory,
             self._phone_settings,
             max_epochs=self._settings.epochs_per_launch,
-            hooks=self._build_hooks(self._plan_dropout(directory, random_source)),
+            hooks=PhoneHooks(
+                enter_compute=self._slots.hold_slot,
+                observe_stage=self._plan_dropout(directory, random_source),
+            ),
             link=create_link(self._settings.link, random_source),
         )
         return PhoneExit.FINISHED if result.is_finished else PhoneExit.SUSPENDED
-
-    def _build_hooks(self, drop_out: Callable[[StepStage], None]) -> PhoneHooks:
-        """A phone that waits returns its free memory, at the cost of page faults when it computes again.
-
-        With several threads for each step, few steps are in flight, so they keep their memory until they end.
-        """
-        has_few_steps = (self._runtime.compute.threads_per_step or 1) > 1
-        keeps_memory = False
-
-        @contextlib.contextmanager
-        def enter_compute() -> Iterator[None]:
-            with self._slots.hold_slot():
-                yield
-                if not keeps_memory:
-                    release_free_memory()
-
-        def observe_stage(stage: StepStage) -> None:
-            nonlocal keeps_memory
-            drop_out(stage)
-            keeps_memory = has_few_steps
-            if has_few_steps and stage is StepStage.REFERENCE_STORED:
-                release_free_memory()
-
-        return PhoneHooks(enter_compute=enter_compute, observe_stage=observe_stage)
 
     def _wait_for_start(self, directory: Path, messages: Sequence[str]) -> None:
         """Sleep until `start_time`. Tokenizing comes first, since it would spread the phones' arrivals."""
