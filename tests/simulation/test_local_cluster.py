@@ -1,10 +1,14 @@
+import contextlib
+import random
 import socket
 import sys
 from urllib.parse import urlsplit
 
 import pytest
 
+from splittune.config.replicated_store import MEMBER_COUNT, PORTS_PER_MEMBER
 from splittune.simulation.local_cluster import LOOPBACK_HOST, reserve_shard_urls
+from splittune.simulation.replicated_store import _reserve_ports
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="ports are reserved on Linux only")
@@ -15,3 +19,14 @@ def test_a_reserved_port_is_in_use_but_a_shard_can_listen_on_it():
             other.bind(address)
         with socket.create_server(address), socket.create_connection(address):
             pass
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="ports are reserved on Linux only")
+def test_stores_that_draw_the_same_ports_get_disjoint_ones(monkeypatch):
+    monkeypatch.setattr(random, "SystemRandom", lambda: random_source)
+    with contextlib.ExitStack() as stack:
+        first_ports = []
+        for _ in range(2):
+            random_source = random.Random(0)
+            first_ports.append(_reserve_ports(stack))
+    assert abs(first_ports[0] - first_ports[1]) >= MEMBER_COUNT * PORTS_PER_MEMBER

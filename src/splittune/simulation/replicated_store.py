@@ -48,7 +48,7 @@ class ReplicatedStore:
         with contextlib.ExitStack() as stack:
             stack.enter_context(lock_directory(self.directory))
             self.directory.chmod(0o755)
-            self.members = self._load_members()
+            self.members = self._load_members(stack)
             stack.callback(self._stop_members)
             for index in range(MEMBER_COUNT):
                 self.restart_member(index)
@@ -146,10 +146,10 @@ class ReplicatedStore:
             psutil.wait_procs(servers, timeout=1.0)
             self.kill_member(index)
 
-    def _load_members(self) -> list[MemberSettings]:
+    def _load_members(self, stack: contextlib.ExitStack) -> list[MemberSettings]:
         path = self.directory / "store.json"
         if not path.exists():
-            replace_file(path, msgspec.json.encode(_Identity(_find_free_ports(), secrets.token_hex(32))))
+            replace_file(path, msgspec.json.encode(_Identity(_reserve_ports(stack), secrets.token_hex(32))))
         identity = msgspec.json.decode(path.read_bytes(), type=_Identity)
         addresses = [
             MemberAddress(host=_LOOPBACK_HOST, port=identity.first_port + index * PORTS_PER_MEMBER)
@@ -205,11 +205,19 @@ def create_api_client(member: MemberSettings) -> ApiClient:
     )
 
 
-def _find_free_ports() -> int:
-    """Return the first of enough consecutive free ports, below Linux's range for outgoing connections."""
+def _reserve_ports(stack: contextlib.ExitStack) -> int:
+    """Return the first of enough consecutive free ports, below Linux's range for outgoing connections.
+
+    On Linux no other store selects them until `stack` is closed, even while a member does not listen.
+    """
     while True:
         first_port = random.SystemRandom().randrange(20000, 32000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as reservations:
             for offset in range(MEMBER_COUNT * PORTS_PER_MEMBER):
-                stack.enter_context(socket.socket()).bind((_LOOPBACK_HOST, first_port + offset))
+                reservation = reservations.enter_context(socket.socket())
+                reservation.bind((_LOOPBACK_HOST, first_port + offset))
+                # Set after `bind`, it lets a member listen on the port, but not another reservation bind it.
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            if sys.platform == "linux":
+                stack.push(reservations.pop_all())
             return first_port
