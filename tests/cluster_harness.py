@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import os
 import random
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from splittune.config.loading import build_settings, format_settings
 from splittune.phone.history import HISTORY_FILE_NAME, read_history
@@ -53,9 +55,14 @@ def run_command(*arguments):
     return subprocess.run(build_command(*arguments), capture_output=True, text=True, check=False)
 
 
+def list_files(directory):
+    """Return the files under `directory`. `Path.rglob` would raise if a subdirectory is deleted meanwhile."""
+    return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+
+
 def read_events(directory, event_type):
     """Return the events of one type from all histories under `directory`."""
-    paths = sorted(directory.rglob(HISTORY_FILE_NAME))
+    paths = [path for path in list_files(directory) if path.name == HISTORY_FILE_NAME]
     return [event for path in paths for event in read_history(path) if isinstance(event, event_type)]
 
 
@@ -95,8 +102,13 @@ class Harness:
         return self.run.path / "shards" / f"shard-{index}"
 
     def read_metrics(self, index):
-        lines = (self.get_shard_directory(index) / METRICS_FILE_NAME).read_text().splitlines()
-        return [json.loads(line) for line in lines]
+        """Return the samples that the shard has completely written."""
+        path = self.get_shard_directory(index) / METRICS_FILE_NAME
+        return list(map(json.loads, path.read_text().split("\n")[:-1])) if path.exists() else []
+
+    def wait_for_metric(self, index, name):
+        """Wait until the shard has logged a nonzero value of the metric."""
+        wait_until(lambda: any(sample[name] for sample in self.read_metrics(index)))
 
     def train_phone(self, index, messages, **keywords):
         directory = self.phones_directory / str(index)

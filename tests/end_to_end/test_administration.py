@@ -6,7 +6,7 @@ from splittune.errors import RefusalError
 from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
 from splittune.simulation.local_cluster import reserve_shard_urls
 from splittune.store.records import RunState
-from tests.cluster_harness import create_messages, read_events, run_command, start_harness
+from tests.cluster_harness import create_messages, list_files, read_events, run_command, start_harness
 from tests.polling import wait_until
 
 MESSAGES = create_messages(30)
@@ -18,11 +18,7 @@ def run_admin(harness, *arguments):
 
 
 def list_reference_files(harness, shard_index):
-    return [
-        path
-        for path in (harness.get_shard_directory(shard_index) / "references").glob("*/*")
-        if path.is_file()
-    ]
+    return list_files(harness.get_shard_directory(shard_index) / "references")
 
 
 def test_pause_resume_and_finish(tmp_path):

@@ -41,6 +41,8 @@ def harness(tmp_path_factory):
 class ManualPhone:
     def __init__(self, harness):
         self.harness, bundle = harness, harness.run.bundle
+        # A shard takes its lease before it has read the adapters, and this phone retries no refusal.
+        harness.wait_for_metric(0, "store_contact")
         self.connection = Connection(harness.shard_urls[0], harness.runtime.ssl_context, Link(), 30)
         self.token = bundle.enrolment_secret
         enrolment = self.send("enrol", messages.EnrolRequest(secrets.token_bytes(32)), messages.EnrolReply)

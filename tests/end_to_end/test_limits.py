@@ -36,6 +36,7 @@ def test_overload_is_refused_before_the_upload_and_every_phone_finishes(tmp_path
             wait_until(
                 lambda: {event.code for event in read_events(tmp_path, RefusalEvent)} >= expected_codes
             )
+            harness.wait_for_metric(0, "in_flight_tokens")
         finally:
             may_continue.set()
         assert_all_finished([future.result() for future in futures])

@@ -55,6 +55,8 @@ def test_minimal_client_gets_steps_acknowledged(tmp_path):
 
         for epoch_index in (1, 2):
             wait_until(lambda: harness.ledger.read_status().version_number >= epoch_index)  # noqa: B023
+            # Joining makes the shard catch up with that version.
+            client.join_run()
             loss_sum, _ = client.train_step(samples, epoch_index)
         client.join_run()
         client.leave_run()

@@ -16,7 +16,7 @@ def test_message_round_trip():
     assert decode_message(ENCODED, CommitRequest) == REQUEST
 
 
-@settings(derandomize=True, max_examples=500)
+@settings(derandomize=True, deadline=None, database=None, max_examples=500)
 @given(st.integers(0, len(ENCODED)), st.integers(0, 8), st.binary(max_size=8))
 def test_damaged_message_is_valid_or_raises_frame_error(start, length, replacement):
     with contextlib.suppress(FrameError):

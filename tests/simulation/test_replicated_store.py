@@ -142,8 +142,7 @@ def test_commits_of_a_primary_that_resumes_after_the_election_survive(store, loa
     for processes in startups.values():
         signal_processes(processes, signal.SIGSTOP)
     try:
-        wait_until(lambda: get_leader_name(store, standbys[0]) in startups)
-        winner = get_leader_name(store, standbys[0])
+        (winner,) = wait_until(lambda: startups.keys() & {get_leader_name(store, standbys[0])})
         signal_processes(startups[winner], signal.SIGCONT)
         time.sleep(2)
         postgres_processes = filter_processes(store, primary, lambda process: process.name() == "postgres")
