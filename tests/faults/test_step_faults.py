@@ -144,8 +144,13 @@ def test_shards_refuse_with_a_hint_while_no_aggregator_runs(tmp_path):
     with FaultCluster(tmp_path, {"training.in_flight_token_count": 512}, aggregator_count=0) as cluster:
         for index in range(2):
             cluster.start_phone(index)
+        # The phone that starts first can finish before its shard has polled the backlog.
         cluster.wait_until(
-            lambda: any(event.code == "aggregation_backlog" for event in cluster.read_events(0, RefusalEvent))
+            lambda: any(
+                event.code == "aggregation_backlog" and event.retry_after_seconds > 0
+                for index in cluster.phones
+                for event in cluster.read_events(index, RefusalEvent)
+            )
         )
         assert not cluster.verify_run().violation_counts
         cluster.start_aggregator(0)
