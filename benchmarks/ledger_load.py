@@ -31,7 +31,7 @@ from splittune.store import schema
 from splittune.store.creation import open_database
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run
-from splittune.store.records import RunState, ShardLease, StoredReceipt, Update
+from splittune.store.records import AllowanceRequest, RunState, ShardLease, StoredReceipt, Update
 
 ATTEMPT_ID = bytes(16)
 LEASE_INTERVAL_SECONDS = 0.5
@@ -67,6 +67,12 @@ def run_writer(
     step_counts = dict.fromkeys(phone_ids, 0)
     weights = random_generator.lognormal(size=len(phone_ids))
     lease = ShardLease(shard_id=str(index), url="", load=0)
+    limit_token_count = training.max_in_flight_token_count
+    request = AllowanceRequest(
+        token_count=limit_token_count // arguments.writers,
+        in_flight_token_count=0,
+        limit_token_count=limit_token_count,
+    )
     ledger = Ledger(settings, run_id)
     for phone_id in phone_ids:
         ledger.enrol_phone(phone_id)
@@ -74,7 +80,7 @@ def run_writer(
     renewed_at = 0.0
     for _ in range(count_writer_groups(arguments)):
         while time.monotonic() - renewed_at > LEASE_INTERVAL_SECONDS:
-            if ledger.renew_lease(lease).unclaimed_token_count <= training.max_unclaimed_token_count:
+            if ledger.renew_lease(lease, request).unclaimed_token_count <= training.max_unclaimed_token_count:
                 renewed_at = time.monotonic()
             else:
                 time.sleep(LEASE_INTERVAL_SECONDS / 5)

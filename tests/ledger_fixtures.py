@@ -7,8 +7,10 @@ from splittune.config.store import StoreSettings
 from splittune.config.training import TrainingSettings
 from splittune.server.open_round import OpenRound
 from splittune.server.optimizer import Optimizer
+from splittune.store.creation import open_database
+from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run
-from splittune.store.records import StoredReceipt, Update
+from splittune.store.records import AllowanceRequest, StoredReceipt, Update
 
 RUN_ID = b"run-0123456789ab"
 VALUE_COUNT = 100
@@ -17,6 +19,7 @@ PHONE_IDS = [b"phone-%d" % index for index in range(6)]
 TRAINING = TrainingSettings(
     planned_token_count=100_000, round_token_count=3 * TOKEN_COUNT, learning_rate=0.01
 )
+LONG_TIMEOUTS = {"timeout_seconds": 60, "lease_seconds": 3600}
 OPTIMIZER = Optimizer(TRAINING, [(2, 20), (30, 2)])
 
 
@@ -35,8 +38,8 @@ def open_new_run(settings):
 @pytest.fixture(params=["sqlite", pytest.param("postgresql", marks=pytest.mark.replicated_store)])
 def store_settings(request, tmp_path):
     if request.param == "sqlite":
-        return StoreSettings(url=f"sqlite:///{tmp_path}/store.sqlite", timeout_seconds=60)
-    return StoreSettings(url=request.getfixturevalue("replicated_store").url, timeout_seconds=60)
+        return StoreSettings(url=f"sqlite:///{tmp_path}/store.sqlite", **LONG_TIMEOUTS)
+    return StoreSettings(url=request.getfixturevalue("replicated_store").url, **LONG_TIMEOUTS)
 
 
 @pytest.fixture
@@ -47,8 +50,15 @@ def ledger(store_settings):
 
 @pytest.fixture
 def sqlite_ledger(tmp_path):
-    with open_new_run(StoreSettings(url=f"sqlite:///{tmp_path}/store.sqlite", timeout_seconds=60)) as opened:
+    with open_new_run(StoreSettings(url=f"sqlite:///{tmp_path}/store.sqlite", **LONG_TIMEOUTS)) as opened:
         yield opened
+
+
+def execute_statement(settings, statement):
+    database = open_database(settings)
+    with database.open_transaction(Access.WRITE) as connection:
+        connection.execute(statement)
+    database.close()
 
 
 def build_gradient(phone_id, step_index, attempt_id):
@@ -76,6 +86,12 @@ def build_update(phone_index=0, step_index=0, attempt_id=b"a", **overrides):
 
 def build_receipt(step_index=0, attempt_id=b"a"):
     return StoredReceipt(step_index=step_index, attempt_id=attempt_id)
+
+
+def build_request(token_count=0, in_flight_token_count=0):
+    return AllowanceRequest(
+        token_count=token_count, in_flight_token_count=in_flight_token_count, limit_token_count=1000
+    )
 
 
 def read_unclaimed_sum(ledger):

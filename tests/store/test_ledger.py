@@ -10,8 +10,6 @@ import sqlalchemy as sa
 from splittune.errors import ConfigurationError, LedgerRollbackError, RefusalCode
 from splittune.server.aggregator import Aggregator
 from splittune.store import reader, schema
-from splittune.store.creation import open_database
-from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run
 from splittune.store.records import PhoneRecord, Revocation, RunState, ShardLease, StoredReceipt
 from splittune.store.rounds import (
@@ -30,7 +28,9 @@ from tests.ledger_fixtures import (
     assert_applied_exactly_once,
     build_gradient,
     build_receipt,
+    build_request,
     build_update,
+    execute_statement,
     ledger,  # noqa: F401
     open_new_run,
     propose_round,
@@ -41,13 +41,6 @@ from tests.ledger_fixtures import (
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def execute_statement(settings, statement):
-    database = open_database(settings)
-    with database.open_transaction(Access.WRITE) as connection:
-        connection.execute(statement)
-    database.close()
 
 
 def test_duplicate_gets_the_original_receipt_and_is_not_summed(ledger):
@@ -225,30 +218,13 @@ def test_run_seals_only_when_draining_with_nothing_unclaimed(ledger):
     assert ledger.read_status().state is RunState.SEALED
 
 
-def test_leases_expire_and_draining_persists(ledger, store_settings):
-    first, second = (ShardLease(shard_id=name, url=f"https://{name}", load=0.5) for name in "ab")
-    ledger.renew_lease(second)
-    ledger.commit_group("a", [build_update()])
-    view = ledger.renew_lease(first)
-    assert (view.shards, view.unclaimed_token_count) == ((first, second), TOKEN_COUNT)
-
-    ledger.drain_shard("a")
-    execute_statement(store_settings, schema.shard_leases.update().values(expires_at=1.0))
-    assert ledger.renew_lease(first).shards == (dataclasses.replace(first, is_draining=True),)
-    ledger.release_lease("a")
-    assert ledger.read_status().shards == ()
-    assert ledger.renew_lease(first).shards == (first,)
-    with pytest.raises(ConfigurationError, match="shard_id is 'c'"):
-        ledger.drain_shard("c")
-
-
 def test_revocations_are_listed_in_order(ledger):
     ledger.delete_phone_references(PHONE_IDS[0])
     ledger.revoke_phone(PHONE_IDS[1])
     ledger.delete_phone_references(PHONE_IDS[1])
     assert ledger.list_revocations(0)[0] == Revocation(phone_id=PHONE_IDS[0], is_revoked=False)
     assert ledger.list_revocations(1) == [Revocation(phone_id=PHONE_IDS[1], is_revoked=True)] * 2
-    assert ledger.renew_lease(ShardLease(shard_id="a", url="", load=0)).revocation_count == 3
+    assert ledger.renew_lease(ShardLease(shard_id="a", url="", load=0), build_request()).revocation_count == 3
     assert [ledger.read_phone(phone_id).is_revoked for phone_id in PHONE_IDS[:2]] == [False, True]
     with pytest.raises(ConfigurationError, match="no such phone"):
         ledger.revoke_phone(b"unknown")

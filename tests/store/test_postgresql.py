@@ -20,6 +20,7 @@ from tests.ledger_fixtures import (
     RUN_ID,
     assert_applied_exactly_once,
     build_receipt,
+    build_request,
     build_update,
     open_new_run,
     propose_round,
@@ -120,7 +121,7 @@ def test_unreplicated_rows_are_never_acknowledged_or_published(replicated_store)
                 lambda: ledger.commit_round(proposal),
                 lambda: ledger.read_version(1),
                 lambda: ledger.read_version_digest(1),
-                lambda: ledger.renew_lease(ShardLease(shard_id="s", url="", load=0)),
+                lambda: ledger.renew_lease(ShardLease(shard_id="s", url="", load=0), build_request()),
                 ledger.read_status,
                 ledger.seal_run,
             ):

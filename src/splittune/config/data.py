@@ -21,6 +21,10 @@ class SampleSettings:
         require_range(self, "max_sample_tokens", minimum=4, maximum=8192)
         require_range(self, "batch_token_count", minimum=4, maximum=32768)
 
+    @property
+    def max_batch_token_count(self) -> int:
+        return self.batch_token_count + self.max_sample_tokens
+
 
 @dataclass(frozen=True, kw_only=True)
 class DataFileSettings:

@@ -76,6 +76,7 @@ class AdmissionController:
         self._max_wait_seconds = max_wait_seconds
         self._idle_timeout_seconds = idle_timeout_seconds
         self._capacity_token_count = 0
+        self._idle_capacity_token_count = 0.0
         self._in_flight: dict[Hashable, _Step] = {}
         self._waiting: dict[Hashable, _Step] = {}
         self._phones: dict[Hashable, _ActivePhone] = {}
@@ -100,9 +101,13 @@ class AdmissionController:
     def waiting_count(self) -> int:
         return len(self._waiting)
 
-    def set_capacity(self, token_count: int) -> None:
-        """Set the limit of in-flight tokens. Waiting steps use an increase at the next `poll_queue`."""
+    def set_capacity(self, token_count: int, idle_token_count: float = math.inf) -> None:
+        """Set the limit of in-flight tokens, and the limit of a step that starts while none is in flight.
+
+        Waiting steps use an increase at the next `poll_queue`.
+        """
         self._capacity_token_count = token_count
+        self._idle_capacity_token_count = idle_token_count
 
     def request_slot(
         self, ticket: Hashable, phone_id: Hashable, token_count: int, *, may_wait: bool, now: float
@@ -200,8 +205,8 @@ class AdmissionController:
             phone.position = None
 
     def _has_capacity(self, step: _Step) -> bool:
-        fits = self.in_flight_token_count + step.token_count <= self._capacity_token_count
-        return fits or not self._in_flight
+        capacity = self._capacity_token_count if self._in_flight else self._idle_capacity_token_count
+        return self.in_flight_token_count + step.token_count <= capacity
 
     def _can_wait(self, step: _Step) -> bool:
         is_near_front = self._estimate_wait_seconds(step.position) < _WAIT_FRACTION * self._max_wait_seconds

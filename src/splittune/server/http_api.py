@@ -78,7 +78,7 @@ class HttpApi:
     counters: Counter[str] = field(default_factory=lambda: create_counters(COUNTER_NAMES))
     connections: ConnectionDeadlines = field(default_factory=ConnectionDeadlines)
     hint_end_time: float = -math.inf
-    """When the last phone that was given a retry hint is due back, on the monotonic clock."""
+    """When the last phone with a retry hint or a grant's delay is due back, on the monotonic clock."""
     _receiving_bytes: int = 0
 
     def build_application(self) -> web.Application:
@@ -117,7 +117,7 @@ class HttpApi:
                     self.connections.restart_deadline(request.protocol)
                 hint_seconds = refusal.retry_after_seconds
                 if hint_seconds:
-                    self.hint_end_time = max(self.hint_end_time, time.monotonic() + hint_seconds)
+                    self._record_hint(hint_seconds)
                 body = encode_message(
                     Refusal(refusal.code, math.ceil(hint_seconds * 1000), refusal.detail[:500])
                 )
@@ -158,7 +158,14 @@ class HttpApi:
         phone_id = self._authenticate(request)
         sample_list_bytes = 2 * self.steps.bundle.manifest.settings.samples.batch_token_count
         message = await self._read_message(request, AdmitRequest, MAX_PIPELINE_DEPTH * sample_list_bytes)
-        return await self.steps.admit_steps(phone_id, message, _watch_connection(request))
+        reply = await self.steps.admit_steps(phone_id, message, _watch_connection(request))
+        for grant in (reply, *reply.further_grants):
+            if grant.next_step_delay_milliseconds:
+                self._record_hint(grant.next_step_delay_milliseconds / 1000)
+        return reply
+
+    def _record_hint(self, hint_seconds: float) -> None:
+        self.hint_end_time = max(self.hint_end_time, time.monotonic() + hint_seconds)
 
     async def _handle_frame(self, request: web.Request, name: Literal["forward", "backward"]) -> Message:
         attempt_id = bytes.fromhex(request.match_info["attempt_id"])

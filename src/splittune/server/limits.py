@@ -2,11 +2,11 @@
 
 import math
 import time
-from collections.abc import Sequence
 
 from splittune.server.admission import AdmissionController
+from splittune.server.allowance import Allowance
 from splittune.server.step_service import StepService
-from splittune.store.records import ShardLease
+from splittune.store.records import AllowanceRequest, ShardLease
 
 QUEUED_STEPS_PER_WORKER = 3
 """Steps that may be computed or queued per worker before the shard stops admitting."""
@@ -15,14 +15,6 @@ ADMISSION_RATE_HEADROOM = 1.25
 ACTIVE_PHONE_HEADROOM = 2
 """A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
 DEMAND_TIME_CONSTANT_SECONDS = 2.0
-EQUAL_SHARE_WEIGHT = 0.25
-
-
-def compute_in_flight_share(shard_id: str, leases: Sequence[ShardLease]) -> float:
-    """Return a shard's fraction of the in-flight limit: mostly by demand, since phones differ in size."""
-    demands = {lease.shard_id: lease.demand_token_count + 1 for lease in leases}
-    demand = demands.setdefault(shard_id, 1)
-    return EQUAL_SHARE_WEIGHT / len(demands) + (1 - EQUAL_SHARE_WEIGHT) * demand / sum(demands.values())
 
 
 class AdmissionBacklog:
@@ -49,6 +41,8 @@ class ShardLimits:
         self._url = url
         self._steps = steps
         self._backlog = AdmissionBacklog()
+        training = steps.bundle.manifest.settings.training
+        self._allowance = Allowance(shard_id, training.max_in_flight_token_count)
         self._demand_token_count = 0.0
         self._update_time = time.monotonic()
 
@@ -62,14 +56,28 @@ class ShardLimits:
             is_draining=steps.is_draining,
         )
 
+    def request_allowance(self) -> AllowanceRequest:
+        tracker = self._steps.tracker
+        request = self._allowance.request_share(
+            tracker.view.shards if tracker.has_version else (),
+            self._steps.attempts.admission.in_flight_token_count,
+            may_increase=not tracker.is_recovering,
+        )
+        self.update_limits()
+        return request
+
+    def accept_allowance(self, token_count: int) -> None:
+        self._allowance.token_count = token_count
+        self.update_limits()
+
     def update_limits(self) -> None:
         """Apply the newest view of the run, and admit less while the workers are behind."""
         steps, now = self._steps, time.monotonic()
         if not steps.tracker.has_version:
             return
         view, shard_count, admission = steps.tracker.view, steps.tracker.shard_count, steps.attempts.admission
-        run_settings = steps.bundle.manifest.settings
-        training, batch_token_count = run_settings.training, run_settings.samples.batch_token_count
+        training, samples = steps.bundle.manifest.settings.training, steps.bundle.manifest.settings.samples
+        batch_token_count = samples.batch_token_count
         steps.is_draining |= any(
             lease.is_draining for lease in view.shards if lease.shard_id == self._shard_id
         )
@@ -96,8 +104,12 @@ class ShardLimits:
         self._demand_token_count += weight * (max(demand, 0) - self._demand_token_count)
         self._update_time = now
 
-        share = compute_in_flight_share(self._shard_id, view.shards)
-        admission.set_capacity(max(1, min(local_capacity, round(share * training.max_in_flight_token_count))))
+        # The workers' backlog never stops an idle shard. Nor does a limit that is too small to divide.
+        is_divisible = self._allowance.compute_min_share(shard_count) >= samples.max_batch_token_count
+        admission.set_capacity(
+            min(local_capacity, self._allowance.token_count),
+            idle_token_count=self._allowance.token_count if is_divisible else math.inf,
+        )
         admission.max_active_phones = min(
             training.active_phone_limit,
             math.ceil(ACTIVE_PHONE_HEADROOM * training.active_phone_limit / shard_count),

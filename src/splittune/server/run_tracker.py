@@ -8,13 +8,13 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
 from splittune.protocol.messages import VersionStamp
 from splittune.server.refusals import build_retryable_refusal
 from splittune.server.store_client import StoreClient
-from splittune.store.records import AdapterVersion, ClusterView, RunState, ShardLease
+from splittune.store.records import AdapterVersion, AllowanceRequest, ClusterView, RunState, ShardLease
 
 POLL_SECONDS_PER_SHARD = 0.02
 MIN_POLL_SECONDS = 0.05
@@ -30,21 +30,25 @@ MAX_CANONICAL_COUNT = 4096
 logger = logging.getLogger(__name__)
 
 
+class LeaseHolder(Protocol):
+    """What a renewal of the lease reports, and where its allowance goes."""
+
+    def build_lease(self) -> ShardLease: ...
+
+    def request_allowance(self) -> AllowanceRequest: ...
+
+    def accept_allowance(self, token_count: int) -> None: ...
+
+
 class RunTracker:
     """Renews the shard's lease and follows the ledger. The version that it serves never decreases."""
 
     view: ClusterView
     version: AdapterVersion
 
-    def __init__(
-        self,
-        store: StoreClient,
-        build_lease: Callable[[], ShardLease],
-        delete_references: Callable[[bytes], None],
-    ) -> None:
+    def __init__(self, store: StoreClient, delete_references: Callable[[bytes], None]) -> None:
         self.revoked_phone_ids: set[bytes] = set()
         self._store = store
-        self._build_lease = build_lease
         self._delete_references = delete_references
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="tracker")
         self._recent_versions: OrderedDict[int, tuple[bytes, bytes]] = OrderedDict()
@@ -54,7 +58,7 @@ class RunTracker:
         """When the last successful poll began."""
         self._contact_time = math.inf
         """When the current sequence of successful polls began."""
-        self._settle_seconds = START_SETTLE_SECONDS
+        self._had_outage = False
         self._halt_reason: str | None = None
         self._polled = asyncio.Condition()
         self._poll_requested = asyncio.Event()
@@ -75,15 +79,20 @@ class RunTracker:
     def shard_count(self) -> int:
         return max(1, len(self.view.shards)) if self.has_version else 1
 
-    async def follow_ledger(self) -> NoReturn:
+    @property
+    def is_recovering(self) -> bool:
+        """Whether other shards, whose leases expired in a store outage, may have yet to renew them."""
+        return self._had_outage and time.monotonic() - self._contact_time < OUTAGE_SETTLE_SECONDS
+
+    async def follow_ledger(self, holder: LeaseHolder) -> NoReturn:
         while True:
             self._poll_requested.clear()
             try:
-                await self._poll_ledger()
+                await self._poll_ledger(holder)
             except StoreUnavailableError as error:
                 if self._contact_time < math.inf or not self.has_version:
                     logger.warning("no contact with the store: %s", error)
-                self._contact_time, self._settle_seconds = math.inf, OUTAGE_SETTLE_SECONDS
+                self._contact_time, self._had_outage = math.inf, True
                 await asyncio.sleep(MAX_POLL_SECONDS / 4)
             except LedgerRollbackError as error:
                 with contextlib.suppress(RefusalError):
@@ -97,10 +106,12 @@ class RunTracker:
                 async with asyncio.timeout(interval_seconds - MIN_POLL_SECONDS):
                     await self._poll_requested.wait()
 
-    async def _poll_ledger(self) -> None:
+    async def _poll_ledger(self, holder: LeaseHolder) -> None:
         ledger, run_in_executor = self._store.ledger, asyncio.get_running_loop().run_in_executor
         start_time = time.monotonic()
-        view = await run_in_executor(self._executor, ledger.renew_lease, self._build_lease())
+        view = await run_in_executor(
+            self._executor, ledger.renew_lease, holder.build_lease(), holder.request_allowance()
+        )
         if self.has_version and (self._contact_time == math.inf or view.version_number < self.version.number):
             digest = await run_in_executor(self._executor, ledger.read_version_digest, self.version.number)
             if digest != self.version.digest:
@@ -121,6 +132,7 @@ class RunTracker:
                 self._adopt_version(version)
         self.view, self._view_time = view, start_time
         self._contact_time = min(self._contact_time, time.monotonic())
+        holder.accept_allowance(view.allowance_token_count)
 
     def release_lease(self, shard_id: str) -> None:
         """Blocks until any renewal in progress has ended, so that it cannot restore the lease."""
@@ -149,7 +161,7 @@ class RunTracker:
     def require_settled(self) -> None:
         """Refuse while the list of shards may still lack live ones."""
         self.require_current()
-        if time.monotonic() - self._contact_time < self._settle_seconds:
+        if self.is_recovering or time.monotonic() - self._contact_time < START_SETTLE_SECONDS:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE, "the list of shards is not settled")
 
     async def catch_up(self) -> None:

@@ -119,7 +119,7 @@ class Shard:
         spec = bundle.inspect_model(options.model_name)
         signer, store = Signer(server.signing_key, bundle.run_id), StoreClient(run.open_ledger())
         references = ReferenceCache(options.directory / "references", settings.reference_budget_bytes)
-        tracker = RunTracker(store, lambda: self._limits.build_lease(), references.delete_phone)
+        tracker = RunTracker(store, references.delete_phone)
         thread_count = options.compute.threads_per_step or 1
         worker_count = settings.worker_count or max(1, count_usable_cores() // thread_count)
         admission = AdmissionController(self._run_settings.training.active_phone_limit)
@@ -148,7 +148,7 @@ class Shard:
             pacer=Pacer(self._run_settings.training) if self._run_settings.training.pace_phones else None,
             observe_stage=options.observe_stage,
         )
-        self._limits: ShardLimits = ShardLimits(self._shard_id, options.url, self._steps)
+        self._limits = ShardLimits(self._shard_id, options.url, self._steps)
         membership = MembershipService(
             manifest_digest=bundle.manifest_digest,
             signer=signer,
@@ -175,7 +175,7 @@ class Shard:
             "shard %s serves at %s with %d workers", self._shard_id, options.url, steps.workers.worker_count
         )
         coroutines = (
-            steps.tracker.follow_ledger(),
+            steps.tracker.follow_ledger(self._limits),
             steps.committer.run(),
             steps.attempts.enforce_deadlines(self._limits.update_limits),
             self._api.connections.enforce_deadlines(runner),

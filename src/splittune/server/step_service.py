@@ -111,6 +111,8 @@ class StepService:
         )
         delay_seconds = await self.attempts.admit_attempt(attempt)
         with self.attempts.remove_on_error(attempt):
+            # The lease, and the allowance with it, may have expired while the step waited.
+            self.tracker.require_current()
             reference = await self._select_reference(phone_id, request)
             if reference.version == 0:
                 self.attempts.keyframes.reserve_bytes(attempt, layout.token_count, time.monotonic())

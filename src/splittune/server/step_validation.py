@@ -19,7 +19,7 @@ def parse_layout(request: AdmitRequest, run_settings: RunSettings) -> BatchLayou
     samples, row_counts = run_settings.samples, layout.sample_row_counts
     if not row_counts or min(row_counts) < 1 or request.epoch_index >= run_settings.training.epochs:
         raise FrameError("sample_row_counts must be positive, and epoch_index below the run's epochs")
-    max_token_count = samples.batch_token_count + samples.max_sample_tokens
+    max_token_count = samples.max_batch_token_count
     if max(row_counts) >= samples.max_sample_tokens or layout.token_count > max_token_count:
         raise RefusalError(
             RefusalCode.TOO_LARGE,

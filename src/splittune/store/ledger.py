@@ -13,8 +13,17 @@ from splittune.errors import ConfigurationError, RefusalCode
 from splittune.store.creation import create_run
 from splittune.store.database import Access
 from splittune.store.groups import Group
+from splittune.store.leases import renew_lease
 from splittune.store.reader import LedgerReader
-from splittune.store.records import ClusterView, RoundProposal, RunState, ShardLease, StoredReceipt, Update
+from splittune.store.records import (
+    AllowanceRequest,
+    ClusterView,
+    RoundProposal,
+    RunState,
+    ShardLease,
+    StoredReceipt,
+    Update,
+)
 from splittune.store.rounds import RoundConflictError, commit_round
 from splittune.store.schema import phones, revocations, rounds, runs, shard_leases, unclaimed_groups
 
@@ -79,20 +88,10 @@ class Ledger(LedgerReader):
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
             transaction.halt_run(reason)
 
-    def renew_lease(self, lease: ShardLease) -> ClusterView:
+    def renew_lease(self, lease: ShardLease, request: AllowanceRequest) -> ClusterView:
         """A shard stays draining until it releases its lease."""
-        expires_at = self._database.current_time + self.settings.lease_seconds
-        insert = self._database.build_insert(shard_leases).values(
-            run_id=self.run_id, expires_at=expires_at, **vars(lease)
-        )
-        changes = {
-            name: insert.excluded[name] for name in ("url", "load", "demand_token_count", "expires_at")
-        }
-        changes["is_draining"] = shard_leases.c.is_draining | insert.excluded.is_draining
         with self._open_transaction(Access.WRITE) as transaction:
-            transaction.connection.execute(
-                insert.on_conflict_do_update(index_elements=["run_id", "shard_id"], set_=changes)
-            )
+            allowance_token_count = renew_lease(transaction, lease, request, self.settings.lease_seconds)
             unclaimed_token_count = transaction.read_value(
                 unclaimed_groups, sa.func.sum(unclaimed_groups.c.token_count)
             )
@@ -103,6 +102,7 @@ class Ledger(LedgerReader):
                     rounds, rounds.c.total_token_count, rounds.c.number == transaction.version_number
                 ),
                 unclaimed_token_count=int(unclaimed_token_count or 0),
+                allowance_token_count=allowance_token_count,
                 shards=self._read_current_leases(transaction),
                 revocation_count=transaction.read_value(revocations, _REVOCATION_COUNT),
             )

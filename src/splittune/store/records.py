@@ -71,6 +71,15 @@ class ShardLease:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AllowanceRequest:
+    """A shard's request for a part of the fleet-wide limit on tokens in flight."""
+
+    token_count: int
+    in_flight_token_count: int
+    limit_token_count: int
+
+
+@dataclass(frozen=True, kw_only=True)
 class ClusterView:
     """What a shard learns from renewing its lease. Confirmed by a replicated write."""
 
@@ -78,6 +87,8 @@ class ClusterView:
     version_number: int
     claimed_token_count: int
     unclaimed_token_count: int
+    allowance_token_count: int
+    """Tokens that the caller may have in flight."""
     shards: tuple[ShardLease, ...]
     """Shards with a current lease, the caller included."""
     revocation_count: int

@@ -76,6 +76,7 @@ shard_leases = _define_table(
     url=sa.Text,
     load=sa.Double,
     demand_token_count=sa.BigInteger,
+    reserved_token_count=sa.BigInteger,
     is_draining=sa.Boolean,
     expires_at=sa.Double,
 )

@@ -1,0 +1,98 @@
+"""Admission while shards join and leave the fleet."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import pytest
+
+from splittune.errors import RefusalCode, RefusalError
+from splittune.simulation.local_cluster import reserve_shard_urls
+from tests.cluster_harness import start_harness
+from tests.end_to_end.manual_phone import ManualPhone
+from tests.polling import wait_until
+
+STEP_TOKEN_COUNT, STEP_ROW_COUNTS = 384, [127] * 3
+DELAY_SECONDS = 6
+DELAYING_SHARD_SCRIPT = f"""
+from splittune.cli.main import main
+from splittune.server import admission, shard
+
+shard.DRAIN_GRACE_SECONDS = 0
+admission.AdmissionController.schedule_next_step = lambda *arguments: {DELAY_SECONDS}
+main()
+"""
+
+
+def retry_refused(operation, *codes):
+    """Return the result of `operation`, which is repeated while it is refused with one of `codes`."""
+    results = []
+
+    def try_operation():
+        try:
+            results.append(operation())
+        except RefusalError as error:
+            if error.code not in (RefusalCode.STORE_UNAVAILABLE, *codes):
+                raise
+        return results
+
+    wait_until(try_operation)
+    return results[0]
+
+
+def connect_phone(stack, harness, url=None):
+    phone = retry_refused(lambda: ManualPhone(harness, url))
+    stack.callback(phone.connection.close)
+    return phone
+
+
+def admit_step(phone, *retried_codes):
+    return retry_refused(
+        lambda: phone.admit(sample_row_counts=STEP_ROW_COUNTS, may_wait=False), *retried_codes
+    )
+
+
+def test_new_shard_admits_no_step_while_another_has_the_whole_limit_in_flight(tmp_path):
+    values = {
+        "training.in_flight_token_count": 8 * STEP_TOKEN_COUNT,
+        "shard.turn_timeout_seconds": 600,
+        "store.lease_seconds": 600,
+    }
+    with (
+        start_harness(tmp_path, values, has_aggregator=False) as harness,
+        reserve_shard_urls(1) as (new_url,),
+        contextlib.ExitStack() as stack,
+    ):
+        with contextlib.ExitStack() as first_connections:
+            for _ in range(8):
+                admit_step(connect_phone(first_connections, harness), RefusalCode.OVERLOADED)
+            harness.start_shard(1, new_url)
+            harness.wait_for_shards(2)
+            phone = connect_phone(stack, harness, new_url)
+            with pytest.raises(RefusalError, match="overloaded"):
+                admit_step(phone)
+
+        admit_step(phone, RefusalCode.OVERLOADED)
+
+
+def test_drained_shard_outlasts_the_delay_in_a_grant(tmp_path):
+    with (
+        start_harness(tmp_path, has_aggregator=False) as harness,
+        reserve_shard_urls(1) as (url,),
+        contextlib.ExitStack() as stack,
+    ):
+        command = [sys.executable, "-c", DELAYING_SHARD_SCRIPT, "shard", harness.run.path, "--url", url]
+        command += ["--id", "delaying", "--listen", "127.0.0.1", "--config", harness.config_path]
+        process = subprocess.Popen([*command, "--state-dir", tmp_path / "delaying"])
+        harness.cluster.processes["delaying"] = process
+        harness.wait_for_shards(2)
+        phone = connect_phone(stack, harness, url)
+
+        request_time = time.monotonic()
+        assert admit_step(phone).next_step_delay_milliseconds == 1000 * DELAY_SECONDS
+        phone.connection.close()
+        harness.ledger.drain_shard("delaying")
+
+        assert process.wait() == 0
+        assert time.monotonic() >= request_time + DELAY_SECONDS
