@@ -44,6 +44,13 @@ def test_leases_expire_and_draining_persists(ledger, store_settings):
         ledger.drain_shard("c")
 
 
+def test_shard_that_was_killed_while_stopping_is_not_draining_after_a_restart(ledger):
+    lease = ShardLease(shard_id="a", url="", load=0)
+    stopping = dataclasses.replace(lease, is_draining=True)
+    assert ledger.renew_lease(stopping, build_request()).shards == (stopping,)
+    assert ledger.renew_lease(lease, build_request()).shards == (lease,)
+
+
 def test_tokens_stay_reserved_until_their_steps_end_or_their_lease_does(ledger, store_settings):
     assert request_allowance(ledger, "a", 900) == 900
     assert request_allowance(ledger, "b", 500) == 100

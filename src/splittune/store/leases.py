@@ -19,10 +19,12 @@ def renew_lease(
         run_id=transaction.run_id,
         reserved_token_count=max(allowance_token_count, request.in_flight_token_count),
         expires_at=database.current_time + lease_seconds,
+        is_drain_requested=False,
         **vars(lease),
     )
     changes = {name: insert.excluded[name] for name in _RENEWED_COLUMNS}
-    changes["is_draining"] = shard_leases.c.is_draining | insert.excluded.is_draining
+    # An operator's request outlasts a restart of the shard. Its own draining before a stop does not.
+    changes["is_draining"] = shard_leases.c.is_drain_requested | insert.excluded.is_draining
     transaction.connection.execute(
         insert.on_conflict_do_update(index_elements=["run_id", "shard_id"], set_=changes)
     )

@@ -89,7 +89,6 @@ class Ledger(LedgerReader):
             transaction.halt_run(reason)
 
     def renew_lease(self, lease: ShardLease, request: AllowanceRequest) -> ClusterView:
-        """A shard stays draining until it releases its lease."""
         with self._open_transaction(Access.WRITE) as transaction:
             allowance_token_count = renew_lease(transaction, lease, request, self.settings.lease_seconds)
             unclaimed_token_count = transaction.read_value(
@@ -112,10 +111,10 @@ class Ledger(LedgerReader):
             transaction.delete_rows(shard_leases, shard_leases.c.shard_id == shard_id)
 
     def drain_shard(self, shard_id: str) -> None:
-        """Mark a shard's lease as draining. The shard sees this in its next `ClusterView`."""
+        """Mark a shard's lease as draining until it is released. The shard sees this in its next view."""
         with self._open_transaction(Access.WRITE) as transaction:
             if not transaction.update_rows(
-                shard_leases, shard_leases.c.shard_id == shard_id, is_draining=True
+                shard_leases, shard_leases.c.shard_id == shard_id, is_draining=True, is_drain_requested=True
             ):
                 shard_ids = [lease.shard_id for lease in self._read_current_leases(transaction)]
                 raise ConfigurationError(f"shard_id is {shard_id!r}; the run's shards are {shard_ids}")

@@ -78,6 +78,7 @@ shard_leases = _define_table(
     demand_token_count=sa.BigInteger,
     reserved_token_count=sa.BigInteger,
     is_draining=sa.Boolean,
+    is_drain_requested=sa.Boolean,
     expires_at=sa.Double,
 )
 updates = _define_table(
