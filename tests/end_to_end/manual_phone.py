@@ -22,7 +22,9 @@ SHAPE = (1 + sum(ROW_COUNTS), 32)
 
 
 class ManualPhone:
-    def __init__(self, harness, url=None):
+    def __init__(self, harness, shard_index=0, url=None):
+        # A shard takes its lease before it has read the adapters, and this phone retries no refusal.
+        harness.wait_for_metric(shard_index, "store_contact")
         self.harness, bundle = harness, harness.run.bundle
         self.connection = Connection(url or harness.shard_urls[0], harness.runtime.ssl_context, Link(), 30)
         self.token = bundle.enrolment_secret

@@ -41,8 +41,8 @@ def retry_refused(operation, *codes):
     return results[0]
 
 
-def connect_phone(stack, harness, url=None):
-    phone = retry_refused(lambda: ManualPhone(harness, url))
+def connect_phone(stack, *arguments):
+    phone = retry_refused(lambda: ManualPhone(*arguments))
     stack.callback(phone.connection.close)
     return phone
 
@@ -69,7 +69,7 @@ def test_new_shard_admits_no_step_while_another_has_the_whole_limit_in_flight(tm
                 admit_step(connect_phone(first_connections, harness), RefusalCode.OVERLOADED)
             harness.start_shard(1, new_url)
             harness.wait_for_shards(2)
-            phone = connect_phone(stack, harness, new_url)
+            phone = connect_phone(stack, harness, 1, new_url)
             with pytest.raises(RefusalError, match="overloaded"):
                 admit_step(phone)
 
@@ -83,16 +83,16 @@ def test_drained_shard_outlasts_the_delay_in_a_grant(tmp_path):
         contextlib.ExitStack() as stack,
     ):
         command = [sys.executable, "-c", DELAYING_SHARD_SCRIPT, "shard", harness.run.path, "--url", url]
-        command += ["--id", "delaying", "--listen", "127.0.0.1", "--config", harness.config_path]
-        process = subprocess.Popen([*command, "--state-dir", tmp_path / "delaying"])
-        harness.cluster.processes["delaying"] = process
+        command += ["--id", "shard-1", "--listen", "127.0.0.1", "--config", harness.config_path]
+        process = subprocess.Popen([*command, "--state-dir", harness.get_shard_directory(1)])
+        harness.cluster.processes["shard-1"] = process
         harness.wait_for_shards(2)
-        phone = connect_phone(stack, harness, url)
+        phone = connect_phone(stack, harness, 1, url)
 
         request_time = time.monotonic()
         assert admit_step(phone).next_step_delay_milliseconds == 1000 * DELAY_SECONDS
         phone.connection.close()
-        harness.ledger.drain_shard("delaying")
+        harness.ledger.drain_shard("shard-1")
 
         assert process.wait() == 0
         assert time.monotonic() >= request_time + DELAY_SECONDS

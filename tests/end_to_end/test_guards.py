@@ -26,8 +26,6 @@ def harness(tmp_path_factory):
         "shard.turn_timeout_seconds": TURN_TIMEOUT_SECONDS,
     }
     with start_harness(tmp_path_factory.mktemp("guards"), values, has_aggregator=False) as harness:
-        # A shard takes its lease before it has read the adapters, and these tests retry no refusal.
-        harness.wait_for_metric(0, "store_contact")
         yield harness
 
 
