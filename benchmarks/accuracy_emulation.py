@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from splittune.config.codec import CodecSettings
 from splittune.config.data import DataFileSettings, SampleSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
@@ -158,9 +159,13 @@ def train_adapters(
     return weights, gradient_norms
 
 
+def create_uncompressed_optimizer(settings: TrainingSettings, spec: ModelSpec) -> Optimizer:
+    return create_optimizer(settings, spec, CodecSettings(name="none"))
+
+
 def run_emulation(
     arguments: argparse.Namespace,
-    optimizer_factory: Callable[[TrainingSettings, ModelSpec], Optimizer] = create_optimizer,
+    optimizer_factory: Callable[[TrainingSettings, ModelSpec], Optimizer] = create_uncompressed_optimizer,
 ) -> dict[str, object]:
     torch.set_num_threads(1)
     spec, compute = (

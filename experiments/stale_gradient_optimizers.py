@@ -47,7 +47,7 @@ class VariantOptimizer:
     """Holds its own state."""
 
     def __init__(self, settings, spec, arguments):
-        default = optimizer.create_optimizer(settings, spec)
+        default = accuracy_emulation.create_uncompressed_optimizer(settings, spec)
         self.settings, self.project = default.settings, default.project
         self._arguments, self._layout, self._step_count = arguments, spec.full_layout, 0.0
         self._first_moment, self._second_moment = torch.zeros(2, spec.full_layout.value_count)
