@@ -58,26 +58,28 @@ class OutputHead:
         mean_row = sum(
             (part.float().sum(0) for part in stored.split(_LOAD_ROW_COUNT)), torch.tensor(0.0)
         ) / len(stored)
-        weight = torch.zeros(round_up(len(stored), 64), stored.shape[1], dtype=backend.matrix_dtype)
+        dtype = backend.select_storage_dtype(stored)
+        self._is_centered = dtype == backend.matrix_dtype
+        """Otherwise the mean row is subtracted after widening, because 16 bits would round the difference."""
+        weight = torch.zeros(round_up(len(stored), 64), stored.shape[1], dtype=dtype)
+        offset = mean_row if self._is_centered else 0
         for start in range(0, len(stored), _LOAD_ROW_COUNT):
             weight[: len(stored)][start : start + _LOAD_ROW_COUNT] = (
-                stored[start : start + _LOAD_ROW_COUNT] - mean_row
+                stored[start : start + _LOAD_ROW_COUNT] - offset
             )
         del stored
         self._row_multiple = checkpoint.architecture.row_multiple
         self._mean_row, self._weight = mean_row.to(backend.device), weight.to(backend.device)
-        tile_size = _TILE_TOKEN_COUNT[backend.device.type]
-        self._tiles = {
-            start: FrozenLinear(self._weight[start : start + tile_size], None, backend)
-            for start in range(0, self._vocabulary_size, tile_size)
-        }
+        self._tile_starts = range(0, self._vocabulary_size, _TILE_TOKEN_COUNT[backend.device.type])
+        self._tiles = {start: self._build_tile(start) for start in self._tile_starts if self._is_centered}
         """By first token ID."""
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
         operand = hidden.to(self._backend.device).contiguous()
         # Each tile has its own conversion, so that autograd adds the tiles' gradients in float32.
-        parts = [_Projection.apply(operand.to(self._weight.dtype), tile) for tile in self._tiles.values()]
+        tiles = map(self._load_tile, self._tile_starts)
+        parts = [_Projection.apply(operand.to(self._backend.matrix_dtype), tile) for tile in tiles]
         return torch.cat(parts, dim=1)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
     def iterate_row_chunks(self, row_count: int) -> Iterator[slice]:
@@ -103,6 +105,8 @@ class OutputHead:
         operand, gradient, log_normalizers = self._reduce_vocabulary(final_hidden)
         labels = upload_tensor(torch.cat([batch.first_labels, batch.labels]), self._backend.device)
         label_rows, sample_count = self._weight.index_select(0, labels).float(), batch.layout.sample_count
+        if not self._is_centered:
+            label_rows -= self._mean_row
         # Row 0 predicts the first token of every sample.
         label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
         label_rows = label_rows[sample_count - 1 :]
@@ -130,6 +134,16 @@ class OutputHead:
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
         return float(entropy_sum + (final_hidden * head_gradient).sum())
 
+    def _load_tile(self, first_token_id: int) -> FrozenLinear:
+        return self._tiles.get(first_token_id) or self._build_tile(first_token_id)
+
+    def _build_tile(self, first_token_id: int) -> FrozenLinear:
+        rows = self._weight[first_token_id : first_token_id + self._tile_starts.step]
+        if not self._is_centered:
+            rows = rows.float()
+            rows[: self._vocabulary_size - first_token_id].sub_(self._mean_row)
+        return FrozenLinear(rows, None, self._backend)
+
     def _reduce_vocabulary(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
 
@@ -142,7 +156,9 @@ class OutputHead:
         totals, row_sums = self._sum_exponentials(operand, None)
         log_normalizers = totals.log()
         if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
-            with map_tasks(lambda tile: tile.forward(operand).amax(1), self._tiles.values()) as tile_maxima:
+            with map_tasks(
+                lambda start: self._load_tile(start).forward(operand).amax(1), self._tile_starts
+            ) as tile_maxima:
                 maxima = torch.stack(list(tile_maxima), dim=1).amax(1, keepdim=True)
             totals, row_sums = self._sum_exponentials(operand, maxima)
             log_normalizers = totals.log().add_(maxima)
@@ -158,12 +174,13 @@ class OutputHead:
 
         @flush_denormals()
         def reduce_tile(first_token_id: int) -> tuple[torch.Tensor, torch.Tensor]:
-            logits = self._tiles[first_token_id].forward(operand)
+            tile = self._load_tile(first_token_id)
+            logits = tile.forward(operand)
             exponentials = (logits if shifts is None else logits.sub_(shifts)).exp_()
             exponentials[:, self._vocabulary_size - first_token_id :] = 0
-            return exponentials.sum(1, keepdim=True), self._tiles[first_token_id].backward(exponentials)
+            return exponentials.sum(1, keepdim=True), tile.backward(exponentials)
 
-        with map_tasks(reduce_tile, self._tiles) as results:
+        with map_tasks(reduce_tile, self._tile_starts) as results:
             totals, row_sums = (part.float() for part in next(results))
             for tile_totals, tile_row_sums in results:
                 totals += tile_totals

@@ -6,7 +6,7 @@ step; its `backward` runs once, on any thread.
 
 import functools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import torch
 
@@ -55,12 +55,14 @@ class PhoneModel:
     """Embeddings, the blocks before the cut, and the head. A process may fork after building one."""
 
     @use_single_thread()
-    def __init__(self, spec: ModelSpec, compute: ComputeSettings) -> None:
+    def __init__(self, spec: ModelSpec, compute: ComputeSettings, allows_widening: bool = False) -> None:
         limit_kernel_cache(
             _ALL_SHAPES_KERNEL_COUNT if spec.architecture.is_narrow else _ONE_SHAPE_KERNEL_COUNT
         )
         self.spec = spec
-        self.backend = select_backend(compute, spec.phone_weight_bytes <= _MAX_PACKED_PHONE_WEIGHT_BYTES)
+        is_large = spec.phone_weight_bytes > _MAX_PACKED_PHONE_WEIGHT_BYTES
+        backend = select_backend(compute, allows_packing=not is_large)
+        self.backend = replace(backend, widens_weights=allows_widening and is_large)
         checkpoint, names = Checkpoint(spec.directory, spec.architecture), spec.architecture.names
         self.head = OutputHead(checkpoint, self.backend)
         self._map_token_embedding: Callable[[], torch.Tensor] = functools.partial(
