@@ -6,12 +6,13 @@ import torch
 from safetensors.torch import load_file, save_file
 
 from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.model import checkpoint, parts
 from splittune.model import head as head_module
 from splittune.model.backend import use_threads
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
-from tests.model.reference import compute_relative_error, list_labels
+from tests.model.reference import compute_relative_error, create_random_adapters, list_labels
 from tests.tiny_models import create_random_samples, create_tiny_model
 
 
@@ -48,6 +49,30 @@ def test_tiled_head_matches_autograd_when_logits_share_a_large_offset(
     entropies = head.compute_prediction(hidden).entropies
     estimate = head.estimate_loss_sum(hidden, expected_gradient, batch.layout, entropies)
     assert estimate == pytest.approx(expected_loss.item(), rel=tolerance)
+
+
+@pytest.mark.parametrize("hidden_scale", [1, 100])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("stored_dtype", [torch.float32, torch.float16, torch.bfloat16])
+def test_streamed_head_and_sectioned_lookups_give_identical_results(
+    tmp_path, monkeypatch, stored_dtype, precision, hidden_scale
+):
+    monkeypatch.setitem(head_module._TILE_TOKEN_COUNT, "cpu", 64)
+    monkeypatch.setattr(parts, "_MAX_PACKED_PHONE_WEIGHT_BYTES", 0)
+    path = create_tiny_model("llama", tmp_path) / "model.safetensors"
+    save_file({name: tensor.to(stored_dtype, copy=True) for name, tensor in load_file(path).items()}, path)
+    spec, compute = inspect_model(ModelSettings(name=str(tmp_path))), ComputeSettings(precision=precision)
+    batch, adapters = build_token_batch(create_random_samples([6, 1, 30])), create_random_adapters(spec)
+
+    def compute_results(phone):
+        hidden = hidden_scale * phone.compute_output(batch, adapters[: spec.phone_layout.value_count])
+        return hidden, phone.head.compute_loss_gradient(hidden, batch), phone.head.compute_logits(hidden)
+
+    expected = compute_results(PhoneModel(spec, compute))
+    monkeypatch.setattr(checkpoint, "_MAX_MAPPED_BYTES", 1000)
+    streaming_phone = PhoneModel(spec, compute, streams_large_head=True)
+    for _ in range(2):
+        torch.testing.assert_close(compute_results(streaming_phone), expected, rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("largest_logit", [10, 85, 300])

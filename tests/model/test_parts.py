@@ -147,6 +147,18 @@ def test_pass_holds_at_most_its_estimate(tmp_path, family, precision):
         del phone_pass
 
 
+def test_streamed_head_holds_no_tiles_after_use(tmp_path, monkeypatch):
+    monkeypatch.setattr(parts, "_MAX_PACKED_PHONE_WEIGHT_BYTES", 0)
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt_neox", tmp_path))))
+    live_bytes = {}
+    for is_streamed in (False, True):
+        phone = PhoneModel(spec, FLOAT32, streams_large_head=is_streamed)
+        phone.head.expect_rows(torch.ones(2, spec.hidden_size))
+        gc.collect()
+        live_bytes[is_streamed] = measure_live_tensor_bytes()
+    assert live_bytes[False] - live_bytes[True] >= 4 * spec.vocabulary_size * spec.hidden_size
+
+
 @pytest.mark.parametrize("family", FAMILIES)
 def test_concurrent_steps_match_sequential_steps(tmp_path, family):
     phone, shard, weights = build_parts(family, tmp_path, ComputeSettings())

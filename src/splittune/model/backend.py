@@ -20,12 +20,6 @@ class Backend:
     """Call oneDNN directly. PyTorch's default for float32 is MKL, which is 2.3x slower on AMD processors."""
     packs_weights: bool
     """Hold each matrix twice, in oneDNN's blocked layout for the forward and for the backward product."""
-    widens_weights: bool = False
-    """Hold a 16-bit matrix as it is stored, and convert one tile at a time for each float32 product."""
-
-    def select_storage_dtype(self, stored: torch.Tensor) -> torch.dtype:
-        is_narrower = stored.itemsize < self.matrix_dtype.itemsize
-        return stored.dtype if self.widens_weights and is_narrower else self.matrix_dtype
 
 
 def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Backend:

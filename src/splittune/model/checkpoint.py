@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,8 @@ from splittune.model.architecture import Architecture
 _WEIGHT_FILE = "model.safetensors"
 _WEIGHT_INDEX_FILE = "model.safetensors.index.json"
 _HEAD_MODULES = ("lm_head", "embed_out")
+_MAX_MAPPED_BYTES = 64 << 20
+"""Of a matrix whose rows are looked up. Linux maps up to 2 MB around each row, so soon all of the matrix."""
 _DOWNLOAD_PATTERNS = [
     "config.json",
     "generation_config.json",
@@ -126,6 +129,22 @@ class Checkpoint:
         path, stored_name = self.get_location(name)
         with safe_open(path, "pt") as file:
             return file.get_tensor(stored_name)
+
+    def create_row_reader(self, name: str) -> Callable[[torch.Tensor], torch.Tensor]:
+        """Return a function from row indices to a copy of those rows, in their stored type."""
+        stored = self.map_tensor(name)
+        if stored.nbytes <= _MAX_MAPPED_BYTES:
+            return functools.partial(stored.index_select, 0)
+
+        def read_rows(indices: torch.Tensor) -> torch.Tensor:
+            rows = stored.new_empty(len(indices), stored.shape[1])
+            section_indices = indices * stored[0].nbytes // _MAX_MAPPED_BYTES
+            for section_index in section_indices.unique():
+                is_selected = section_indices == section_index
+                rows[is_selected] = self.map_tensor(name).index_select(0, indices[is_selected])
+            return rows
+
+        return read_rows
 
     def read_bias(self, module: str) -> torch.Tensor | None:
         name = f"{module}.bias"

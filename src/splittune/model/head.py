@@ -52,33 +52,27 @@ class OutputHead:
     offset (about -100 in GPT-2), at which bfloat16 would resolve only steps of 0.5.
     """
 
-    def __init__(self, checkpoint: Checkpoint, backend: Backend) -> None:
-        stored = checkpoint.map_tensor(f"{checkpoint.get_head_module()}.weight")
+    def __init__(self, checkpoint: Checkpoint, backend: Backend, is_streamed: bool = False) -> None:
+        """With `is_streamed`, every use reads the tiles from the checkpoint again."""
+        self._checkpoint, self._weight_name = checkpoint, f"{checkpoint.get_head_module()}.weight"
+        self._read_rows = checkpoint.create_row_reader(self._weight_name)
+        stored = checkpoint.map_tensor(self._weight_name)
         self._backend, self._vocabulary_size = backend, len(stored)
         mean_row = sum(
             (part.float().sum(0) for part in stored.split(_LOAD_ROW_COUNT)), torch.tensor(0.0)
         ) / len(stored)
-        dtype = backend.select_storage_dtype(stored)
-        self._is_centered = dtype == backend.matrix_dtype
-        """Otherwise the mean row is subtracted after widening, because 16 bits would round the difference."""
-        weight = torch.zeros(round_up(len(stored), 64), stored.shape[1], dtype=dtype)
-        offset = mean_row if self._is_centered else 0
-        for start in range(0, len(stored), _LOAD_ROW_COUNT):
-            weight[: len(stored)][start : start + _LOAD_ROW_COUNT] = (
-                stored[start : start + _LOAD_ROW_COUNT] - offset
-            )
         del stored
         self._row_multiple = checkpoint.architecture.row_multiple
-        self._mean_row, self._weight = mean_row.to(backend.device), weight.to(backend.device)
+        self._mean_row = mean_row.to(backend.device)
         self._tile_starts = range(0, self._vocabulary_size, _TILE_TOKEN_COUNT[backend.device.type])
-        self._tiles = {start: self._build_tile(start) for start in self._tile_starts if self._is_centered}
+        self._tiles = {} if is_streamed else {start: self._read_tile(start) for start in self._tile_starts}
         """By first token ID."""
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
         operand = hidden.to(self._backend.device).contiguous()
         # Each tile has its own conversion, so that autograd adds the tiles' gradients in float32.
-        tiles = map(self._load_tile, self._tile_starts)
+        tiles = map(self._get_tile, self._tile_starts)
         parts = [_Projection.apply(operand.to(self._backend.matrix_dtype), tile) for tile in tiles]
         return torch.cat(parts, dim=1)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
@@ -103,10 +97,10 @@ class OutputHead:
     ) -> tuple[float, torch.Tensor]:
         """Return the cross-entropy summed over the batch's tokens, and its gradient at `final_hidden`."""
         operand, gradient, log_normalizers = self._reduce_vocabulary(final_hidden)
-        labels = upload_tensor(torch.cat([batch.first_labels, batch.labels]), self._backend.device)
-        label_rows, sample_count = self._weight.index_select(0, labels).float(), batch.layout.sample_count
-        if not self._is_centered:
-            label_rows -= self._mean_row
+        stored_rows = self._read_rows(torch.cat([batch.first_labels, batch.labels]))
+        label_rows = upload_tensor(stored_rows, self._backend.device).float().sub_(self._mean_row)
+        # Rounded like the tiles, so that the two terms cancel for a certain and correct prediction.
+        label_rows, sample_count = label_rows.to(operand.dtype).float(), batch.layout.sample_count
         # Row 0 predicts the first token of every sample.
         label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
         label_rows = label_rows[sample_count - 1 :]
@@ -134,15 +128,15 @@ class OutputHead:
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
         return float(entropy_sum + (final_hidden * head_gradient).sum())
 
-    def _load_tile(self, first_token_id: int) -> FrozenLinear:
-        return self._tiles.get(first_token_id) or self._build_tile(first_token_id)
+    def _get_tile(self, first_token_id: int) -> FrozenLinear:
+        return self._tiles.get(first_token_id) or self._read_tile(first_token_id)
 
-    def _build_tile(self, first_token_id: int) -> FrozenLinear:
-        rows = self._weight[first_token_id : first_token_id + self._tile_starts.step]
-        if not self._is_centered:
-            rows = rows.float()
-            rows[: self._vocabulary_size - first_token_id].sub_(self._mean_row)
-        return FrozenLinear(rows, None, self._backend)
+    def _read_tile(self, first_token_id: int) -> FrozenLinear:
+        tile_size = self._tile_starts.step
+        stored = self._checkpoint.map_tensor(self._weight_name)[first_token_id : first_token_id + tile_size]
+        weight = pad_rows(stored, min(round_up(len(stored), 64), tile_size), stored.device, torch.float32)
+        weight[: len(stored)].sub_(self._mean_row.cpu())
+        return FrozenLinear(weight, None, self._backend)
 
     def _reduce_vocabulary(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
@@ -157,7 +151,7 @@ class OutputHead:
         log_normalizers = totals.log()
         if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
             with map_tasks(
-                lambda start: self._load_tile(start).forward(operand).amax(1), self._tile_starts
+                lambda start: self._get_tile(start).forward(operand).amax(1), self._tile_starts
             ) as tile_maxima:
                 maxima = torch.stack(list(tile_maxima), dim=1).amax(1, keepdim=True)
             totals, row_sums = self._sum_exponentials(operand, maxima)
@@ -174,7 +168,7 @@ class OutputHead:
 
         @flush_denormals()
         def reduce_tile(first_token_id: int) -> tuple[torch.Tensor, torch.Tensor]:
-            tile = self._load_tile(first_token_id)
+            tile = self._get_tile(first_token_id)
             logits = tile.forward(operand)
             exponentials = (logits if shifts is None else logits.sub_(shifts)).exp_()
             exponentials[:, self._vocabulary_size - first_token_id :] = 0

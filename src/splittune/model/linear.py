@@ -6,7 +6,6 @@ from torch.nn import functional
 from splittune.model.backend import Backend, upload_tensor
 
 _TYPICAL_ROW_COUNT = 1024
-_WIDENED_TILE_VALUE_COUNT = 4 << 20
 
 
 def round_up(count: int, multiple: int) -> int:
@@ -27,7 +26,7 @@ class FrozenLinear:
     def __init__(self, weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend) -> None:
         """`weight` is [output_size, input_size], and may be retained. `bias` is float32."""
         self._uses_onednn = backend.uses_onednn
-        weight = weight.to(backend.device, backend.select_storage_dtype(weight)).contiguous()
+        weight = weight.to(backend.device, backend.matrix_dtype).contiguous()
         self._weight, self._transposed_weight = weight, weight.T
         if backend.packs_weights:
             self._weight = torch.ops.mkldnn._reorder_linear_weight(weight, _TYPICAL_ROW_COUNT)
@@ -42,14 +41,6 @@ class FrozenLinear:
         return self._multiply(output_gradient, self._transposed_weight, None)
 
     def _multiply(self, rows: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
-        if weight.dtype != rows.dtype:
-            product = rows.new_empty(len(rows), len(weight))
-            tile_size = round_up(_WIDENED_TILE_VALUE_COUNT // weight.shape[1], 64)
-            for start in range(0, len(weight), tile_size):
-                tile = slice(start, start + tile_size)
-                tile_bias = None if bias is None else bias[tile]
-                product[:, tile] = self._multiply(rows, weight[tile].to(rows.dtype), tile_bias)
-            return product
         if self._uses_onednn:
             return torch.ops.mkldnn._linear_pointwise.default(rows, weight, bias, "none", [], "")
         return functional.linear(rows, weight, bias)

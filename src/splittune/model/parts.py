@@ -4,9 +4,8 @@ Both are stateless and thread-safe, and take and return float32 CPU tensors. A p
 step; its `backward` runs once, on any thread.
 """
 
-import functools
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import torch
 
@@ -29,8 +28,6 @@ from splittune.model.spec import ModelSpec
 
 _MAX_PACKED_PHONE_WEIGHT_BYTES = 256 << 20
 """A phone with a larger download holds its matrices once, and computes about a tenth slower."""
-_MAX_RESIDENT_EMBEDDING_BYTES = 64 << 20
-"""A larger embedding is mapped for each pass. Linux maps up to 2 MB around a row, so soon all of it."""
 _ONE_SHAPE_KERNEL_COUNT = 32
 _ALL_SHAPES_KERNEL_COUNT = 512
 
@@ -55,21 +52,21 @@ class PhoneModel:
     """Embeddings, the blocks before the cut, and the head. A process may fork after building one."""
 
     @use_single_thread()
-    def __init__(self, spec: ModelSpec, compute: ComputeSettings, allows_widening: bool = False) -> None:
+    def __init__(self, spec: ModelSpec, compute: ComputeSettings, streams_large_head: bool = False) -> None:
+        """`streams_large_head` saves the head's memory, 0.2 to 0.4 GB for pythia-1b.
+
+        Set it for training. It is off for callers that apply the head to few rows at a time, for which
+        reading the head would take as long as the products. See journal/phone-memory.md.
+        """
         limit_kernel_cache(
             _ALL_SHAPES_KERNEL_COUNT if spec.architecture.is_narrow else _ONE_SHAPE_KERNEL_COUNT
         )
         self.spec = spec
         is_large = spec.phone_weight_bytes > _MAX_PACKED_PHONE_WEIGHT_BYTES
-        backend = select_backend(compute, allows_packing=not is_large)
-        self.backend = replace(backend, widens_weights=allows_widening and is_large)
+        self.backend = select_backend(compute, allows_packing=not is_large)
         checkpoint, names = Checkpoint(spec.directory, spec.architecture), spec.architecture.names
-        self.head = OutputHead(checkpoint, self.backend)
-        self._map_token_embedding: Callable[[], torch.Tensor] = functools.partial(
-            checkpoint.map_tensor, f"{names.token_embedding}.weight"
-        )
-        if self._map_token_embedding().nbytes <= _MAX_RESIDENT_EMBEDDING_BYTES:
-            self._map_token_embedding = functools.cache(self._map_token_embedding)
+        self.head = OutputHead(checkpoint, self.backend, is_streamed=streams_large_head and is_large)
+        self._embed_tokens = checkpoint.create_row_reader(f"{names.token_embedding}.weight")
         self._position_embedding = (
             checkpoint.map_tensor(f"{names.position_embedding}.weight") if names.position_embedding else None
         )
@@ -102,7 +99,7 @@ class PhoneModel:
     @flush_denormals()
     def _run_blocks(self, batch: TokenBatch, adapters: torch.Tensor, keeps_state: bool) -> PhonePass:
         plan = plan_attention(batch.layout, self.spec.architecture, self.backend.device)
-        embedded = self._map_token_embedding().index_select(0, batch.input_ids).float()
+        embedded = self._embed_tokens(batch.input_ids).float()
         if self._position_embedding is not None:
             embedded += self._position_embedding.index_select(0, torch.from_numpy(plan.positions))
         hidden, backpropagate_blocks = self._blocks.forward(

@@ -20,7 +20,7 @@ class PhoneRuntime:
         self.settings = bundle.manifest.settings
         self.spec = bundle.inspect_model(model_name)
         self.compute = compute or ComputeSettings()
-        self.model = PhoneModel(self.spec, self.compute, allows_widening=True)
+        self.model = PhoneModel(self.spec, self.compute, streams_large_head=True)
         self.codec = bundle.create_codec(self.spec, self.compute)
         self.codec.prepare_phone()
         self.ssl_context = create_client_context(bundle.authority_pem)
