@@ -78,6 +78,7 @@ def test_join_returns_the_receipts_that_the_phone_missed(phone):
 
 def test_further_steps_are_admitted_up_to_the_limit_on_tokens_in_flight(tmp_path):
     with start_harness(tmp_path, {"codec.name": "none", "training.in_flight_token_count": 35}) as harness:
+        harness.wait_for_metric(0, "store_contact")
         phone = ManualPhone(harness)
         further_requests = tuple(phone.build_admission(step_index=index) for index in range(1, 6))
         # The shard's capacity is one step until its first update of the limits.
