@@ -1,14 +1,16 @@
-"""Admission while shards join and leave the fleet."""
+"""Admission while shards join and leave the fleet, and while the run pauses."""
 
 import contextlib
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from splittune.errors import RefusalCode, RefusalError
 from splittune.simulation.local_cluster import reserve_shard_urls
+from splittune.store.records import RunState
 from tests.cluster_harness import start_harness
 from tests.end_to_end.manual_phone import ManualPhone
 from tests.polling import wait_until
@@ -96,3 +98,23 @@ def test_drained_shard_outlasts_the_delay_in_a_grant(tmp_path):
 
         assert process.wait() == 0
         assert time.monotonic() >= request_time + DELAY_SECONDS
+
+
+def test_step_that_waits_for_a_slot_is_not_granted_after_a_pause(tmp_path):
+    values = {"training.in_flight_token_count": STEP_TOKEN_COUNT, "shard.turn_timeout_seconds": 600}
+    with (
+        start_harness(tmp_path, values, has_aggregator=False) as harness,
+        contextlib.ExitStack() as stack,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        holder, waiter, observer = (connect_phone(stack, harness) for _ in range(3))
+        admit_step(holder)
+        future = executor.submit(retry_refused, waiter.admit, RefusalCode.OVERLOADED)
+        harness.wait_for_metric(0, "waiting_steps")
+        harness.ledger.set_run_state(RunState.PAUSED)
+        with pytest.raises(RefusalError, match="run_paused"):
+            admit_step(observer, RefusalCode.OVERLOADED)
+        holder.connection.close()
+
+        with pytest.raises(RefusalError, match="run_paused"):
+            future.result()

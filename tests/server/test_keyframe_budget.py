@@ -31,16 +31,29 @@ def count_reservations(budget, token_count, now):
     return sum(try_reserve(budget, index, token_count, now) for index in range(1000))
 
 
+def collect_hints(budget, count, now):
+    hints = []
+    for ticket in range(count):
+        with pytest.raises(RefusalError) as error:
+            budget.reserve_bytes(ticket, 200, now)
+        assert error.value.code == RefusalCode.KEYFRAME_BUDGET
+        hints.append(error.value.retry_after_seconds)
+    return hints
+
+
 def test_refusals_have_hints_spaced_at_the_share():
     budget = create_budget()
     budget.reserve_bytes("all", 1000, 0.0)
-    hints = []
-    for ticket in range(3):
-        with pytest.raises(RefusalError) as error:
-            budget.reserve_bytes(ticket, 200, 0.0)
-        assert error.value.code == RefusalCode.KEYFRAME_BUDGET
-        hints.append(error.value.retry_after_seconds)
-    assert hints == pytest.approx([2, 4, 6])
+    assert collect_hints(budget, 3, 0.0) == pytest.approx([2, 4, 6])
+
+
+@pytest.mark.parametrize(("completed_count", "expected_seconds"), [(0, 16), (3, 80)])
+def test_hints_are_short_until_a_cost_is_measured(completed_count, expected_seconds):
+    budget = create_budget()
+    for _ in range(completed_count):
+        complete_step(budget, 200, 20_000, 0.0)
+    budget.reserve_bytes("all", 1000, 20.0)
+    assert max(collect_hints(budget, 40, 20.0)) == pytest.approx(expected_seconds)
 
 
 def test_reservation_lasts_until_its_bytes_leave_the_window():

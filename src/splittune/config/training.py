@@ -31,7 +31,11 @@ class TrainingSettings:
     planned_token_count: int | None = None
     """Tokens of all phones over all epochs. It sets the round size and the learning-rate decay."""
     active_phone_limit: int = 5000
-    """Phones that may train at once. The others are told when to return."""
+    """Phones that are planned to train at once.
+
+    Phones do not spread evenly, so each shard accepts twice its equal share of them, up to the whole number.
+    It tells the others when to return.
+    """
     pace_phones: bool | None = None
     """Delay phones that are ahead of the run, so that the largest ones do not train last and alone.
 

@@ -50,7 +50,7 @@ class ShardClient:
         self._history = history
         samples, spec = runtime.settings.samples, runtime.spec
         self._max_reply_bytes = MAX_SMALL_MESSAGE_BYTES + max(
-            get_max_frame_bytes(samples.batch_token_count + samples.max_sample_tokens, spec.hidden_size),
+            get_max_frame_bytes(samples.max_batch_token_count, spec.hidden_size),
             get_max_frame_bytes(1, spec.phone_layout.value_count),
         )
         self._failed_probe_times: dict[str, float] = {}

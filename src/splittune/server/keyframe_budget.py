@@ -6,7 +6,7 @@ import math
 from collections.abc import Hashable
 
 from splittune.errors import RefusalCode, RefusalError
-from splittune.server.virtual_queue import VirtualQueue
+from splittune.server.virtual_queue import MAX_HINT_SECONDS, VirtualQueue
 
 _BUCKETS_PER_WINDOW = 100
 _MIN_SAMPLE_COUNT = 3
@@ -143,7 +143,12 @@ class KeyframeBudget:
             self._estimate_bytes(token_count) / max(self._bytes_per_second, 1.0), self._window_seconds
         )
         amount = max(token_count, 1)
-        hint_seconds = self._refused_steps.schedule_retry(amount, amount / max(step_seconds, 1e-6), now)
+        max_seconds = MAX_HINT_SECONDS
+        if all(size_class.sample_count < _MIN_SAMPLE_COUNT for size_class in self._size_classes.values()):
+            # The initial estimate can be 20 times too high, so phones return once a cost can be measured.
+            max_seconds = self._window_seconds + _MIN_SAMPLE_COUNT * step_seconds
+        tokens_per_second = amount / max(step_seconds, 1e-6)
+        hint_seconds = self._refused_steps.schedule_retry(amount, tokens_per_second, now, max_seconds)
         if token_count >= self._largest_refused_token_count:
             self._largest_refused_token_count = token_count
             self._largest_refused_until = now + hint_seconds + self._window_seconds

@@ -43,6 +43,7 @@ class ShardLimits:
         self._backlog = AdmissionBacklog()
         training = steps.bundle.manifest.settings.training
         self._allowance = Allowance(shard_id, training.max_in_flight_token_count)
+        self._shard_count = 1
         self._demand_token_count = 0.0
         self._update_time = time.monotonic()
 
@@ -75,7 +76,9 @@ class ShardLimits:
         steps, now = self._steps, time.monotonic()
         if not steps.tracker.has_version:
             return
-        view, shard_count, admission = steps.tracker.view, steps.tracker.shard_count, steps.attempts.admission
+        view, admission = steps.tracker.view, steps.attempts.admission
+        min_shard_count = self._shard_count if steps.tracker.is_recovering else 1
+        shard_count = self._shard_count = max(steps.tracker.shard_count, min_shard_count)
         training, samples = steps.bundle.manifest.settings.training, steps.bundle.manifest.settings.samples
         batch_token_count = samples.batch_token_count
         steps.is_draining |= any(

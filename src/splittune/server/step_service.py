@@ -111,8 +111,8 @@ class StepService:
         )
         delay_seconds = await self.attempts.admit_attempt(attempt)
         with self.attempts.remove_on_error(attempt):
-            # The lease, and the allowance with it, may have expired while the step waited.
-            self.tracker.require_current()
+            # While the step waited, the run may have paused or the lease expired.
+            self._require_open_run()
             reference = await self._select_reference(phone_id, request)
             if reference.version == 0:
                 self.attempts.keyframes.reserve_bytes(attempt, layout.token_count, time.monotonic())
@@ -220,6 +220,7 @@ class StepService:
         return previous.attempt_id
 
     def _require_open_run(self) -> None:
+        self.tracker.require_current()
         view = self.tracker.view
         if view.run_state in (RunState.DRAINING, RunState.SEALED):
             raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")

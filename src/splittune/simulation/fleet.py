@@ -111,7 +111,7 @@ class Fleet:
         """Do once what every phone would otherwise do in private memory."""
         runtime, random_generator = self._runtime, np.random.default_rng(0)
         samples = runtime.settings.samples
-        runtime.model.compile_kernels(samples.batch_token_count + samples.max_sample_tokens)
+        runtime.model.compile_kernels(samples.max_batch_token_count)
         # A first step imports modules and builds the libraries' tables.
         batch = build_token_batch(runtime.build_batches(WARM_UP_MESSAGES)[0])
         adapters = torch.linspace(-0.01, 0.01, runtime.spec.phone_layout.value_count)
