@@ -80,6 +80,16 @@ Cells are the largest window over the limit / utilization of the share / refusal
 - A large step starved when small steps only had to see as many free bytes as it needs: they took those bytes first.
   Steps of at most half its size now leave its bytes free.
 
+**The first hints.** A new shard knows only the 16-bit cost, and spaced its hints by it. With a binding budget, the promise
+check saw 56 phones told to wait 55 to 77 s after a shard's start, against 1 to 2 s later on. Until a cost is measured, hints now wrap
+at one window plus three steps. In the table's three settings, with seed 0:
+
+| Longest hint before a measurement | 4 MB/s, mixed | 4 MB/s, all 3G | 0.4 MB/s, mixed |
+| --- | --- | --- | --- |
+| 300 s | 0.97 / 0.88 / 0.99 | 0.71 / 0.62 / 1.34 | 0.97 / 0.74 / 1.65 |
+| One window (first guess) | 0.97 / 0.87 / 1.05 | 0.86 / 0.64 / 1.42 | 0.98 / 0.75 / 2.31 |
+| **One window and three steps** | 0.97 / 0.87 / 1.07 | 0.83 / 0.64 / 1.37 | 0.98 / 0.73 / 1.94 |
+
 **Exact limit:** the bytes in any window are at most the larger of `share × 10 s` and one step's reservation, plus bytes that no
 reservation covered (`unreserved_bytes`): those recorded without a ticket, and a step's excess over its estimate. A lowered
 share applies to reservations made after the change. The margin has not been measured against real codec output.
