@@ -88,9 +88,12 @@ def build_receipt(step_index=0, attempt_id=b"a"):
     return StoredReceipt(step_index=step_index, attempt_id=attempt_id)
 
 
-def build_request(token_count=0, in_flight_token_count=0):
+def build_request(token_count=0, held_token_count=0, in_flight_token_count=0):
     return AllowanceRequest(
-        token_count=token_count, in_flight_token_count=in_flight_token_count, limit_token_count=1000
+        token_count=token_count,
+        held_token_count=held_token_count,
+        in_flight_token_count=in_flight_token_count,
+        limit_token_count=1000,
     )
 
 

@@ -20,9 +20,9 @@ from tests.replicated_store_fixture import replicated_store, running_store  # no
 # ruff: noqa: F811
 
 
-def request_allowance(ledger, shard_id, token_count, in_flight_token_count=0):
+def request_allowance(ledger, shard_id, token_count, **fields):
     lease = ShardLease(shard_id=shard_id, url="", load=0)
-    return ledger.renew_lease(lease, build_request(token_count, in_flight_token_count)).allowance_token_count
+    return ledger.renew_lease(lease, build_request(token_count, **fields)).allowance_token_count
 
 
 def test_leases_expire_and_draining_persists(ledger, store_settings):
@@ -54,12 +54,13 @@ def test_shard_that_was_killed_while_stopping_is_not_draining_after_a_restart(le
 def test_tokens_stay_reserved_until_their_steps_end_or_their_lease_does(ledger, store_settings):
     assert request_allowance(ledger, "a", 900) == 900
     assert request_allowance(ledger, "b", 500) == 100
-    assert request_allowance(ledger, "a", 500, in_flight_token_count=700) == 500
+    assert request_allowance(ledger, "a", 500, held_token_count=500, in_flight_token_count=700) == 500
     assert request_allowance(ledger, "b", 500) == 300
 
     execute_statement(store_settings, schema.shard_leases.update().values(expires_at=1.0))
     assert request_allowance(ledger, "b", 1000) == 1000
-    assert request_allowance(ledger, "a", 500, in_flight_token_count=200) == 0
+    assert request_allowance(ledger, "a", 500, held_token_count=500, in_flight_token_count=200) == 0
+    assert request_allowance(ledger, "b", 1000, held_token_count=1000) == 1000
     assert request_allowance(ledger, "c", 500) == 0
     ledger.release_lease("b")
     assert request_allowance(ledger, "c", 1000) == 800
@@ -74,6 +75,6 @@ def test_concurrent_increases_do_not_exceed_the_limit(ledger):
 
     with ThreadPoolExecutor(4) as executor:
         for _ in range(20):
-            assert sum(executor.map(request_increase, shard_ids)) in (600, 1000)
+            assert sum(executor.map(request_increase, shard_ids)) <= 1000
             for shard_id in shard_ids:
                 request_allowance(ledger, shard_id, 0)

@@ -28,5 +28,7 @@ class StoreSettings:
             raise ConfigurationError(
                 "the store url must be sqlite:///PATH or postgresql://USER@HOSTS/DATABASE"
             )
-        require_range(self, "timeout_seconds", "lease_seconds", minimum=0.1, maximum=3600)
+        require_range(self, "timeout_seconds", minimum=0.1, maximum=3600)
+        # A shard admits steps for up to 4 s after its last renewal.
+        require_range(self, "lease_seconds", minimum=5, maximum=3600)
         require_range(self, "write_budget_bytes_per_second", minimum=1e3)

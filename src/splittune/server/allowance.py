@@ -33,6 +33,7 @@ class Allowance:
         self.token_count = min(self.token_count, share_token_count)
         return AllowanceRequest(
             token_count=share_token_count if may_increase else self.token_count,
+            held_token_count=self.token_count,
             in_flight_token_count=in_flight_token_count,
             limit_token_count=self._limit_token_count,
         )

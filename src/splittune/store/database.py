@@ -56,10 +56,6 @@ class Database(abc.ABC):
         """Hold a named reader-writer lock until the end of a WRITE transaction."""
 
     @abc.abstractmethod
-    def try_acquire_lock(self, connection: sa.Connection, name: bytes) -> bool:
-        """Acquire the lock exclusively, or return False at once if another transaction holds it."""
-
-    @abc.abstractmethod
     def build_insert(self, table: sa.Table) -> Any:
         """Return an INSERT that has `on_conflict_do_nothing` and `on_conflict_do_update`."""
 

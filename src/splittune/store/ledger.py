@@ -4,6 +4,7 @@ Group commits hold the run's lock in shared mode, and state changes hold it excl
 wait for each other, and no update is accepted after a pause, a revocation or the start of draining.
 """
 
+import dataclasses
 import functools
 from collections.abc import Sequence
 
@@ -13,7 +14,7 @@ from splittune.errors import ConfigurationError, RefusalCode
 from splittune.store.creation import create_run
 from splittune.store.database import Access
 from splittune.store.groups import Group
-from splittune.store.leases import renew_lease
+from splittune.store.leases import limit_reservation, write_lease
 from splittune.store.reader import LedgerReader
 from splittune.store.records import (
     AllowanceRequest,
@@ -90,21 +91,26 @@ class Ledger(LedgerReader):
 
     def renew_lease(self, lease: ShardLease, request: AllowanceRequest) -> ClusterView:
         with self._open_transaction(Access.WRITE) as transaction:
-            allowance_token_count = renew_lease(transaction, lease, request, self.settings.lease_seconds)
+            reservation = write_lease(transaction, lease, request, self.settings.lease_seconds)
             unclaimed_token_count = transaction.read_value(
                 unclaimed_groups, sa.func.sum(unclaimed_groups.c.token_count)
             )
-            return ClusterView(
+            view = ClusterView(
                 run_state=transaction.run_state,
                 version_number=transaction.version_number,
                 claimed_token_count=transaction.read_value(
                     rounds, rounds.c.total_token_count, rounds.c.number == transaction.version_number
                 ),
                 unclaimed_token_count=int(unclaimed_token_count or 0),
-                allowance_token_count=allowance_token_count,
+                allowance_token_count=reservation.held_token_count,
                 shards=self._read_current_leases(transaction),
                 revocation_count=transaction.read_value(revocations, _REVOCATION_COUNT),
             )
+        if reservation.token_count == reservation.held_token_count:
+            return view
+        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+            confirmed = limit_reservation(transaction, lease.shard_id, reservation, request.limit_token_count)
+        return dataclasses.replace(view, allowance_token_count=confirmed.token_count)
 
     def release_lease(self, shard_id: str) -> None:
         with self._open_transaction(Access.WRITE) as transaction:

@@ -101,10 +101,6 @@ def move_host_first(parameters: dict[str, Any], host: str, port: int) -> dict[st
     return parameters | {"host": ",".join(m[0] for m in members), "port": ",".join(m[1] for m in members)}
 
 
-def _build_lock_key(name: bytes) -> sa.ColumnElement[int]:
-    return sa.cast(int.from_bytes(hashlib.sha256(name).digest()[:8], signed=True), sa.BigInteger)
-
-
 class PostgresqlDatabase(Database):
     current_time = sa.literal_column("date_part('epoch', clock_timestamp())", sa.Double)
 
@@ -218,11 +214,9 @@ class PostgresqlDatabase(Database):
 
     def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         # Unlike FOR SHARE on a row, an advisory lock writes nothing and does not starve an exclusive waiter.
+        key = int.from_bytes(hashlib.sha256(name).digest()[:8], signed=True)
         function = sa.func.pg_advisory_xact_lock_shared if shared else sa.func.pg_advisory_xact_lock
-        connection.execute(sa.select(function(_build_lock_key(name))))
-
-    def try_acquire_lock(self, connection: sa.Connection, name: bytes) -> bool:
-        return bool(connection.scalar(sa.select(sa.func.pg_try_advisory_xact_lock(_build_lock_key(name)))))
+        connection.execute(sa.select(function(sa.cast(key, sa.BigInteger))))
 
     def build_insert(self, table: sa.Table) -> Any:
         return postgresql.insert(table)

@@ -75,6 +75,8 @@ class AllowanceRequest:
     """A shard's request for a part of the fleet-wide limit on tokens in flight."""
 
     token_count: int
+    held_token_count: int
+    """The allowance that the shard is using."""
     in_flight_token_count: int
     limit_token_count: int
 

@@ -111,9 +111,6 @@ class SqliteDatabase(Database):
     def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         """A WRITE transaction already excludes all others."""
 
-    def try_acquire_lock(self, connection: sa.Connection, name: bytes) -> bool:
-        return True
-
     def build_insert(self, table: sa.Table) -> Any:
         return sqlite.insert(table)
 
