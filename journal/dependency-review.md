@@ -106,3 +106,42 @@ repeated lines in `src/` are imports, signatures and tables of constants.
 - Calibration always runs on the CPU. `benchmarks/gpu_shard.py` patches it onto the device for its own use.
 - `time.thread_time` omits OpenMP's threads, so `phone_compute_seconds` and `model_cpu_seconds_total` are too low when
   `threads_per_step` is above 1.
+
+## Third review: all of the source, the benchmarks and the documents
+
+Another model read all of `src/` at `fdf6bd3`, and then the changes that followed it.
+
+### Faults
+
+| Assumption | What is true | Fix |
+| --- | --- | --- |
+| A stopping shard always releases its lease. | After SIGTERM and then SIGKILL, its row stayed marked as draining. The restarted shard adopted the mark, and exited with status 0 after 10 s. | The operator's request has its own column (`tests/store/test_leases.py`). |
+| A lock that is only tried delays an allowance by one renewal. | After a failover, most shards got no allowance. | [in-flight-limit.md](in-flight-limit.md) |
+| Equal user names have equal code points. | A name in both Unicode forms was two users, so it could be trained on and held out. | User IDs are compared in NFC. |
+| The benchmarks follow the source. | Neither mypy nor a test covers most of them. `accuracy_emulation.py` and `stale_gradient_optimizers.py` ended with a `TypeError`. | Both pass the codec's settings to the optimizer. |
+
+`mypy --check-untyped-defs --allow-untyped-defs --explicit-package-bases benchmarks experiments` found the last one, among
+about 50 messages that are not faults.
+
+### Work that was removed
+
+CPU time for pythia-1b, on one core of a busy 32-core AMD EPYC (Zen 5), three runs. Frames are byte for byte the same over six
+visits of a distilgpt2 batch, under `svd`, and under `calibrated` with bounds of 0.2 and 0.03.
+
+| Work | No longer done by | Time |
+| --- | --- | --- |
+| The basis's error gains | Shards, aggregators, `init` | 1.2 to 1.3 s at each start |
+| Parsing the profile, which takes about 200 MB | Aggregators, `init` | 3.6 to 3.9 s at each start |
+| Measuring an unchanged residual again | Phones | 0.3 ms for 1,024 rows (best of five) |
+
+### Checks that found nothing
+
+Five simulations of tiny models ran with settings at their limits: ranks 1 and 256, batches of 4 tokens, error bounds of 0.001
+and 1, no budget for graphs or references, one token in flight, and the largest noise targets at a learning rate of 1. Each
+acknowledged every sample and passed `verify`.
+
+### Known, and left
+
+- Servers do not compare their `manifest.json` with the store's copy. A shard refuses phones that have another, but nothing
+  notices an edited copy on an aggregator.
+- User IDs that differ in letter case are different users, because IDs are often case-sensitive.
