@@ -139,6 +139,15 @@ def test_lower_share_applies_to_new_reservations():
     assert count_reservations(budget, 100, 1.0) == 3
 
 
+def test_higher_share_applies_one_window_after_the_last_increase():
+    budget = create_budget()
+    counts = []
+    for now, bytes_per_second in [(1.0, 20_000), (5.0, 30_000), (14.9, 30_000), (15.0, 30_000)]:
+        budget.set_share(bytes_per_second, now)
+        counts.append(count_reservations(budget, 100, now))
+    assert counts == [10, 10, 10, 30]
+
+
 @settings(derandomize=True, deadline=None, database=None, max_examples=200)
 @given(
     st.lists(st.tuples(st.integers(0, 5), st.integers(1, 1500), st.floats(0, 6)), min_size=20, max_size=80)

@@ -49,6 +49,8 @@ class KeyframeBudget:
         self._window_seconds = window_seconds
         self._bucket_seconds = window_seconds / _BUCKETS_PER_WINDOW
         self._bytes_per_second = 0.0
+        self._requested_bytes_per_second = math.inf
+        self._share_increase_at = -math.inf
         self._buckets: collections.deque[_Bucket] = collections.deque()
         self._window_bytes = 0
         self._reservations: dict[Hashable, _Reservation] = {}
@@ -60,8 +62,13 @@ class KeyframeBudget:
         self._largest_refused_until = -math.inf
 
     def set_share(self, bytes_per_second: float, now: float) -> None:
+        """Call repeatedly. A higher share applies after a window, when a lost shard's bytes have left it."""
         self._expire_buckets(now)
-        self._bytes_per_second = bytes_per_second
+        if bytes_per_second > self._requested_bytes_per_second:
+            self._share_increase_at = now + self._window_seconds
+        self._requested_bytes_per_second = bytes_per_second
+        if bytes_per_second < self._bytes_per_second or now >= self._share_increase_at:
+            self._bytes_per_second = bytes_per_second
 
     def get_window_bytes(self, now: float) -> int:
         """Return the bytes recorded in the window that ends at `now`, to within one bucket."""
