@@ -92,7 +92,8 @@ at one window plus three steps. In the table's three settings, with seed 0:
 
 **Exact limit:** the bytes in any window are at most the larger of `share × 10 s` and one step's reservation, plus bytes that no
 reservation covered (`unreserved_bytes`): those recorded without a ticket, and a step's excess over its estimate. A lowered
-share applies to reservations made after the change. The margin has not been measured against real codec output.
+share applies to reservations made after the change. A raised one applies one window later, because a lost shard's lease
+ends after 5 s, while its bytes stay in the window for 10 s. The margin has not been measured against real codec output.
 
 ## Waits that follow the step duration
 
