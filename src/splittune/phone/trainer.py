@@ -174,7 +174,6 @@ class _Trainer:
             if receipt is not None and receipt.step_index in self._first_attempt_times:
                 self._accept_receipt(receipt)
         progress.last_receipt, progress.highest_version = reply.last_receipt, reply.highest_version
-        write_progress(self._directory, progress)
         self._runner.history.record_event(
             JoinEvent(
                 phone_id=progress.enrolment.phone_id.hex(),
@@ -187,6 +186,8 @@ class _Trainer:
                 version_digest=reply.highest_version.digest.hex(),
             )
         )
+        # A kill before the event is recorded must not lose the missed receipts.
+        write_progress(self._directory, progress)
         self._needs_join = False
         self._unconfirmed_indexes.clear()
 
