@@ -56,6 +56,17 @@ and backward of one block:
 The wrong guess was that the fused kernel would win. At 128 positions the score matrices are small anyway, and the kernel
 does not reach oneDNN's bfloat16 rate on this processor. The explicit form also needs no device-specific backward.
 
+## Scaled rotary embeddings
+Llama 3.1 and later were refused, although Llama-3.2-1B is the likeliest 1B model. `llama3` and `linear` scaling only change
+a fixed table of frequencies, which is now computed once from `config.json`. `dynamic` needs no code: it changes nothing up
+to `max_position_embeddings`, and longer samples are refused. `yarn` and `longrope` also scale the attention scores and have
+several more parameters, so they stay refused.
+
+The real weights were not available. With random weights in the full Llama-3.2-1B configuration and samples of 128 and 12
+tokens, a float32 split step's gradient is within 9e-6 of unsplit transformers and PEFT. Ignoring the scaling, because
+samples are far shorter than the original context of 8,192 tokens, would put it 4.5% off. Random weights say nothing about
+bfloat16's error ([model-precision.md](model-precision.md)), the codec's ratio or the training defaults on the real model.
+
 ## Tried and dropped
 | Idea | Result |
 | --- | --- |

@@ -56,7 +56,7 @@ class PhoneModel:
         """`streams_large_head` saves the head's memory, 0.2 to 0.4 GB for pythia-1b.
 
         Set it for training. It is off for callers that apply the head to few rows at a time, for which
-        reading the head would take as long as the products. See journal/phone-memory.md.
+        reading the head would be a large part of the time. See journal/phone-memory.md.
         """
         limit_kernel_cache(
             _ALL_SHAPES_KERNEL_COUNT if spec.architecture.is_narrow else _ONE_SHAPE_KERNEL_COUNT
@@ -65,7 +65,8 @@ class PhoneModel:
         is_large = spec.phone_weight_bytes > _MAX_PACKED_PHONE_WEIGHT_BYTES
         self.backend = select_backend(compute, allows_packing=not is_large)
         checkpoint, names = Checkpoint(spec.directory, spec.architecture), spec.architecture.names
-        self.head = OutputHead(checkpoint, self.backend, is_streamed=streams_large_head and is_large)
+        is_streamed = streams_large_head and is_large and self.backend.device.type == "cpu"
+        self.head = OutputHead(checkpoint, self.backend, is_streamed)
         self._embed_tokens = checkpoint.create_row_reader(f"{names.token_embedding}.weight")
         self._position_embedding = (
             checkpoint.map_tensor(f"{names.position_embedding}.weight") if names.position_embedding else None

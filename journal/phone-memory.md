@@ -1,0 +1,73 @@
+# A phone's memory without bfloat16
+
+## Problem
+A pythia-1b phone peaked at 1.86 GB in float32, against a target of 1.5 GB. Resident MB, measured stage by stage in a process
+with only the model:
+
+| Part | MB |
+| --- | --- |
+| Python, PyTorch and other imports | 241 |
+| Head and two blocks in float32, although the checkpoint has 16 bits | 824, of which 412 are the head |
+| Two forward passes | 272 |
+| Temporary tensors of a backward pass | 125 |
+| Codec, tokenizer and client (the difference to a whole phone) | about 400 |
+
+Wrong guess: that the embedding was held in float32 too. It was mapped for each lookup, but all 206 MB at once.
+
+## Options
+- **Widening** (commit `39d468b`): hold every matrix in its stored 16 bits, and convert a tile for each product. The head's
+  mean row must then be subtracted after the conversion, because the difference does not fit 16 bits.
+- **Streaming** (chosen): hold no head, and read each tile from the checkpoint when it is used. Embedding and label rows are
+  looked up in sections of 64 MB. The blocks stay as they were.
+
+Both give bit-identical gradients. All times are CPU time on a shared Zen 5 core, where identical code differed by up to 10%.
+The peaks are of one run each of `benchmarks/link_efficiency.py`, with 2 epochs and a shard of one block. The times are medians of 7
+alternating float32 steps of 1,024 tokens in one process.
+
+| | Peak, MB | Blocks, s (every visit) | Head, s (first visit) |
+| --- | --- | --- | --- |
+| Before (whole shard) | 1,890 | 2.70 (2.32 to 3.15) | 3.06 (2.73 to 3.38) |
+| Widening | 1,465 | 2.99 (2.70 to 3.33) | 3.16 (2.83 to 3.86) |
+| Streaming | 1,463 | 2.59 (2.44 to 2.99) | 3.52 (2.88 to 3.75) |
+
+They save the same. Widening costs time in every step. Streaming costs time only where the phone computes the loss, which under
+the default codec is a batch's first visit, and it also saves memory with bfloat16 and with float32 checkpoints.
+
+Other forms of widening, for a product of 1,040 rows with a 2048 x 8192 matrix:
+
+| Form | Extra time |
+| --- | --- |
+| The whole matrix into a new tensor, which glibc maps anew each time | 16 to 29% |
+| Tiles of 16 MB, as in the commit | 3 to 19% |
+| Tiles of 128 to 512 rows | 8 to 28% |
+| The whole matrix into a reused buffer, whose 67 MB would use up the margin | -1 to 9% |
+| 16-bit weights passed to oneDNN with float32 rows | Refused by the operator |
+
+## What streaming costs
+Timed inside the call, reading the tiles takes 0.12 to 0.23 s: 4% of the head's time in float32, and 9% in bfloat16. That
+extrapolates to 1% and 2 to 3% of a phone's compute time over three epochs. Whole phones cannot resolve it. Three alternating
+float32 runs of 3 epochs, with a shard of one block and the codec of a later commit than above:
+
+| | Peak, MB | Compute, s |
+| --- | --- | --- |
+| Before (`9d16c82`) | 1,870, 1,862, 1,845 | 51.3, 45.4, 45.9 |
+| Streaming (`07d8e25`) | 1,436, 1,427, 1,431 | 44.8, 48.0, 49.4 |
+
+Medians of 7 to 9 alternating bfloat16 steps, before and after, also with bit-identical results:
+
+| | Blocks, s | Head, s |
+| --- | --- | --- |
+| pythia-1b phone | 1.26, 1.30 | 1.59, 1.77 |
+| pythia-1b shard of one block, which does not stream | 0.77, 0.77 | 1.62, 1.47 |
+| distilgpt2 phone, which does not stream | 0.30, 0.33 | 0.77, 0.73 |
+
+The head's 206 MB now pass through the page cache, which is outside the resident set and which the kernel can reclaim. If it
+does, each first visit reads them from storage again. That case was not timed.
+
+A shard kept a third copy of the head only to look up label rows. It now reads them from the checkpoint too.
+
+## Llama-3.2-1B
+With random weights in its shape and pythia-1b's tokenizer and codec profile, a phone peaks at 1,286 MB in bfloat16 and at
+1,831 MB in float32 (one run each). The second misses the target. Its two blocks take 487 MB, and a pass keeps three
+8,192-wide tensors for each block's gated MLP, where pythia-1b keeps one in all. Widening the blocks as well would save
+243 MB, which is not enough; the MLP would also have to be recomputed in the backward pass. Neither was done.
