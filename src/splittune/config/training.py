@@ -68,14 +68,17 @@ class TrainingSettings:
         require_range(self, "weight_decay", minimum=0, maximum=100)
         require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
 
+    def compute_default_learning_rate(self, family: str, hidden_size: int, block_count: int) -> float:
+        model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
+        max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
+        plan_scale = max(math.sqrt(self.round_size_ratio), FULL_RATE_ROUND_COUNT / self.planned_round_count)
+        return min(model_scale * REFERENCE_LEARNING_RATE, max_rate) * min(plan_scale, 1.0)
+
     def fit_to_model(
         self, family: str, hidden_size: int, block_count: int, has_initial_adapter: bool = False
     ) -> "TrainingSettings":
         """Return these settings with a learning rate and a weight decay (journal/optimizer.md)."""
-        model_scale = REFERENCE_HIDDEN_SIZE / hidden_size * (REFERENCE_BLOCK_COUNT / block_count) ** (1 / 3)
-        max_rate = MAX_LEARNING_RATE_BY_FAMILY.get(family, REFERENCE_LEARNING_RATE)
-        plan_scale = max(math.sqrt(self.round_size_ratio), FULL_RATE_ROUND_COUNT / self.planned_round_count)
-        default_rate = min(model_scale * REFERENCE_LEARNING_RATE, max_rate) * min(plan_scale, 1.0)
+        default_rate = self.compute_default_learning_rate(family, hidden_size, block_count)
         rate = self.learning_rate or default_rate
         default_decay = 0.0 if has_initial_adapter else DEFAULT_WEIGHT_DECAY * min(rate / default_rate, 1.0)
         decay = default_decay if self.weight_decay is None else self.weight_decay

@@ -156,11 +156,15 @@ def create_optimizer(
 ) -> Optimizer:
     """Coding noise takes its share of a normalized step, so the phone's adapters get a longer one.
 
-    The gain falls to 1 as rounds grow to the full learning rate, where longer steps are unstable.
+    The gain falls to 1 at the model's full learning rate, where longer steps are unstable, whether the round
+    size or `settings.learning_rate` raises the rate (journal/noise-targets.md).
     """
+    model = (spec.family, spec.hidden_size, spec.block_count)
+    fitted = settings.fit_to_model(*model, has_initial_adapter)
+    default_rate = settings.compute_default_learning_rate(*model)
+    rate_factor = max((settings.learning_rate or default_rate) / default_rate, 1.0)
     step_gains = np.ones(spec.full_layout.value_count, np.float32)
     phone_gain = math.sqrt(codec.estimate_gradient_energy_ratio(spec.hidden_size, settings.epochs))
-    max_gain = min(max(1 / settings.round_size_ratio, 1.0), MAX_PHONE_STEP_GAIN)
+    max_gain = min(max(1 / (settings.round_size_ratio * rate_factor**2), 1.0), MAX_PHONE_STEP_GAIN)
     step_gains[: spec.phone_layout.value_count] = min(phone_gain, max_gain)
-    fitted = settings.fit_to_model(spec.family, spec.hidden_size, spec.block_count, has_initial_adapter)
     return Optimizer(fitted, spec.full_layout.shapes, BosConstraint(spec).project_vector, step_gains)

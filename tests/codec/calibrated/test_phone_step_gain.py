@@ -13,7 +13,7 @@ def test_coding_noise_does_not_shorten_the_step_along_the_exact_gradient(spec):
     noise[phone_value_count:] = 0
     descents = []
     for codec in (CodecSettings(name="none"), CodecSettings(name="calibrated")):
-        optimizer = create_optimizer(TrainingSettings(learning_rate=0.1, round_token_count=1), spec, codec)
+        optimizer = create_optimizer(TrainingSettings(round_token_count=1), spec, codec)
         decoded = (
             gradient
             + (codec.estimate_gradient_energy_ratio(spec.hidden_size, optimizer.settings.epochs) - 1) ** 0.5
@@ -25,9 +25,15 @@ def test_coding_noise_does_not_shorten_the_step_along_the_exact_gradient(spec):
     assert descents[1] == pytest.approx(descents[0], rel=0.1)
 
 
-@pytest.mark.parametrize("epochs", [3, 5])
-def test_a_large_plan_takes_the_same_step_under_every_codec(spec, epochs):
-    settings = TrainingSettings(epochs=epochs, planned_token_count=10_000_000)
+@pytest.mark.parametrize(
+    "settings",
+    [
+        TrainingSettings(epochs=3, planned_token_count=10_000_000),
+        TrainingSettings(epochs=5, planned_token_count=10_000_000),
+        TrainingSettings(epochs=5, planned_token_count=300_000, learning_rate=0.005),
+    ],
+)
+def test_every_codec_takes_the_same_step_at_the_full_learning_rate(spec, settings):
     gradient = np.random.default_rng(0).standard_normal(spec.full_layout.value_count, np.float32)
     exact_weights, coded_weights = (
         create_optimizer(settings, spec, CodecSettings(name=name))
