@@ -113,7 +113,7 @@ class BlockStack:
         row_count, slot_count = count_padded_rows(layout, architecture), bin_count * bin_width
         projection_size = sum(architecture.attention_input_sizes)
         lora_size = self._spec.settings.lora_rank * len(architecture.names.lora_targets)
-        mlp_size = architecture.intermediate_size * (2 * len(architecture.names.mlp_inputs) - 1)
+        mlp_size = architecture.intermediate_size * len(architecture.names.mlp_inputs)
         operand_count = (
             row_count * (hidden_size + mlp_size + lora_size)
             + slot_count * (projection_size + architecture.head_count * bin_width)

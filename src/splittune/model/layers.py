@@ -108,10 +108,11 @@ class FrozenMlp:
             output = self._output.forward(self._activate(expanded))
             return output, lambda gradient: backpropagate_input(self._output.backward(gradient))
 
-        gates, values = self._activate(expanded), gated_input.forward(inputs)
+        values = gated_input.forward(inputs)
 
         def backward(gradient: torch.Tensor) -> torch.Tensor:
-            gradient = self._output.backward(gradient)
+            # Keeping the gates would make a pass a fifth larger.
+            gradient, gates = self._output.backward(gradient), self._activate(expanded)
             return backpropagate_input(values.mul_(gradient)).add_(gated_input.backward(gates.mul_(gradient)))
 
-        return self._output.forward(gates * values), backward
+        return self._output.forward(self._activate(expanded).mul_(values)), backward
