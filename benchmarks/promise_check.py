@@ -1,11 +1,15 @@
 """Check the record of a sealed run against docs/guarantees.md, independently of `splittune verify`.
 
-    python -m benchmarks.promise_check --store STORE --histories DIRECTORY --self-test \\
-        --in-flight-tokens N --backlog-tokens N
+    python -m benchmarks.promise_check DIRECTORY --config SETTINGS.toml --self-test
 
-DIRECTORY holds every phone's history.jsonl, the shards' metrics.jsonl, the disk_scan*.json files of
-`promise_disk_scan`, and admin.jsonl (see `Record.admin_actions`). The run's codec must keep references, and
-the run must include a pause and a revocation.
+DIRECTORY holds, at any depth (see `Record`):
+    history.jsonl, SHARD_ID/metrics.jsonl     of every phone and shard
+    disk_scan*.json                           from `promise_disk_scan`, of every machine
+    admin.jsonl, faults.jsonl                 a pause, a revocation, a drain, a restore, and any faults
+    ledger.json, member_ledger.json           from `promise_record`: the sealed run, and each member's copy
+    restored_ledger.json                      the same after the restore and a restart of the phones
+
+The run's codec must keep references. SETTINGS.toml must state the limits that `read_limits` names.
 A check yields (holds, subject) for each comparison, and fails if it yields none.
 """
 
@@ -17,6 +21,7 @@ import hashlib
 import itertools
 import math
 import sys
+import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -37,6 +42,9 @@ SKETCH_TOLERANCE = 1e-5
 AUDIT_TOLERANCE = 0.0012
 PROPAGATION_SECONDS = 5.0
 """The default `store.lease_seconds`: a shard that still grants steps has read the store within this time."""
+KEYFRAME_WINDOW_SECONDS = 10.0
+LOAD_WINDOW_SECONDS = 10.0
+STORE_MEMBER_COUNT = 3
 REFERENCE_MAGIC_DIGITS = 8
 REFERENCE_NONCE_DIGITS = 24
 
@@ -64,6 +72,39 @@ def check_run_sealed(record: Record) -> Comparisons:
     (run,) = record.tables["runs"]
     yield run["state"] == "sealed" and not run["halt_reason"], (run["state"], run["halt_reason"])
     yield not record.tables["unclaimed_groups"], "unclaimed_groups"
+
+
+def check_faults_under_load(record: Record) -> Comparisons:
+    """Phones were sending requests when each fault began, and training continued after it."""
+    reply_times = [event["time"] for _, event in record.list_events("receipt", "refusal")]
+    last_grant_time = max(grant["time"] for _, grant, _ in record.list_saved_steps())
+    for fault in record.faults:
+        had_load = any(0 < fault["start_time"] - time < LOAD_WINDOW_SECONDS for time in reply_times)
+        yield had_load and last_grant_time > fault["time"], fault
+
+
+def check_members_equal(record: Record) -> Comparisons:
+    """Every member has the whole ledger, also one that returned with an old or empty disk."""
+
+    def serialize_rows(rows: list[Row]) -> list[str]:
+        return sorted(map(repr, rows))
+
+    yield len(record.member_tables) == STORE_MEMBER_COUNT, f"{len(record.member_tables)} members were read"
+    for index, tables in enumerate(record.member_tables):
+        for name, rows in record.tables.items():
+            yield serialize_rows(tables[name]) == serialize_rows(rows), (index, name)
+
+
+def check_rollback_halt(record: Record) -> Comparisons:
+    """A ledger that lacks acknowledged updates halts the run, and phones are told so."""
+    (run,) = record.restored_tables["runs"]
+    yield len(record.restored_tables["updates"]) < len(record.tables["updates"]), "the dump lacks no update"
+    yield run["state"] == "halted" and bool(run["halt_reason"]), run["state"]
+    yield any(event.get("code") == "ledger_rollback" for event in record.restored_events), "no refusal"
+    digests = {row["digest"] for row in record.tables["rounds"]}
+    for event in record.restored_events:
+        if "version_digest" in event:
+            yield event["version_digest"] in digests, event
 
 
 def check_receipts_saved(record: Record) -> Comparisons:
@@ -170,9 +211,9 @@ def check_version_order(record: Record) -> Comparisons:
 
 def check_shard_version_order(record: Record) -> Comparisons:
     """A shard reports version 0 from its start until it has read the store."""
-    for path, samples in record.metrics.items():
+    for shard_id, samples in record.metrics.items():
         for previous, sample in itertools.pairwise(sample for sample in samples if sample["version"]):
-            yield sample["version"] >= previous["version"], (path, sample["time"])
+            yield sample["version"] >= previous["version"], (shard_id, sample["time"])
 
 
 def check_version_digests(record: Record) -> Comparisons:
@@ -213,6 +254,13 @@ def check_reference_origins(record: Record) -> Comparisons:
         if commit["reference_version"]:
             yield (location, commit["reference_version"]) in built_references, (location, commit)
         built_references.add((location, commit["reference_version"] + 1))
+
+
+def check_reference_limits(record: Record) -> Comparisons:
+    for phone_id, commit in record.list_events("commit"):
+        yield commit["reference_version"] < record.limits.max_reference_age, (phone_id, commit)
+    for sample in record.list_samples():
+        yield sample["reference_used_bytes"] <= sample["reference_budget_bytes"], sample["time"]
 
 
 def check_step_errors(record: Record) -> Comparisons:
@@ -258,6 +306,22 @@ def check_fleet_in_flight(record: Record) -> Comparisons:
             yield token_count <= record.limits.in_flight_tokens, (time, token_count)
 
 
+def check_keyframe_budget(record: Record) -> Comparisons:
+    """An attempt's keyframes arrived in every window that contains its grant event and its commit event."""
+    grants = record.index_attempts("grant")
+    uploads = sorted(
+        (grants[key]["time"], commit["time"], commit["keyframe_bytes"])
+        for key, commit in record.index_attempts("commit").items()
+        if commit["keyframe_bytes"]
+    )
+    for index, (start_time, _, _) in enumerate(uploads):
+        end_time = start_time + KEYFRAME_WINDOW_SECONDS
+        window = uploads[index : bisect.bisect(uploads, (end_time,))]
+        byte_count = sum(size for _, commit_time, size in window if commit_time <= end_time)
+        limit_bytes = KEYFRAME_WINDOW_SECONDS * record.limits.keyframe_bytes_per_second
+        yield byte_count <= limit_bytes, (start_time, byte_count)
+
+
 def check_shard_memory(record: Record) -> Comparisons:
     for sample in record.list_samples():
         yield (
@@ -301,6 +365,32 @@ def check_revocation(record: Record) -> Comparisons:
         for event in record.histories[action["target"]]:
             if event["event"] in ("join", "grant"):
                 yield event["time"] < action["time"] + PROPAGATION_SECONDS, event
+
+
+def check_drain(record: Record) -> Comparisons:
+    """A drained shard stops granting, and exits only once none of its phones will send it a step."""
+    exit_times = [action["start_time"] for action in record.list_admin_actions("start-shard")]
+    drains = record.list_admin_actions("drain-shard")
+    yield len(exit_times) == len(drains) > 0, "a drained shard did not exit"
+    for drain, exit_time in zip(drains, exit_times, strict=False):
+        referral_count = 0
+        for phone_id, events in record.histories.items():
+            shard_id = None
+            for event in events:
+                if event["event"] == "grant" and event["shard_id"] == drain["target"]:
+                    yield not drain["time"] + PROPAGATION_SECONDS < event["time"] < exit_time, event
+                if event["event"] in ("start", "grant") and event["time"] < exit_time:
+                    shard_id = event.get("shard_id")
+                elif shard_id == drain["target"] and event["event"] != "start":
+                    # The phone has had no reason to leave the shard before this event.
+                    yield event["time"] < exit_time, (phone_id, event)
+                    is_referred = event.get("code") in ("shard_draining", "store_unavailable")
+                    referral_count += is_referred and event["time"] > drain["start_time"]
+                    if is_referred or event["event"] == "failure" or event["time"] >= exit_time:
+                        shard_id = None
+                else:
+                    shard_id = None
+        yield referral_count > 0, "the drained shard had no phone"
 
 
 def find_final_shard(events: list[Row]) -> str | None:
@@ -362,19 +452,26 @@ def run_check(name: str, record: Record) -> tuple[int, list[object]]:
     return len(comparisons), [subject for holds, subject in comparisons if not holds]
 
 
+def read_limits(config_path: Path, resident_bytes: int) -> Limits:
+    settings = tomllib.loads(config_path.read_text())
+    training, shard = settings["training"], settings["shard"]
+    return Limits(
+        in_flight_tokens=training["in_flight_token_count"],
+        backlog_tokens=training["in_flight_token_count"] + 2 * training["round_token_count"],
+        keyframe_bytes_per_second=shard["keyframe_bytes_per_second"],
+        max_reference_age=shard["max_reference_age"],
+        resident_bytes=resident_bytes,
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--store", required=True, help="PostgreSQL URL, or path of an SQLite file")
-    parser.add_argument("--histories", type=Path, required=True)
-    parser.add_argument("--in-flight-tokens", type=int, required=True, help="the run's fleet-wide limit")
-    parser.add_argument(
-        "--backlog-tokens", type=int, required=True, help="limit on tokens that await a round"
-    )
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--config", type=Path, required=True, help="the settings of `init` and the shards")
     parser.add_argument("--resident-bytes", type=int, default=2**30, help="limit on a shard's memory")
     parser.add_argument("--self-test", action="store_true", help="plant a violation of each check in a copy")
     arguments = parser.parse_args()
-    limits = Limits(arguments.in_flight_tokens, arguments.backlog_tokens, arguments.resident_bytes)
-    record = read_record(arguments.store, arguments.histories, limits)
+    record = read_record(arguments.directory, read_limits(arguments.config, arguments.resident_bytes))
     print(f"{len(record.histories)} histories, {len(record.metrics)} metrics files")
     has_failed = False
     for name in CHECKS:

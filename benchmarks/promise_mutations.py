@@ -95,8 +95,23 @@ def log_secret(record: Record) -> None:
     next(file for file in record.list_files(of_phones=False) if "has_secret" in file)["has_secret"] = True
 
 
+def exit_drained_shard_at_once(record: Record) -> None:
+    drain = record.list_admin_actions("drain-shard")[0]
+    record.list_admin_actions("start-shard")[0]["start_time"] = drain["start_time"]
+
+
+def send_only_keyframes(record: Record) -> None:
+    commits = [commit for _, commit in record.list_events("commit")]
+    byte_count = max(commit["keyframe_bytes"] for commit in commits)
+    for commit in commits:
+        commit["keyframe_bytes"] = 2 * byte_count
+
+
 MUTATIONS: dict[str, Callable[[Record], None]] = {
     "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
+    "faults_under_load": lambda record: record.faults[-1].update(time=get_last_sample(record)["time"]),
+    "members_equal": lambda record: record.member_tables[0]["updates"][-1].update(attempt_id="00"),
+    "rollback_halt": lambda record: record.restored_tables["runs"][0].update(state="open"),
     "receipts_saved": delete_acknowledged_update,
     "resumption": repeat_first_join,
     "updates_sent": lambda record: record.tables["updates"][-1].update(attempt_id="00"),
@@ -114,6 +129,9 @@ MUTATIONS: dict[str, Callable[[Record], None]] = {
     "hash_chain": lambda record: record.tables["versions"][-1].update(phone_canonical="00"),
     "reference_names": lambda record: get_last_event(record, "commit").update(reference_digest="00"),
     "reference_origins": move_residual_step,
+    "reference_limits": lambda record: get_last_event(record, "commit").update(
+        reference_version=record.limits.max_reference_age
+    ),
     "step_errors": lambda record: exceed_error_bound(
         record, get_last_event(record, "commit"), "activation_error"
     ),
@@ -123,12 +141,14 @@ MUTATIONS: dict[str, Callable[[Record], None]] = {
     "refusals": delete_hint,
     "shard_limits": lambda record: get_last_sample(record).update(waiting_steps=257),
     "fleet_in_flight": admit_all_steps_at_once,
+    "keyframe_budget": send_only_keyframes,
     "shard_memory": lambda record: get_last_sample(record).update(
         resident_bytes=record.limits.resident_bytes + 1
     ),
     "backlog": delay_rounds,
     "pause": grant_during_pause,
     "revocation": grant_after_revocation,
+    "drain": exit_drained_shard_at_once,
     "reference_deletion": keep_revoked_reference,
     "reference_encryption": add_plaintext_header,
     "text_privacy": lambda record: record.list_files(of_phones=False)[0].update(has_message=True),

@@ -1,8 +1,11 @@
-"""The record of a run, read as plain JSON and by plain SQL. Nothing here imports splittune."""
+"""The record of a run, read as plain JSON and by plain SQL. Nothing here imports splittune.
+
+python -m benchmarks.promise_record POSTGRESQL_URL > ledger.json
+"""
 
 import contextlib
 import json
-import sqlite3
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,6 +20,8 @@ TABLE_NAMES = ("runs", "updates", "unclaimed_groups", "rounds", "versions", "opt
 class Limits:
     in_flight_tokens: int
     backlog_tokens: int
+    keyframe_bytes_per_second: int
+    max_reference_age: int
     resident_bytes: int
 
 
@@ -27,11 +32,22 @@ class Record:
     manifest: Row
     tables: dict[str, list[Row]]
     histories: dict[str, list[Row]]
-    """Events by phone ID."""
+    """Events by phone ID, before the `restore` action."""
     metrics: dict[str, list[Row]]
-    """Samples by the path of a shard's file."""
+    """Samples by shard ID, which is the name of the file's directory, before the `restore` action."""
     admin_actions: list[Row]
-    """Each has `action`, `target`, and the `start_time` and end `time` of its `splittune admin` command."""
+    """Each has `action`, `target`, and the `start_time` and end `time` of its command.
+
+    Besides those of `splittune admin`, the actions are `start-shard`, once a drained shard has exited, and
+    `restore`, which replaces the sealed ledger with a dump from the middle of the run.
+    """
+    faults: list[Row]
+    """In the format of `admin_actions`."""
+    member_tables: list[dict[str, list[Row]]]
+    """The sealed ledger as each store member holds it."""
+    restored_tables: dict[str, list[Row]]
+    restored_events: list[Row]
+    """Of the phones that were started after the `restore` action."""
     disk_scans: list[Row]
     limits: Limits
 
@@ -82,13 +98,9 @@ def read_json_lines(path: Path) -> list[Row]:
     return rows
 
 
-def read_tables(store: str) -> dict[str, list[Row]]:
-    """Read a store that holds one sealed run. `store` is a PostgreSQL URL or the path of an SQLite file."""
-    connection: Any = (
-        psycopg.connect(store)
-        if store.startswith("postgres")
-        else sqlite3.connect(f"file:{store}?mode=ro", uri=True)
-    )
+def read_tables(store_url: str) -> dict[str, list[Row]]:
+    connection: Any = psycopg.connect(store_url)
+    connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
     tables = {}
     with contextlib.closing(connection):
         for name in TABLE_NAMES:
@@ -105,21 +117,44 @@ def read_tables(store: str) -> dict[str, list[Row]]:
     return tables
 
 
-def read_record(store: str, directory: Path, limits: Limits) -> Record:
-    tables = read_tables(store)
-    if len(tables["runs"]) != 1:
-        raise SystemExit(f"the store holds {len(tables['runs'])} runs; expected 1")
+def read_record(directory: Path, limits: Limits) -> Record:
+    def read_documents(pattern: str) -> list[Any]:
+        return [json.loads(path.read_bytes()) for path in sorted(directory.rglob(pattern))]
+
+    def read_actions(name: str) -> list[Row]:
+        rows = [row for path in directory.rglob(name) for row in read_json_lines(path)]
+        return sorted(rows, key=lambda row: row["start_time"])
+
+    (tables,), (restored_tables,) = read_documents("ledger.json"), read_documents("restored_ledger.json")
+    admin_actions = read_actions("admin.jsonl")
+    (restore_time,) = (row["start_time"] for row in admin_actions if row["action"] == "restore")
     histories: dict[str, list[Row]] = {}
+    restored_events = []
     for path in sorted(directory.rglob("history.jsonl")):
         events = read_json_lines(path)
         phone_id = next((event["phone_id"] for event in events if event["event"] == "join"), str(path))
-        histories.setdefault(phone_id, []).extend(events)
+        for event in events:
+            if event["time"] < restore_time:
+                histories.setdefault(phone_id, []).append(event)
+            else:
+                restored_events.append(event)
     return Record(
         manifest=json.loads(bytes.fromhex(tables["runs"][0]["manifest"])),
         tables=tables,
         histories=histories,
-        metrics={str(path): read_json_lines(path) for path in sorted(directory.rglob("metrics.jsonl"))},
-        admin_actions=[row for path in directory.rglob("admin.jsonl") for row in read_json_lines(path)],
-        disk_scans=[json.loads(path.read_bytes()) for path in sorted(directory.rglob("disk_scan*.json"))],
+        metrics={
+            path.parent.name: [sample for sample in read_json_lines(path) if sample["time"] < restore_time]
+            for path in sorted(directory.rglob("metrics.jsonl"))
+        },
+        admin_actions=admin_actions,
+        faults=read_actions("faults.jsonl"),
+        member_tables=read_documents("member_ledger.json"),
+        restored_tables=restored_tables,
+        restored_events=restored_events,
+        disk_scans=read_documents("disk_scan*.json"),
         limits=limits,
     )
+
+
+if __name__ == "__main__":
+    print(json.dumps(read_tables(sys.argv[1])))
