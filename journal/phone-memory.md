@@ -67,7 +67,14 @@ does, each first visit reads them from storage again. That case was not timed.
 A shard kept a third copy of the head only to look up label rows. It now reads them from the checkpoint too.
 
 ## Llama-3.2-1B
-With random weights in its shape and pythia-1b's tokenizer and codec profile, a phone peaks at 1,286 MB in bfloat16 and at
-1,831 MB in float32 (one run each). The second misses the target. Its two blocks take 487 MB, and a pass keeps three
-8,192-wide tensors for each block's gated MLP, where pythia-1b keeps one in all. Widening the blocks as well would save
-243 MB, which is not enough; the MLP would also have to be recomputed in the backward pass. Neither was done.
+Peak MB with random weights in its shape, pythia-1b's tokenizer and codec profile, and a shard of one block. One run each:
+
+| | bfloat16 | float32 |
+| --- | --- | --- |
+| Before | 1,795 | not measured |
+| Streaming | 1,286 | 1,831 |
+| + the MLP's gates recomputed in the backward pass (`9b100b7`) | 1,222 | 1,734 |
+
+float32 misses the target. The two blocks take 487 MB, and a pass keeps two 8,192-wide tensors for each block's gated MLP,
+where pythia-1b keeps one in all. Widening the blocks as well would save 243 MB, which extrapolates to 1.49 GB. That leaves
+no margin and slows every step, so it was not done.
