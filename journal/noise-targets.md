@@ -89,6 +89,16 @@ Skipping the cut gradient in random steps was not built. At about equal bits it 
 inverse of its noise energy: a quarter of the steps at noise 1.5 has the energy 12, and all steps at noise 3 have 9. A low-rank prediction of the cut
 gradient from the previous visit was not built either: the earlier copy is mostly noise.
 
+## Other conditions with the first defaults
+Real runs at commit 4f3ddc1: distilgpt2, packed, one seed. Five epochs gave 63x.
+
+| Condition | Ratio | Perplexity against `none` |
+| --- | --- | --- |
+| 1 epoch | 22x | +0.9% |
+| 3 epochs | 47x | +0.2% |
+| 10 epochs | 86x | 0.0% |
+| Epochs far apart: 16 active phones, each of which queues behind all others after an epoch | 65x | +0.8% |
+
 ## Two misses of the first defaults
 One real pair of pythia-1b runs gave 79x at +0.35%, at twice the default learning rate, where the target is 100x. And the only text unlike the
 calibration's was 2,890 model-written tokens, too few to judge.
@@ -174,6 +184,29 @@ and the cut gradient's noise had fewer visits to average over. A short run now t
 So at the full rate the gain does harm. It also costs traffic: without it the ratios rose from 30x and 35x to 33x and 37x. The gain is now at most `400 x epochs^2 / round size`, and 1 at the full rate.
 That leaves the small models' 5-epoch runs as they were, and gives the pythia-1b run 1.97 for 2. The shape between the two ends is a choice, and large plans on other languages were not measured.
 Seed 0 of distilgpt2's 5-epoch runs, repeated with this rule against the earlier `none` runs, gave 53x at +0.4% (packed) and 49x at +0.5% (single).
+
+Runs of 1 and 2 epochs pass with the same rules, at +0.5% and +0.6% over three seeds, so nothing was changed for them. The first seed of one epoch had +0.9%; acting on it alone would have cost traffic for nothing.
+
+## A tuned baseline
+Equal accuracy is defined against a `none` with a tuned learning rate, and the defaults are tuned on chat only. Real runs of distilgpt2, single messages, 5 epochs, at commit fdf6bd3
+(the default rate at 4545c8a; three runs without the gain at 408c6a9). Cells are perplexities, by seed.
+
+| Text | Learning rate | `none` | `calibrated`, gain 1.78 | `calibrated`, gain 1 |
+| --- | --- | --- | --- | --- |
+| SMS | 0.0018 (default) | 118.63, 118.26, 118.96 | +0.15% at 43.7x | |
+| SMS | **0.0045** | 113.54, 113.36, 113.64 | 114.45, 115.60, 113.75: +0.96% at 37.8x | 114.67, 114.88, 114.48: +1.03% at 41.8x |
+| SMS | 0.009 | 115.26 | | |
+| Languages | 0.0017 (default) | 27.87, 27.96, 27.91 | -0.41% at 62.7x | |
+| Languages | 0.0045 | 26.67 | 26.87: +0.74% at 53.4x | |
+| Languages | **0.0064** | 26.77, 26.96, 26.32 | 27.22: +1.71% at 47.8x | 26.90, 26.84, 26.81: +0.63% at 56.6x |
+| Languages | 0.009 | 26.62 | | |
+
+The languages are flat from 0.0045 to 0.009, within the seeds' noise, so I took the geometric mean of the two. Against the single runs at those two rates, `calibrated` has +0.7% and +0.8%.
+Rates were chosen on the held-out text, which favours `none`. Weight decay was not tuned.
+
+The runs showed a gap in the gain's rule: it looked at the round size alone, so a user who set the full rate still got the whole gain. It now falls with the square of `learning_rate` over its default too (commit ebb34ab), which
+changes no default run. That saves 10% and 15% of the traffic, and halves the largest gradient norm. It helped the one languages seed that has both, and makes no measurable difference to SMS's perplexity.
+SMS happens to be just inside the gate with the gain and just outside without it. The difference is far below the spread between seeds, so it did not decide the choice.
 
 ## Wide models
 Halving a tensor's noise energy costs half a bit a value, so its price in bytes grows with the width while its gain in loss does not. At one price for all models,

@@ -42,8 +42,15 @@ def _run_python(arguments: Sequence[object], cores: Sequence[int], environment: 
     return process.stdout
 
 
+def _read_commit() -> str:
+    command = ["git", "rev-parse", "--short", "HEAD"]
+    process = subprocess.run(command, cwd=BENCHMARK_DIRECTORY, capture_output=True, text=True)
+    return process.stdout.strip() or "unknown"
+
+
 def measure_run(run: Run, corpus_path: Path, cores: Sequence[int]) -> dict[str, Any]:
     """Bytes are those that the phones counted at their sockets."""
+    record: dict[str, Any] = {"name": run.name, "commit": _read_commit()}
     with tempfile.TemporaryDirectory(prefix="splittune-traffic-") as directory_name:
         directory = Path(directory_name)
         training_path, held_out_path = directory / "training.jsonl", directory / "held_out.jsonl"
@@ -65,7 +72,7 @@ def measure_run(run: Run, corpus_path: Path, cores: Sequence[int]) -> dict[str, 
         summary = json.loads((output_directory / "summary.json").read_text())
         if summary["acknowledged_sample_count"] != summary["sample_count"] * summary["epoch_count"]:
             raise RuntimeError(f"{summary['acknowledged_sample_count']} samples were acknowledged")
-        record = {"name": run.name} | {name: summary[name] for name in SUMMARY_FIELDS}
+        record |= {name: summary[name] for name in SUMMARY_FIELDS}
         record["codec_share"] = summary["phone_codec_seconds"] / summary["phone_compute_seconds"]
         with RunDirectory(output_directory).open_ledger() as ledger:
             # A large value marks a run whose optimizer was unstable, whatever its codec.

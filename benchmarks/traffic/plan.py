@@ -11,6 +11,8 @@ MODELS = {"distilgpt2": "distilbert/distilgpt2", "smollm2": "HuggingFaceTB/SmolL
 SAMPLE_FORMS = ("packed", "single")
 SEEDS = (0, 1, 2)
 EPOCH_COUNT = 5
+TUNED_LEARNING_RATES = {"sms": 0.0045, "languages": 0.0064}
+"""For distilgpt2 under `none`, by data set (journal/noise-targets.md)."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,6 +53,9 @@ def list_runs() -> Iterator[Run]:
     for seed in SEEDS:
         for name, model, codec in itertools.product(DATA_SET_NAMES, MODELS, ("none", "calibrated")):
             yield Run(scenario=name, model=model, samples="single", codec=codec, seed=seed, data_set=name)
+        for (name, rate), codec in itertools.product(TUNED_LEARNING_RATES.items(), ("none", "calibrated")):
+            tuned = {"data_set": name, "overrides": {"training.learning_rate": rate}, "seed": seed}
+            yield Run(scenario=f"{name}-tuned", model="distilgpt2", samples="single", codec=codec, **tuned)
         for samples in SAMPLE_FORMS:
             for model in MODELS:
                 for codec in ("none", "calibrated", "svd"):
@@ -61,7 +66,7 @@ def list_runs() -> Iterator[Run]:
             for codec in ("none", "calibrated"):
                 far_apart = {"fleet.epochs_per_launch": 1, "fleet.active_phones": 16}
                 yield Run(scenario="far-apart", codec=codec, overrides=far_apart, **distilgpt2)
-                for epoch_count in (1, 3, 10):
+                for epoch_count in (1, 2, 3, 10):
                     overrides = {"training.epochs": epoch_count}
                     yield Run(
                         scenario=f"epochs-{epoch_count}", codec=codec, overrides=overrides, **distilgpt2

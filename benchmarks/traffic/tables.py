@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from statistics import fmean
 
-from benchmarks.traffic.comparison import BASELINE_CODEC, Comparison
+from benchmarks.traffic.comparison import BASELINE_CODEC, Comparison, Record
 from splittune.config.codec import CODEC_NAMES
 
 Row = dict[str, str]
@@ -22,6 +22,12 @@ def _build_key_cells(comparison: Comparison) -> Row:
     return {"Model": comparison.model, "Samples": comparison.samples, "Codec": f"`{comparison.codec}`"}
 
 
+def _format_commits(records: list[Record]) -> str:
+    """Return the commit of all `records`, or else that of each seed."""
+    commits = [record["commit"] for record in records]
+    return commits[0] if len(set(commits)) == 1 else ", ".join(commits)
+
+
 def _build_accuracy_row(comparison: Comparison) -> Row:
     increases = comparison.perplexity_increases
     max_error = max(record["max_activation_error"] for record in comparison.records)
@@ -34,6 +40,8 @@ def _build_accuracy_row(comparison: Comparison) -> Row:
         "Loss reduction kept": f"{comparison.kept_loss_reduction:.1%}",
         "Equal accuracy": "yes" if comparison.has_equal_accuracy else "no",
         "Largest activation error": f"{max_error:.3f}",
+        "Commit": _format_commits(comparison.records),
+        "Commit of `none`": _format_commits(comparison.baselines),
     }
 
 
