@@ -2,110 +2,143 @@
 
 `splittune verify` shares its readers, digests and assumptions with the product, so a fault common to both would pass.
 This check was written separately, from the requirements and the docs. It imports nothing from the package: it reads
-`history.jsonl` and `metrics.jsonl` as plain JSON, the store by `SELECT *`, and the machines' files as bytes
-(`benchmarks/promise_disk_scan.py`).
+`history.jsonl` and `metrics.jsonl` as plain JSON, the store by `SELECT *`, and the machines' files as bytes.
 
-    python -m benchmarks.promise_check --store STORE --histories DIRECTORY --in-flight-tokens 80000 \
-        --backlog-tokens 96384 --self-test
+    python -m benchmarks.promise_check DIRECTORY --config SETTINGS.toml --self-test
 
-**Result on commit 65cd7b6: 27 of 29 checks hold.** No update was lost, repeated or decoded against a wrong reference.
-`fleet_in_flight` failed: the limit was exceeded by 12%. `revocation` failed because the run did not exercise it.
-One run was made. The previous one, with 20 checks on c5481df, is in this file's history.
+**Result on commit 9b100b7: all 35 checks hold**, in one run on five virtual machines and in six runs in network
+namespaces on one machine. These are all the runs on that commit, each with a new seed. With `--self-test`, each check also
+detected a violation planted in a copy of each record. **The targets for recovery time were missed** in the run on virtual
+machines, which was overloaded on purpose.
 
-## The run
+## On five virtual machines
 
-- 12 AMD EPYC virtual machines: 3 store members, 4 shards, 2 aggregators and the operator with 1 core each, and 2 fleets with 2.
-- The load-test model, the `calibrated` codec with its default bound of 0.2, TLS and the replicated store. Seed 15485863.
-- 240 unpaced phones on `mixed` links, all started at once, and one to revoke, with 603 batches of The Self-dialogue Corpus
-  (Fainberg et al. 2018) between them. A fifth were killed once in the middle of a step. Every 41st message was a planted one.
-- Not default: 25 epochs, 8,192 tokens a round and 80,000 in flight, so that faults meet many rounds and long references.
-- 437 s, 15,075 updates, 12.3 million tokens and 1,347 rounds, at up to about 65 steps a second, with 13,361 refusals.
+- One AMD EPYC core each. Three ran a store member and a shard, the fourth a shard, two of those four an aggregator, and the
+  fifth the phones. The phones' core was saturated.
+- The [load-test model](../docs/capacity.md#method), the `calibrated` codec with its default bound of 0.2, TLS and the replicated store.
+- 72 phones at once, each replaced when it finished, and one more to revoke. The text is The Self-dialogue Corpus
+  (Fainberg et al. 2018), with a planted message in place of every 41st.
+- 313 s, 276 phones, 3,380 updates, 2.2 million tokens, 488 rounds and 6,545 refusals, at 11 to 24 steps a second before each fault.
 
-## Faults
+The limits are far below their defaults, so that so small a fleet reaches them:
 
-Those from 234 to 317 s were drawn at random, in kind, time and target, with seed 32452843. The only intervention was to
-restart programs after a power loss. The last column is the time until a phone had a receipt for a new attempt.
+```toml
+seed = 472882027
+compute = { precision = "float32", threads_per_step = 1 }
+shard = { worker_count = 1, keyframe_bytes_per_second = 90_000, max_reference_age = 8 }
+training = { epochs = 10, planned_token_count = 8_000_000, round_token_count = 4096, in_flight_token_count = 22_000 }
+fleet = { phones = 900, active_phones = 72, link = "mixed", mean_messages_per_phone = 70, dropout_fraction = 0.2, abandon_fraction = 0.1 }
+```
 
-| At, s | Fault | No phone acknowledged for | Phones | First, median, last, s |
+The only intervention was to restart programs that a fault had killed, and the drained shard. The last column is the time
+until a phone had a receipt for a new attempt (`benchmarks.recovery_times`).
+
+| At, s | Event | No phone acknowledged for | Phones | First, median, last, s |
 | --- | --- | --- | --- | --- |
-| 43 | The primary paused for 17 s, past its lease | 16.4 s | 224 | 16, 23, **39** |
-| 81 | Power loss on a shard | under 3 s | 61 | 1.6, 5.3, 8.8 |
-| 101 | Power loss on the machine of 120 phones | under 3 s | | |
-| 109 | Power loss on both aggregators, for 10 s | 6.8 s | | |
-| 133 | `admin pause`, for 10 s | 9.9 s | | |
-| 152 | Power loss on all nine servers, for 4 s | 13.7 s | 240 | 14, 19, 28 |
-| 194 | The primary, a shard and an aggregator partitioned from the other servers for 25 s; phones reached both sides | 17.5 s | 230 | 18, 22, 28 |
-| 234 | A shard's outgoing packets lost for 8 s | under 3 s | 55 | 4.1, 7.2, **10.9** |
-| 249, 265 | An aggregator paused for 8 s | under 3 s | | |
-| 279 | Power loss on a shard | under 3 s | 15 | 1.9, 3.7, 6.2 |
-| 292 | A shard paused for 8 s | under 3 s | 39 | 5.5, 7.3, **13.6** |
-| 305, 317 | Power loss on one aggregator; the other's outgoing packets lost for 8 s | under 3 s | | |
-| 449, 459 | A shard, then the primary, destroyed with their disks | All phones had finished | | |
+| 32 | The primary and a shard partitioned from the other servers for 22 s; phones reached both sides | 18.3 s | 58 | 18, 21, **32** |
+| 69 | A shard killed, and restarted with an empty directory | under 1 s | 17 | 2.6, 5.0, **45** |
+| 91 | The primary and a shard killed, and restarted with empty directories | 17.0 s | 69 | 18, 22, **59** |
+| 129 | Both aggregators killed, and restarted after 8 s | 10.1 s | | |
+| 152 | Power loss on all four servers | 24.0 s | 70 | 24, 35, 71 |
+| 195 | A training phone revoked | | | |
+| 198 | `admin pause`, for 12 s | 11.4 s | | |
+| 217 | The shard with the most phones drained; it exited after 18 s | under 3 s | | |
+| 250 | The primary paused for 16 s, past its lease | 16.5 s | 68 | 17, 19, 29 |
+| 286 | A shard and an aggregator paused for 8 s | under 1 s | 20 | 4.6, 7.6, **16** |
+| 311 | `admin finish`, during training | | | |
+| 323 | A dump with 361 of the updates restored; shards and phones restarted | The run halted | | |
 
-The ledger was read from the promoted standby, after the last fault. The targets are 10 s for a shard's phones and 30 s
-after the loss of the primary, both to the last phone. Three of seven faults missed theirs; in the previous run, eight of nine.
+The targets are 10 s for a shard's phones and 30 s after the loss of the primary, both to the last phone. Four of five faults
+missed theirs. In three, the last phone was refused for the keyframe budget (finding 2), and the one at 45 s then met the next
+fault. The times leave out five phones that had no later step.
+
+## In network namespaces
+
+The same five roles on five cores of one AMD EPYC (Zen 5), which two runs shared. Each role had its own ext4 image. A power
+loss killed its processes and replaced the file system with a copy of the image, which lacks unsynced writes. One run had
+the faults above. The others drew their order, targets and durations (3 to 24 s) at random, from those and from these, which
+**ran only in namespaces**: power loss on one server or on the phones' machine, a server cut off from everything or only in one
+direction, a store member that returns with a 12 s old disk, any member with an empty one, and a flipped bit in every
+reference. Two runs restored the dump while the shards were running.
+
+| Load | Seed | Faults | Updates | Most tokens in flight, of the limit |
+| --- | --- | --- | --- | --- |
+| As above, with 56 phones | 236887691 | 7 | 1,895 | 21,423 of 22,000 |
+| Overload: 130 phones on 3G, with a median step latency of 24 s | 256203161 | 10 | 1,523 | 5,721 of 6,000 |
+| 40 kB/s of keyframes, and references refreshed after 3 visits | 275604541 | 14 | 2,083 | 23,885 of 30,000 |
+| 400 kB of references for each shard, and `active_phone_limit` 24 | 295075147 | 13 | 3,898 | 21,439 of 22,000 |
+| Pipelines: 8 large phones on 3G | 314606869 | 13 | 3,002 | 27,128 of 40,000 |
+| 30 epochs, with references of up to 29 links | 334214459 | 13 | 7,842 | 23,671 of 24,000 |
 
 ## Promises and checks
 
-With `--self-test`, each check also detected a violation planted in a copy of this record, with the restart of finding 2.
+The counts are from the virtual machines.
 
 | Promise and source | Check | Comparisons |
 | --- | --- | --- |
-| Saved means acknowledged (requirements) | `receipts_saved`: every receipt names the ledger's one attempt of its step | 16,546 |
-| | `finished_phones`: all steps of a finished phone are saved | 241 |
-| Training resumes, never from an older state (requirements) | `resumption`: no `join` returns a step that had a receipt | 1,046 |
-| | `phone_identity`: ID and batches survive a restart or power loss | 1,046 |
-| | `shard_version_order`: no shard's version falls, also across restarts | 1,864 |
+| The scenario is valid | `faults_under_load`: phones were active when each fault began, and trained after it | 8 |
+| Saved means acknowledged (requirements) | `receipts_saved`: every receipt names the ledger's one attempt of its step | 3,523 |
+| | `finished_phones`: all steps of a finished phone are saved | 183 |
+| Training resumes, never from an older state (requirements) | `resumption`: no `join` returns a step that had a receipt | 499 |
+| | `phone_identity`: ID and batches survive a restart | 499 |
+| | `shard_version_order`: no shard's version falls, also across restarts | 1,113 |
+| A member with an old or empty disk catches up (store) | `members_equal`: each member's own copy equals the sealed ledger | 19 |
+| An old backup halts the run (operations) | `rollback_halt`: the run is halted, phones are refused, and none gets a forked version | 3 |
 | `finish` applies everything acknowledged (operations) | `run_sealed`: sealed, not halted, nothing unclaimed | 2 |
-| No silent decoding (requirements) | `reference_names`: both sides named the same reference; with none, only keyframes were sent | 15,725 |
-| | `reference_origins`: the decoding shard had served a saved step that built a reference of that length | 13,139 |
-| A phone's versions only increase (requirements) | `version_order` | 16,914 |
-| Versions form one hash chain (guarantees) | `version_digests`: each version that a phone saw is the ledger's | 16,914 |
-| | `hash_chain`: recomputed, with the retained weights and the optimizer's version | 1,368 |
-| Each update is in exactly one round (requirements) | `updates_sent`: the ledger holds only what phones sent | 15,076 |
-| | `single_round` | 15,076 |
-| | `round_counts` and `round_sketches`: a round equals the sum of its updates | 1,347 each |
-| Each epoch visits every batch once (protocol) | `epochs` | 6,507 |
-| Bounded error (requirements) | `step_errors`: at most 0.1990 | 15,725 |
-| | `audits`: 301 audits, at most 0.1955 | 1,722 |
-| Refuse rather than pile up (requirements) | `refusals`: hints are in (0, 300] s, no upload is refused for load, no fatal code occurs | 13,361 |
-| Queues, tokens and memory are limited (guarantees) | `shard_limits`: at most 59 waiting steps, of 256 | 2,228 |
-| | **`fleet_in_flight`: up to 89,860 tokens, of 80,000** | **32 of 15,075 failed** |
-| | `backlog`: no grant while too many tokens have awaited a round for 5 s | 15,868 |
-| | `shard_memory`: at most 747 MB, against 1 GiB chosen before the run | 2,228 |
+| No silent decoding (requirements) | `reference_names`: both sides named the same reference; with none, only keyframes were sent | 3,587 |
+| | `reference_origins`: the decoding shard had served a saved step that built a reference of that length | 2,355 |
+| A phone's versions only increase (requirements) | `version_order` | 4,149 |
+| Versions form one hash chain (guarantees) | `version_digests`: each version that a phone saw is the ledger's | 4,149 |
+| | `hash_chain`: recomputed, with the retained weights and the optimizer's version | 514 |
+| Each update is in exactly one round (requirements) | `updates_sent`: the ledger holds only what phones sent | 3,381 |
+| | `single_round` | 3,381 |
+| | `round_counts` and `round_sketches`: a round equals the sum of its updates | 488 each |
+| Each epoch visits every batch once (protocol) | `epochs` | 2,881 |
+| Bounded error (requirements) | `step_errors`: at most 0.1990 | 3,587 |
+| | `audits`: 124 audits, at most 0.1954 | 1,034 |
+| Refuse rather than pile up (requirements) | `refusals`: hints are in (0, 300] s, no upload is refused for load, no fatal code occurs | 6,545 |
+| Queues, tokens, keyframes and memory are limited (guarantees) | `shard_limits`: at most 18 waiting steps, of 256 | 1,173 |
+| | `fleet_in_flight`: at most 21,381 tokens, of 22,000, with no allowance for the documented exceptions | 3,380 |
+| | `keyframe_budget`: at most 69% of the budget in any 10 s (88% in namespaces) | 1,112 |
+| | `backlog`: no grant while too many tokens have awaited a round for 5 s | 3,650 |
+| | `shard_memory`: at most 625 MB, against 1 GiB chosen before the run | 1,173 |
+| References have a maximum age and a budget (references) | `reference_limits` | 4,760 |
 | Phones wait during a pause (operations) | `pause`: no grant from 5 s after it until `resume` | 2 |
-| A revoked phone is refused (security) | **`revocation`** | **1 of 427 failed** |
-| References are deleted (security) | `reference_deletion`: on a finished phone's final shard, and on all for a revoked one | 303 |
+| A drained shard refers its phones to others (operations) | `drain`: it stops granting, and exits only after the last of them has returned | 2,647 |
+| A revoked phone is refused (security) | `revocation` | 33 |
+| References are deleted (security) | `reference_deletion`: on a finished phone's final shard, and on all for a revoked one | 147 |
 | References are encrypted (security) | `reference_encryption`: distinct nonces, and no constant byte after the magic | 29 |
-| No text leaves a phone (requirements) | `text_privacy`: the planted message, as text or token IDs, is in 215 phones' files and in no server's (2.2 GB read) | 8,372 |
-| Logs hold no text or secrets (security) | `log_secrets`: store secret and password, signing key, enrolment secret | 512 |
+| No text leaves a phone (requirements) | `text_privacy`: the planted message, as text or token IDs, is in phones' files and in no server's | 4,287 |
+| Logs hold no text or secrets (security) | `log_secrets`: store secret and password, signing key, enrolment secret | 709 |
 
-The faults reached the code that they were meant for. Power loss left 425 corrupt reference files that the shards
-rejected, and 1,090 grants answered an offered reference by asking for keyframes. 13 updates were saved without a
-receipt event. 3,049 refusals were `aggregation_backlog`.
+The faults reached the code that they were meant for. Power loss left 196 corrupt reference files that the shards
+rejected, 494 offered references did not match, and a standby was promoted three times.
 
 ## Findings
 
-1. **The fleet-wide limit on tokens in flight was exceeded**, three times: by 7% for 1.4 s after the primary's failover, by
-   3% for 0.3 s after the aggregators returned, and by 12% for 0.6 s after `resume`. All phones arrive at once then. The
-   probable cause is that each shard takes its share from a different, lagging view of the demands, so the shares sum to more
-   than 1. No data is at risk. It is not fixed: `docs/guarantees.md` now states it, and the check is unchanged.
-2. **`revocation` failed through an error in the scenario.** The phone had no link throttle, and finished 58 s before it was
-   revoked, so it never got the refusal that the check requires. Started again after the run was sealed, it got
-   `unauthorized`, and with that event the check holds. Revocation during training passed only in a rehearsal on a96909d.
-3. **The docs promised too much about deletion.** They said that a phone's references are deleted when it finishes. In that
-   rehearsal, a shard that the phones had left kept those of all 40. The docs now state this, and `reference_deletion` was
-   narrowed to the corrected promise before this run.
-4. **Phones do not return to a shard that they left.** The shard that was paused at 292 s served no step from 300 s on.
+1. **The fleet-wide limit on tokens in flight was exceeded** when all phones resumed at once: by 12% on 12 virtual machines
+   (65cd7b6; that run is in this file's history), and by 18% in namespaces (fdf6bd3). Fixed: see [in-flight-limit.md](in-flight-limit.md).
+2. **The keyframe budget is not fair.** A refused phone has no position, so each refusal sends it to the end again. In the run
+   with 40 kB/s, the median step latency was 1.4 s, the p99 169 s and the longest 346 s, after 13 such refusals and several faults.
+   No data is at risk. Not fixed: `docs/guarantees.md` states it.
+3. **Keyframe hints were 55 to 77 s after a shard's start**, because they assumed 16-bit tensors until a step had been measured.
+   Fixed: such hints are capped.
+4. From reading the code: a step that waited for its slot was still granted after a pause or a drain, and the keyframe shares
+   could sum to more than the budget after a store outage. Both are fixed. Each shard accepts twice its share of
+   `active_phone_limit`, which the docs now state.
+
+Ten earlier runs in namespaces, on fdf6bd3 and 97f3b8c, failed no other check of the product. Three had an error in the scenario,
+which the checker reported: the drained shard had no phone, the revoked phone had finished, and a restore deadlocked with running shards.
 
 ## Not checked
 
-- The loss of a disk under load, and an empty replacement of a store member. The previous run had both.
-- The record holds no tensors. A phone reports its own error, so only the 301 audits are a second measurement of it,
+- Scale: at most 130 phones and 4 shards, and a tiny model. The phones' core and the limits bounded the load, not the
+  shards' processors, and no queue came near 256 steps.
+- No machine was destroyed or replaced: a lost disk was a deleted state directory. Nor were full disks, clock skew, packet loss,
+  pacing, the other codecs or SQLite tried.
+- The record holds no tensors. A phone reports its own error, so only the audits are a second measurement of it,
   and the sketches do not check the optimizer's arithmetic. `reference_encryption` would find a plaintext format, not a weak cipher.
-- `fleet_in_flight` counts saved attempts from grant to commit request, which is a lower bound.
+- `fleet_in_flight` and `keyframe_budget` count attempts from grant to commit request, which gives lower bounds.
+- No shard counted a duplicate commit, since the Python phone asks `join` before it repeats a step.
 - The shards' metrics are sampled once a second. They, the logs and the histories were kept outside the disks that lost power.
-- The halt after a restored backup, and the limit on keyframe bytes.
-- Deep pipelines, which need an idle shard. A rehearsal on 0212772 with 8 phones on 3G and five faults passed all checks but
-  `revocation`, with the same error in its scenario.
-- Commits after 65cd7b6.
+- Commits after 9b100b7.
