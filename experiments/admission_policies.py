@@ -55,7 +55,7 @@ class TokenBucket:
         self._rate = bytes_per_second
         self._level = bytes_per_second * self._burst_seconds
 
-    def reserve_bytes(self, ticket, token_count, now):
+    def reserve_bytes(self, ticket, phone_id, token_count, now):
         refill = (now - self._updated_at) * self._rate
         self._level, self._updated_at = min(self._level + refill, self._rate * self._burst_seconds), now
         cost = 425 * (token_count + 4)  # The true mean.

@@ -78,7 +78,7 @@ Cells are the largest window over the limit / utilization of the share / refusal
   power of two of the token count, so that the fixed overhead of tiny steps does not inflate it. In the first version a rare
   size kept the initial estimate, and its refusal blocked every other step. Now any measured class bounds the others.
 - A large step starved when small steps only had to see as many free bytes as it needs: they took those bytes first.
-  Steps of at most half its size now leave its bytes free.
+  Steps of at most half its size then left its bytes free, until positions replaced that rule.
 
 **The first hints.** A new shard knows only the 16-bit cost, and spaced its hints by it. With a binding budget, the promise
 check saw 56 phones told to wait 55 to 77 s after a shard's start, against 1 to 2 s later on. Until a cost is measured, hints now wrap
@@ -89,6 +89,21 @@ at one window plus three steps. In the table's three settings, with seed 0:
 | 300 s | 0.97 / 0.88 / 0.99 | 0.71 / 0.62 / 1.34 | 0.97 / 0.74 / 1.65 |
 | One window (first guess) | 0.97 / 0.87 / 1.05 | 0.86 / 0.64 / 1.42 | 0.98 / 0.75 / 2.31 |
 | **One window and three steps** | 0.97 / 0.87 / 1.07 | 0.83 / 0.64 / 1.37 | 0.98 / 0.73 / 1.94 |
+
+**Positions.** Up to 9b100b7 a refused phone had no position, so phones that had just finished a step took the freed bytes. The
+promise check saw a step wait 346 s beside a median of 1.4 s. Refused phones now queue, and a hint is the time until the window has
+freed the bytes of all earlier ones. Cells are utilization / refusals per step / median and longest wait in seconds, with seed 0.
+
+| Policy | 4 MB/s, mixed | 4 MB/s, all 3G | 0.4 MB/s, mixed |
+| --- | --- | --- | --- |
+| No positions | 0.87 / 1.07 / 0, 211 | 0.64 / 1.37 / 7, 283 | 0.73 / 1.94 / 86, 2,406 |
+| Strict order, hints from the share alone | 0.82 / 1.46 / 23, 26 | 0.63 / 3.45 / 26, 26 | 0.71 / 3.31 / 282, 289 |
+| Strict order, hints from the window's contents | 0.80 / 1.12 / 24, 25 | 0.61 / 1.90 / 27, 29 | 0.76 / 2.60 / 263, 271 |
+| The same, 1.2 times as long beyond one window | 0.72 / 1.03 / 26, 28 | 0.63 / 1.61 / 25, 27 | 0.69 / 1.72 / 286, 293 |
+| **The same, and a first refusal holds bytes from 1 s before its end** | 0.84 / 1.13 / 24, 31 | 0.63 / 1.53 / 25, 30 | 0.76 / 1.65 / 276, 293 |
+
+The median rises because the mean is set by the budget. Strict order leaves bytes idle whenever a hint is too long. The two constants
+were chosen on this simulation: a factor of 1.1 or 1.3 gave 2.1 or 1.8 refusals a step at 0.4 MB/s, and a lead of 2 s a utilization of 0.80.
 
 **Exact limit:** the bytes in any window are at most the larger of `share × 10 s` and one step's reservation, plus bytes that no
 reservation covered (`unreserved_bytes`): those recorded without a ticket, and a step's excess over its estimate. A lowered

@@ -190,7 +190,7 @@ class KeyframeSimulation:
     """Phones send only keyframes: four frames a step, of 400 to 450 bytes per token in total."""
 
     def __init__(self, budget, bytes_per_second, *, phone_count=200, slow_fraction=0.2, seed=0):
-        self.records = []
+        self.records, self.wait_seconds = [], []
         self.refusal_count = self.step_count = 0
         self._budget = budget
         self._loop = EventLoop()
@@ -217,13 +217,15 @@ class KeyframeSimulation:
         for step_index in range(10):
             ticket = (phone_id, step_index)
             token_count = random.randint(900, 1024) if step_index else random.randint(10, 1024)
+            start_time = self._loop.now
             while True:
                 try:
-                    self._budget.reserve_bytes(ticket, token_count, self._loop.now)
+                    self._budget.reserve_bytes(ticket, phone_id, token_count, self._loop.now)
                     break
                 except RefusalError as error:
                     self.refusal_count += 1
                     yield error.retry_after_seconds + 0.05
+            self.wait_seconds.append(self._loop.now - start_time)
             step_bytes = (token_count + 4) * random.uniform(400, 450)
             for byte_fraction in (0.45, 0.1, 0.35, 0.1):
                 yield step_seconds * byte_fraction

@@ -1,3 +1,5 @@
+import statistics
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -15,14 +17,14 @@ def create_budget(bytes_per_token=100, bytes_per_second=10_000):
 
 def try_reserve(budget, ticket, token_count, now):
     try:
-        budget.reserve_bytes(ticket, token_count, now)
+        budget.reserve_bytes(ticket, ticket, token_count, now)
     except RefusalError:
         return False
     return True
 
 
 def complete_step(budget, token_count, byte_count, now, completed=True):
-    budget.reserve_bytes("step", token_count, now)
+    budget.reserve_bytes("step", "step", token_count, now)
     budget.record_bytes("step", byte_count, now)
     budget.release_bytes("step", now, completed=completed)
 
@@ -35,30 +37,30 @@ def collect_hints(budget, count, now):
     hints = []
     for ticket in range(count):
         with pytest.raises(RefusalError) as error:
-            budget.reserve_bytes(ticket, 200, now)
+            budget.reserve_bytes(ticket, ticket, 200, now)
         assert error.value.code == RefusalCode.KEYFRAME_BUDGET
         hints.append(error.value.retry_after_seconds)
     return hints
 
 
-def test_refusals_have_hints_spaced_at_the_share():
+def test_hints_begin_after_the_reserved_window_and_are_spaced_by_step_cost():
     budget = create_budget()
-    budget.reserve_bytes("all", 1000, 0.0)
-    assert collect_hints(budget, 3, 0.0) == pytest.approx([2, 4, 6])
+    budget.reserve_bytes("all", "all", 1000, 0.0)
+    assert collect_hints(budget, 2, 0.0) == pytest.approx([12.4, 14.8], abs=0.1)
 
 
-@pytest.mark.parametrize(("completed_count", "expected_seconds"), [(0, 16), (3, 80)])
+@pytest.mark.parametrize(("completed_count", "expected_seconds"), [(0, 15.6), (3, 106)])
 def test_hints_are_short_until_a_cost_is_measured(completed_count, expected_seconds):
     budget = create_budget()
     for _ in range(completed_count):
         complete_step(budget, 200, 20_000, 0.0)
-    budget.reserve_bytes("all", 1000, 20.0)
-    assert max(collect_hints(budget, 40, 20.0)) == pytest.approx(expected_seconds)
+    budget.reserve_bytes("all", "all", 1000, 20.0)
+    assert max(collect_hints(budget, 40, 20.0)) == pytest.approx(expected_seconds, abs=0.1)
 
 
 def test_reservation_lasts_until_its_bytes_leave_the_window():
     budget = create_budget()
-    budget.reserve_bytes("slow", 1000, 0.0)
+    budget.reserve_bytes("slow", "slow", 1000, 0.0)
     assert not try_reserve(budget, "other", 1000, 30.0)
     budget.record_bytes("slow", 100_000, 30.0)
     budget.release_bytes("slow", 30.0, completed=True)
@@ -68,8 +70,8 @@ def test_reservation_lasts_until_its_bytes_leave_the_window():
 
 def test_release_returns_unused_bytes_and_reserve_is_idempotent():
     budget = create_budget()
-    budget.reserve_bytes("failed", 1000, 0.0)
-    budget.reserve_bytes("failed", 1000, 0.0)
+    budget.reserve_bytes("failed", "failed", 1000, 0.0)
+    budget.reserve_bytes("failed", "failed", 1000, 0.0)
     budget.record_bytes("failed", 30_000, 0.0)
     budget.release_bytes("failed", 0.0, completed=False)
     assert count_reservations(budget, 100, 0.0) == 7
@@ -122,7 +124,7 @@ def test_small_steps_do_not_starve_a_large_step():
         now = index / 10
         if now >= large_retry_at:
             try:
-                budget.reserve_bytes("large", 900, now)
+                budget.reserve_bytes("large", "large", 900, now)
                 break
             except RefusalError as refusal:
                 large_retry_at = now + refusal.retry_after_seconds
@@ -131,6 +133,15 @@ def test_small_steps_do_not_starve_a_large_step():
             budget.record_bytes(index, 1000, now)
             budget.release_bytes(index, now, completed=True)
     assert 1 <= refusal_count <= 2
+
+
+@pytest.mark.parametrize(("now", "is_later_admitted"), [(10.2, False), (20.2, True)])
+def test_freed_bytes_are_held_for_the_first_refused_phone_for_one_window(now, is_later_admitted):
+    budget = create_budget()
+    complete_step(budget, 1000, 100_000, 0.0)
+    assert not try_reserve(budget, "first", 600, 1.0)
+    assert try_reserve(budget, "later", 600, now) == is_later_admitted
+    assert try_reserve(budget, "first", 600, now) != is_later_admitted
 
 
 def test_lower_share_applies_to_new_reservations():
@@ -178,3 +189,4 @@ def test_simultaneous_start_stays_within_the_limit_and_uses_it(share, slow_fract
     assert run.compute_max_window_bytes() <= 10 * share
     assert run.compute_bytes_per_second() > min_utilization * share
     assert run.refusal_count < 2 * run.step_count
+    assert max(run.wait_seconds) < 1.5 * statistics.median(run.wait_seconds)

@@ -115,7 +115,7 @@ class StepService:
             self._require_open_run()
             reference = await self._select_reference(phone_id, request)
             if reference.version == 0:
-                self.attempts.keyframes.reserve_bytes(attempt, layout.token_count, time.monotonic())
+                self.attempts.keyframes.reserve_bytes(attempt, phone_id, layout.token_count, time.monotonic())
             version = self.tracker.version
             held_canonical = self.tracker.get_canonical(request.held_version_number)
             sync_frame = None

@@ -19,13 +19,11 @@ class VirtualQueue:
         self._backlog = 0.0
         self._updated_at = 0.0
 
-    def schedule_retry(
-        self, amount: float, amount_per_second: float, now: float, max_seconds: float = MAX_HINT_SECONDS
-    ) -> float:
+    def schedule_retry(self, amount: float, amount_per_second: float, now: float) -> float:
         """Append `amount` and return the seconds until it and everything before it have drained."""
         drained = max(now - self._updated_at, 0.0) * amount_per_second
         backlog = max(self._backlog - drained, 0.0) + amount
-        hint_seconds = limit_hint(backlog / amount_per_second, max_seconds)
+        hint_seconds = limit_hint(backlog / amount_per_second, MAX_HINT_SECONDS)
         self._backlog = hint_seconds * amount_per_second
         self._updated_at = now
         return max(hint_seconds, MIN_HINT_SECONDS)
