@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--phones", nargs="+", type=int, default=[4])
     parser.add_argument("--link", choices=LINK_NAMES, default="none")
+    parser.add_argument("--config", type=Path, help="TOML file with other settings")
     parser.add_argument("--repeats", type=int, default=3)
     return parser.parse_args()
 
@@ -87,7 +88,7 @@ def main() -> None:
         with ThreadPoolExecutor(1) as executor:
             matrix_rates = executor.submit(sample_matrix_rates, stop := threading.Event())
             try:
-                run = measure_run(phones, held_out, None, overrides)
+                run = measure_run(phones, held_out, arguments.config, overrides)
             finally:
                 stop.set()
         summary, (median_rate, peak_rate) = run.summary, matrix_rates.result()

@@ -67,12 +67,36 @@ is subtracted only after an overflow, which leaves 9%.
 Not built: evaluating the shard's head while the phone evaluates its own (an estimated 6%), and sampling the tail of the
 head's second product, which would make the head gradient inexact.
 
-## The final runs
+## The runs at `655ce12`
 
 On Zen 5, everything was about a quarter slower in the second round than in the first, with the machine otherwise idle. Time ran
 out before the third large run. The first baseline run (1,724 tokens/s) overlapped other jobs and is not used. The one run on
 single messages (1,194 tokens/s) was far slower than the packed runs around it (2,822 and 1,739), although the two are equal on
-AVX2. That was not diagnosed.
+AVX2. On AVX2 the large packed run reached 1,737 tokens/s (1,726 to 1,746), against 1,105 for stock PEFT, and the small
+run of single messages 1,224 against 436. Stock PEFT was faster on the machine of the later runs, which lowers their ratios.
+
+## Single messages are not slower than packed samples
+
+The gap of that one run did not come back. The small run on 32 cores, alternately, in tokens/s:
+
+| Machine | Single messages | Packed |
+| --- | --- | --- |
+| Zen 5, lightly loaded, under `perf` | 2,071 | 2,205 |
+| Zen 5, load average 50 to 83 | 1,073, 1,116, 1,164 | 932, 801, 1,121 |
+| AVX2, idle | 1,092, 1,190, 1,104 | 1,083, 1,100, 1,185 |
+
+Both guesses were wrong. Milliseconds for a step's blocks on one Zen 5 thread, from `ONEDNN_VERBOSE=profile` in the first epoch:
+
+| Guess | Single messages | Packed |
+| --- | --- | --- |
+| Kernel compilation, phone / shard | 8 / 3 | 10 / 4 |
+| The attention plan: bfloat16 products of attention and LoRA, phone / shard | 6 / 16 | 15 / 25 |
+
+A shard compiles nothing by the third epoch, and a whole step takes 700 ms. Competing load gives the slow run's speed with either
+sample form, since 16 threads wait for the slowest after every operation. That is the probable cause; the load was not recorded.
+
+On the idle AVX2 machine, `GOMP_SPINCOUNT=30000` gave 1,236, 1,081, 1,210, 1,346, 1,466 and 1,264 against 1,092, 1,078, 1,190, 1,157,
+1,104 and 1,097. The default stays, because a long spin lost in the earlier trial above and was not timed under load.
 
 ## Remaining distance
 
