@@ -26,3 +26,33 @@ to itself, and was run once.
 The link cannot change the arithmetic, so the spread between the two links of a row (up to 4.5%) is run-to-run noise.
 This commit's training defaults were untuned: eight rounds were in flight, and the shards clipped 25 of 216 honest
 updates in one run. Its perplexities are therefore no evidence for or against a codec.
+
+## Beside commit 9b100b7
+
+The packed distilgpt2 data of `benchmarks/traffic` (110 phones, 169,000 tokens), 5 epochs, seed 0, no link throttle, and each
+commit's default settings. The runs had different shares of one machine, so their times are not compared.
+
+| Commit | Codec | MB per phone | Perplexity (base model: 112.29) |
+| --- | --- | --- | --- |
+| 7e5f128 | `none` | 49.24 | 31.32 |
+| 7e5f128 | `svd` | 15.61 | 30.76 |
+| 9b100b7 | `none` | 49.39 | 27.36 |
+| 9b100b7 | `calibrated` | 0.95 | 27.43 |
+
+The default now sends 16.5 times less than the baseline's best codec, at an 11% lower perplexity. The `none` rows show that the
+perplexity is the training defaults' gain, not the codec's.
+
+## The main table, measured twice
+
+| Model | Samples | Commit 4545c8a | Commit 9b100b7 |
+| --- | --- | --- | --- |
+| distilgpt2 | packed | 53.6x, +0.26% | 52.3x, +0.15% |
+| distilgpt2 | single | 48.9x, +0.42% | 48.4x, +0.30% |
+| SmolLM2-135M | packed | 54.3x, +0.15% (2 seeds) | 53.2x, -0.03% |
+| SmolLM2-135M | single | 52.1x, -0.03% | 50.7x, +0.17% |
+| pythia-1b | packed | 98.9x, -0.38% | 99.5x, -1.28% |
+
+All 13 `calibrated` runs were made at the second commit, and 6 of the 13 `none` runs; the rest did not fit the time. The small models' ratios fell by 1 to 3%.
+In the first row, headers and refusals rose from 3.6% to 4.4% of the bytes, probably because these runs had fewer cores and their phones waited longer.
+Its cut gradient grew by 10%, for a reason that was not found. pythia-1b's change of perplexity moved by 0.9 points on the same seed, so its
+negative sign is no evidence that compression helps.
