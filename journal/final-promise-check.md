@@ -6,12 +6,79 @@ This check was written separately, from the requirements and the docs. It import
 
     python -m benchmarks.promise_check DIRECTORY --config SETTINGS.toml --self-test
 
-**Result on commit 9b100b7: all 35 checks hold**, in one run on five virtual machines and in six runs in network
-namespaces on one machine. These are all the runs on that commit, each with a new seed. With `--self-test`, each check also
-detected a violation planted in a copy of each record. **The targets for recovery time were missed** in the run on virtual
-machines, which was overloaded on purpose.
+Two commits were checked. Their only difference under `src/` is the fix of finding 2. These are all the runs on them:
 
-## On five virtual machines
+| Commit | Where | Runs | Result |
+| --- | --- | --- | --- |
+| 9b100b7 | Five virtual machines, 313 s | 1 | All 35 checks hold |
+| | Network namespaces on one machine | 7 | All 35 hold |
+| **959800c** | Three virtual machines, 89 s | 1 | 32 hold; `pause`, `drain` and `revocation` were not exercised |
+| | Namespaces | 6 | All 35 hold in four runs. **One failed `fleet_in_flight`** (finding 5), and one had an error in its scenario |
+| | Namespaces, rehearsals of the 89 s run | 2 | The same 32 hold in one; the other timed out on saturated cores |
+
+With `--self-test`, each check also detected a violation planted in a copy of each record, except in the rehearsal that timed out.
+The seventh run on 9b100b7, a control, had no self-test. **The targets for recovery time were missed** in the overloaded main
+scenario on both commits, and met in the 89 s run.
+
+## 959800c on three virtual machines
+
+- One AMD EPYC core each, 73 to 99% busy. All ran a store member, two a shard and an aggregator, and the third the phones.
+- The codec, TLS, store and text of the run on five machines, and a newly pretrained load-test model of the same size.
+- 89 s, 144 phones, 732 updates, 149 rounds and 646 refusals, of which 201 were for the keyframe budget.
+- Step latency: median 1.8 s, p99 26 s, longest 38 s. At most 7,886 tokens were in flight, and 79% of the keyframe budget was used.
+
+```toml
+seed = 558063100
+compute = { precision = "float32", threads_per_step = 1 }
+shard = { worker_count = 1, keyframe_bytes_per_second = 60_000, max_reference_age = 4 }
+training = { epochs = 5, planned_token_count = 8_000_000, round_token_count = 2048, in_flight_token_count = 8000 }
+fleet = { phones = 250, active_phones = 36, link = "mixed", mean_messages_per_phone = 50, dropout_fraction = 0.2, abandon_fraction = 0.1 }
+```
+
+| At, s | Event | No phone acknowledged for | Phones | First, median, last receipt, s |
+| --- | --- | --- | --- | --- |
+| 22 | Power loss on a machine with a shard, a standby and an aggregator | under 1 s | 8 | 2.4, 4.0, 6.8 |
+| 48 | The primary, the other shard and an aggregator killed, and restarted with empty directories | 13.3 s | 23 | 13, 19, 27 |
+| 87 | `admin finish`, during training | | | |
+| 97 | A dump with 178 of the updates restored; shards and phones restarted | The run halted | | |
+
+The times cover phones that had a receipt before the fault, except one that dropped out. The power loss left 9 corrupt reference
+files that the shard rejected. The run had no pause, drain or revocation, so those three checks were removed for it, and
+`reference_deletion` and its planted violation covered only finished phones. **On this commit, partitions, paused processes and
+power loss on all servers also ran only in namespaces.**
+
+## 959800c in network namespaces
+
+The scenarios are those of 9b100b7, described below. Only the two runs with seed 40322912 are a controlled comparison: they had
+one model and one schedule of faults, and ran at the same time. The others differ in seed, model and the load on the cores.
+
+| Load | Commit | Seed | Updates | Step latency: median, p99, longest, s | Most keyframe refusals before a grant |
+| --- | --- | --- | --- | --- | --- |
+| 40 kB/s of keyframes | 9b100b7 | 275604541 | 2,083 | 1.4, 169, 346 | 16 |
+| | 9b100b7 | 40322912 † | 2,015 | 3.6, 133, 218 | 10 |
+| | 959800c | 40322912 † | 2,514 | 4.3, 90, 134 | 5 |
+| | 959800c | 355977722 | 2,439 | 2.9, 65, 105 | 6 |
+| Main scenario, with 56 phones | 9b100b7 | 236887691 | 1,895 | 3.8, 43, 80 | 3 |
+| | 959800c | 324486990 † | 610 | 11, 120, 184 | 4 |
+| | 959800c | 595211424 | 1,509 | 5.6, 42, 114 | 3 |
+| Pipelines | 9b100b7 | 314606869 | 3,002 | 1.9, 23, 46 | 8 |
+| | 959800c | 69595952 | 2,615 | 2.2, 24, 53 | 2 |
+| 400 kB of references, `active_phone_limit` 24 | 9b100b7 | 295075147 | 3,898 | 2.7, 65, 154 | 13 |
+| | 959800c | 131906550 | 4,362 | 2.7, 59, 209 | 3 |
+
+† Three runs shared the five cores and saturated them. Otherwise two runs shared them.
+
+- The main and pipeline scenarios saved fewer updates than before. Neither had a control, so a cost of the fix there is not excluded.
+- The steps of 114 and 184 s spanned several faults and the pause, and slept 45 and 75 s on keyframe hints. The step of 209 s was
+  refused 91 times by the cap on active phones, which keeps no positions.
+- In the main scenario, the last phone took 14 and 23 s after a shard's fault, and 31 to 112 s after the primary's.
+  On saturated cores, it took 22 and 44 s, and 48 to 185 s.
+- With seed 40322912, `faults_under_load` failed on 959800c: the aggregators were killed while the servers were still
+  starting after a power loss, which stopped training for 53 s (47 s in the control).
+- The first rehearsal also ran as a third run. It saved 94 updates, never injected the primary's loss, and failed `rollback_halt`
+  because its timeout ended before any phone had restarted. Its self-test missed `rollback_halt` and `keyframe_budget`.
+
+## 9b100b7 on five virtual machines
 
 - One AMD EPYC core each. Three ran a store member and a shard, the fourth a shard, two of those four an aggregator, and the
   fifth the phones. The phones' core was saturated.
@@ -52,7 +119,7 @@ The targets are 10 s for a shard's phones and 30 s after the loss of the primary
 missed theirs. In three, the last phone was refused for the keyframe budget (finding 2), and the one at 45 s then met the next
 fault. The times leave out five phones that had no later step.
 
-## In network namespaces
+## 9b100b7 in network namespaces
 
 The same five roles on five cores of one AMD EPYC (Zen 5), which two runs shared. Each role had its own ext4 image. A power
 loss killed its processes and replaced the file system with a copy of the image, which lacks unsynced writes. One run had
@@ -63,7 +130,7 @@ reference. Two runs restored the dump while the shards were running.
 
 | Load | Seed | Faults | Updates | Most tokens in flight, of the limit |
 | --- | --- | --- | --- | --- |
-| As above, with 56 phones | 236887691 | 7 | 1,895 | 21,423 of 22,000 |
+| Main scenario: as above, with 56 phones | 236887691 | 7 | 1,895 | 21,423 of 22,000 |
 | Overload: 130 phones on 3G, with a median step latency of 24 s | 256203161 | 10 | 1,523 | 5,721 of 6,000 |
 | 40 kB/s of keyframes, and references refreshed after 3 visits | 275604541 | 14 | 2,083 | 23,885 of 30,000 |
 | 400 kB of references for each shard, and `active_phone_limit` 24 | 295075147 | 13 | 3,898 | 21,439 of 22,000 |
@@ -72,7 +139,7 @@ reference. Two runs restored the dump while the shards were running.
 
 ## Promises and checks
 
-The counts are from the virtual machines.
+The counts are from 9b100b7 on five virtual machines.
 
 | Promise and source | Check | Comparisons |
 | --- | --- | --- |
@@ -118,14 +185,18 @@ rejected, 494 offered references did not match, and a standby was promoted three
 
 1. **The fleet-wide limit on tokens in flight was exceeded** when all phones resumed at once: by 12% on 12 virtual machines
    (65cd7b6; that run is in this file's history), and by 18% in namespaces (fdf6bd3). Fixed: see [in-flight-limit.md](in-flight-limit.md).
-2. **The keyframe budget is not fair.** A refused phone has no position, so each refusal sends it to the end again. In the run
+2. **The keyframe budget was not fair.** A refused phone had no position, so each refusal sent it to the end again. In the run
    with 40 kB/s, the median step latency was 1.4 s, the p99 169 s and the longest 346 s, after 13 such refusals and several faults.
-   No data is at risk. Not fixed: `docs/guarantees.md` states it.
+   No data was at risk. Fixed in 959800c ([admission.md](admission.md)): the controlled comparison has 25% more updates, a shorter
+   tail and a higher median. From reading the fix: a waiting phone that leaves still holds its bytes for up to 20 s.
 3. **Keyframe hints were 55 to 77 s after a shard's start**, because they assumed 16-bit tensors until a step had been measured.
    Fixed: such hints are capped.
 4. From reading the code: a step that waited for its slot was still granted after a pause or a drain, and the keyframe shares
    could sum to more than the budget after a store outage. Both are fixed. Each shard accepts twice its share of
    `active_phone_limit`, which the docs now state.
+5. **A documented exception to the limit on tokens in flight occurred** (959800c, seed 324486990): 24,031 tokens of 22,000.
+   A shard was paused past its lease with 2,313 admitted tokens, and finished those steps after its allowance had gone to the
+   others, which stayed within the limit. `fleet_in_flight` allows no exception, so it failed. Neither it nor the product was changed.
 
 Ten earlier runs in namespaces, on fdf6bd3 and 97f3b8c, failed no other check of the product. Three had an error in the scenario,
 which the checker reported: the drained shard had no phone, the revoked phone had finished, and a restore deadlocked with running shards.
@@ -139,6 +210,6 @@ which the checker reported: the drained shard had no phone, the revoked phone ha
 - The record holds no tensors. A phone reports its own error, so only the audits are a second measurement of it,
   and the sketches do not check the optimizer's arithmetic. `reference_encryption` would find a plaintext format, not a weak cipher.
 - `fleet_in_flight` and `keyframe_budget` count attempts from grant to commit request, which gives lower bounds.
-- No shard counted a duplicate commit, since the Python phone asks `join` before it repeats a step.
+- On 9b100b7, no shard counted a duplicate commit, since the Python phone asks `join` before it repeats a step.
 - The shards' metrics are sampled once a second. They, the logs and the histories were kept outside the disks that lost power.
-- Commits after 9b100b7.
+- Commits after 959800c.
