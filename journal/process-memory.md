@@ -51,4 +51,5 @@ The small distilgpt2 run on 32 idle AVX2 cores, alternately, in tokens/s:
 | Packed | 1,083, 1,100, 1,185 | 1,074, 974, 1,128 |
 
 The medians are 1% and 2% lower. That is about the spread of the runs, but all six pairs point the same way. Each step had 16 threads.
+With 5,079 tokens in flight (16 users, packed), `3f79d48` gave 1,323, 1,347 and 1,420, and `1934864`, which has other changes too, 1,387, 1,545 and 1,328.
 All threads now share one `malloc` lock, and a shard with more than three workers has not been timed before and after.

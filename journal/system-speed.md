@@ -107,4 +107,5 @@ help most, and cost accuracy.
 
 A pythia-1b shard spends 89% of its blocks' time in oneDNN products, and 6 to 9% of its CPU time outside the model. Whole runs
 reached 74 to 82% of the median matrix rate and 60 to 62% of the peak. On a busy machine the median is itself only 73 to 84% of
-the peak, and no change found here closes that gap.
+the peak, and no change found here closes that gap. On an idle AVX2 machine the median is 95 to 96% of the peak, and the shard
+reaches 81 to 82% of the peak in float32.
