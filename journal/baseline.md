@@ -56,3 +56,4 @@ All 13 `calibrated` runs were made at the second commit, and 6 of the 13 `none` 
 In the first row, headers and refusals rose from 3.6% to 4.4% of the bytes, probably because these runs had fewer cores and their phones waited longer.
 Its cut gradient grew by 10%, for a reason that was not found. pythia-1b's change of perplexity moved by 0.9 points on the same seed, so its
 negative sign is no evidence that compression helps.
+The runs read their codec profiles from a cache that was filled before commit 9b100b7. Whether a new calibration gives the same profiles was not checked.
