@@ -11,9 +11,9 @@ Two commits were checked. Their only difference under `src/` is the fix of findi
 | Commit | Where | Runs | Result |
 | --- | --- | --- | --- |
 | 9b100b7 | Five virtual machines, 313 s | 1 | All 35 checks hold |
-| | Network namespaces on one machine | 7 | All 35 hold |
+| | Network namespaces on one machine | 9 | All 35 hold |
 | **959800c** | Three virtual machines, 89 s | 1 | 32 hold; `pause`, `drain` and `revocation` were not exercised |
-| | Namespaces | 6 | All 35 hold in four runs. **One failed `fleet_in_flight`** (finding 5), and one had an error in its scenario |
+| | Namespaces | 8 | All 35 hold in six runs. **One failed `fleet_in_flight`** (finding 5), and one had an error in its scenario |
 | | Namespaces, rehearsals of the 89 s run | 2 | The same 32 hold in one; the other timed out on saturated cores |
 
 With `--self-test`, each check also detected a violation planted in a copy of each record, except in the rehearsal that timed out.
@@ -49,7 +49,7 @@ power loss on all servers also ran only in namespaces.**
 
 ## 959800c in network namespaces
 
-The scenarios are those of 9b100b7, described below. Only the two runs with seed 40322912 are a controlled comparison: they had
+The scenarios are those of 9b100b7, described below. Only runs with the same seed are a controlled comparison: they had
 one model and one schedule of faults, and ran at the same time. The others differ in seed, model and the load on the cores.
 
 | Load | Commit | Seed | Updates | Step latency: median, p99, longest, s | Most keyframe refusals before a grant |
@@ -61,14 +61,19 @@ one model and one schedule of faults, and ran at the same time. The others diffe
 | Main scenario, with 56 phones | 9b100b7 | 236887691 | 1,895 | 3.8, 43, 80 | 3 |
 | | 959800c | 324486990 † | 610 | 11, 120, 184 | 4 |
 | | 959800c | 595211424 | 1,509 | 5.6, 42, 114 | 3 |
+| | 9b100b7 | 715225739 ‡ | 3,426 | 2.2, 35, 60 | 7 |
+| | 959800c | 715225739 ‡ | 3,490 | 2.3, 30, 59 | 3 |
 | Pipelines | 9b100b7 | 314606869 | 3,002 | 1.9, 23, 46 | 8 |
 | | 959800c | 69595952 | 2,615 | 2.2, 24, 53 | 2 |
+| | 9b100b7 | 735632791 ‡ | 1,905 | 1.5, 19, 41 | 11 |
+| | 959800c | 735632791 ‡ | 1,960 | 1.5, 18, 46 | 3 |
 | 400 kB of references, `active_phone_limit` 24 | 9b100b7 | 295075147 | 3,898 | 2.7, 65, 154 | 13 |
 | | 959800c | 131906550 | 4,362 | 2.7, 59, 209 | 3 |
 
-† Three runs shared the five cores and saturated them. Otherwise two runs shared them.
+† Three runs shared the five cores and saturated them. ‡ Each run had five cores, which it shared with the test suite, and was
+checked without `--self-test`. Otherwise two runs shared five cores.
 
-- The main and pipeline scenarios saved fewer updates than before. Neither had a control, so a cost of the fix there is not excluded.
+- The fix saved more updates in all three controlled pairs, though fewer in the uncontrolled main and pipeline runs.
 - The steps of 114 and 184 s spanned several faults and the pause, and slept 45 and 75 s on keyframe hints. The step of 209 s was
   refused 91 times by the cap on active phones, which keeps no positions.
 - In the main scenario, the last phone took 14 and 23 s after a shard's fault, and 31 to 112 s after the primary's.

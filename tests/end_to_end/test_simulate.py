@@ -109,6 +109,8 @@ def test_simulation_resumes_after_every_process_is_killed(build_arguments, tmp_p
 
 
 def test_interrupt_stops_every_process(build_arguments, tmp_path):
+    # A shell script's background job ignores SIGINT, and the command would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     process, descendants = start_and_wait_for_receipts(build_arguments("--link", "3g"), tmp_path / "run")
     assert len(descendants) > 5
 
