@@ -68,8 +68,10 @@ def run_writer(
     weights = random_generator.lognormal(size=len(phone_ids))
     lease = ShardLease(shard_id=str(index), url="", load=0)
     limit_token_count = training.max_in_flight_token_count
+    share_token_count = limit_token_count // arguments.writers
     request = AllowanceRequest(
-        token_count=limit_token_count // arguments.writers,
+        token_count=share_token_count,
+        held_token_count=share_token_count,
         in_flight_token_count=0,
         limit_token_count=limit_token_count,
     )
