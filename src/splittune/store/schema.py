@@ -8,7 +8,7 @@ import sqlalchemy as sa
 from splittune.store.column_types import CompactVector, GroupIdList, ProgressJson, Vector
 from splittune.store.records import Stream
 
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 3
 
 LARGE_STREAM_VALUE_COUNT = 2**16
 """A stream with at least this many weights stores 16-bit gradient sums, and its optimizer state less often.
@@ -103,6 +103,13 @@ shard_leases = _define_table(
     is_expired=sa.Boolean,
     renewal_id=sa.LargeBinary,
     renewed_at=sa.Double,
+)
+aggregator_leases = _define_table(
+    "aggregator_leases",
+    {"url": sa.Text},
+    certificate_digest=sa.LargeBinary,
+    access_token=sa.Text,
+    renewal_id=sa.LargeBinary,
 )
 
 _UPDATE_KEY = {"phone_id": sa.LargeBinary, "step_index": sa.Integer}

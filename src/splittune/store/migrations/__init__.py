@@ -6,9 +6,10 @@ import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError
 from splittune.store import schema
+from splittune.store.migrations.additions import add_missing_definitions
 from splittune.store.migrations.two_streams import split_into_streams
 
-MIGRATIONS: dict[int, Callable[[sa.Connection], None]] = {1: split_into_streams}
+MIGRATIONS: dict[int, Callable[[sa.Connection], None]] = {1: split_into_streams, 2: add_missing_definitions}
 """`MIGRATIONS[n]` upgrades schema version n to n + 1, inside the caller's transaction."""
 
 
