@@ -168,7 +168,7 @@ the same faults; the second also has the shorter lease ([store-failover.md](stor
 What remains under overload is not admission. A phone that sleeps on a hint notices a silent shard only 5 s after it wakes.
 After a store outage every phone needs a step, so no order can serve the last one before a whole cycle has passed.
 
-The run near peak load in docs/guarantees.md had 200 phones, but the histories of 150 were lost before they were analysed.
+The run near peak load in docs/operating/guarantees.md had 200 phones, but the histories of 150 were lost before they were analysed.
 Its slowest 3G phone took 9.95 s, which left no margin. Two changes followed, each measured with `benchmarks/recovery.py`
 or calculated:
 
@@ -202,7 +202,7 @@ was not kept. The peak rate is that of the fastest recent job, because a mean wo
 ## Goodput at 10 times the load
 
 The earlier 84 to 86% compared different text: the 8 phones had five times as many messages, so their steps held 10% more
-tokens. The benchmark now trains the same phones in both runs, and gave 89% and 92% (docs/capacity.md). With 10 and 100
+tokens. The benchmark now trains the same phones in both runs, and gave 89% and 92% (docs/operating/capacity.md). With 10 and 100
 phones on virtual machines, one pair each, the first design kept 73% with 7.2% of the uplink refused, and queue positions
 85% with 0.9%.
 

@@ -205,7 +205,7 @@ The first two tests were seen to fail before their fixes. A phone can still add 
 
 - **`max_connections` cannot be lowered.** PostgreSQL wants it lowered on the primary first, but every member starts as a hot standby.
   With 200 in all three `local.conf` files, the store had no primary after 30 s. It recovered once they were deleted.
-  `docs/store.md` now says so.
+  `docs/operating/store.md` now says so.
 - **A first visit does not store its cancelled rows** if the shard computed them ahead of the gradient pass (24b6b86): `Reference.derived`
   had 0 bytes. The gradient is right, but the second visit evaluates the head again. The time was not measured.
 - **A standby's `end_lsn` can include an incomplete record,** which a promotion discards. If the new primary fails before any

@@ -2,7 +2,7 @@
 
 The problem: the adapter goes to every keyboard, and a default pythia-1b adapter completed codes that one user had typed.
 The server does not sample its phones, so no amplification applies, and a phone contributes to two streams in many rounds.
-The guarantee and the current figures are in docs/security.md.
+The guarantee and the current figures are in docs/operating/security.md.
 
 ## Bounding a phone
 

@@ -50,7 +50,7 @@ baseline at a width of 768.
 
 ## Our own ANS coder
 constriction has no wheel for Linux on aarch64, and our format depended on its internal normalization. A new format would have needed a migration
-of stored profiles, and that needs a decoder of the old format anyway. So `codec/entropy/ans.py` writes the same bytes, and docs/frames.md specifies them.
+of stored profiles, and that needs a decoder of the old format anyway. So `codec/entropy/ans.py` writes the same bytes, and docs/reference/frames.md specifies them.
 3,000 random streams with contexts, dither and uniform values had the same SHA-256 under both coders. Nanoseconds a symbol, for 786,000 symbols on a busy machine:
 
 | Operation | constriction (4 runs): encode, decode | First numba version | Final (1 run) |

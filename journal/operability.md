@@ -1,6 +1,6 @@
 # Making a run operable from the documents alone
 
-The method: write a client from `docs/protocol.md` before reading the source, execute the guides' shell blocks
+The method: write a client from `docs/reference/protocol.md` before reading the source, execute the guides' shell blocks
 verbatim against a three-member store, and use the commands in a real terminal with empty caches. Unit tests had
 found none of the following.
 

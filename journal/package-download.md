@@ -4,7 +4,7 @@
 A shard's event loop does all of its TLS. When a run starts, thousands of phones ask for the package at once.
 
 ## Options
-`python -m benchmarks.package.concurrent_downloads` with the arguments of [phone-package.md](../docs/phone-package.md), 5,000
+`python -m benchmarks.package.concurrent_downloads` with the arguments of [phone-package.md](../docs/embedding/phone-package.md), 5,000
 clients, three runs against one shard on an idle 8-core machine. Without downloads a step took 0.13 s, and at most 0.21 s.
 
 | | Median step, s | Slowest step, s | Shard's memory after the third run |

@@ -64,7 +64,7 @@ Findings 1, 3, 4 and 7 were fixed after them, and checked on one machine only.
 | Run | Faults | Longest gaps between acknowledgements |
 | --- | --- | --- |
 | 13 machines, distilgpt2, 240 phones | Power loss on a shard, the aggregators, the primary and all servers; the primary, a shard and an aggregator partitioned from the rest; a shard and a standby destroyed | 24.6 s (primary), 26.1 s (all, off for 11 s), 27.5 s (partition) |
-| 12 machines, the same with pacing | See [guarantees.md](../docs/guarantees.md) | 27.2, 20.0 and 27.5 s |
+| 12 machines, the same with pacing | See [guarantees.md](../docs/operating/guarantees.md) | 27.2, 20.0 and 27.5 s |
 | 13 machines, pythia-14m, 200 3G phones | A shard partitioned, powered off and paused; the primary partitioned | 23.7 s |
 | 12 machines, a tiny model, 206 phones | The same | 24.6 s |
 

@@ -8,7 +8,7 @@ Each scheme is written on the `Codec` interface and runs through the real cluste
 process, so the product needs no plug-in mechanism. Rivals get our adapter codec, at a weight error of 0.2: 16-bit adapters would be a sixth of their
 traffic, and are no part of their idea. Their gradients are rounded stochastically, and the shard does not audit them.
 
-A rival is now a codec of the registry, through an entry point, and gets the default adapter codec. docs/compression.md has its runs under two streams.
+A rival is now a codec of the registry, through an entry point, and gets the default adapter codec. docs/reference/compression.md has its runs under two streams.
 
 ## Tuning
 `benchmarks/in_process.py`: distilgpt2, packed, 58,000 tokens of users outside the benchmark, 5 epochs, seed 0, with the adapter codec at a noise ratio of 0.15 and a weight error of 0.1.

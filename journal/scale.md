@@ -1,7 +1,7 @@
 # Running 40,000 phones
 
 The problem: one complete run at the target size, with phones as real processes, on about 200 virtual cores.
-Current figures are in docs/capacity.md. Machines differed in speed by up to 2.7 times, so a comparison below is
+Current figures are in docs/operating/capacity.md. Machines differed in speed by up to 2.7 times, so a comparison below is
 within one machine unless it says otherwise.
 
 The sections up to [Two streams](#two-streams) are about 0.1.0, which had one stream of rounds.
@@ -9,7 +9,7 @@ The sections up to [Two streams](#two-streams) are about 0.1.0, which had one st
 ## The runs of 0.1.0
 
 Their result files, and a comparison of the simulated links with real caps (within 15%), are in `benchmarks/results/` and
-`docs/capacity.md` at 925b52a.
+`docs/operating/capacity.md` at 925b52a.
 
 | Run | Commit | Result |
 | --- | --- | --- |

@@ -100,7 +100,7 @@ Both kinds of damping were wrong guesses. With the constraint (`model/bos_constr
 amplifying block exactly as in the base model, and the later blocks still learn the first token. It costs about 1%
 against an unconstrained run that happens to survive.
 
-The three paired seeds of real SmolLM2 runs were then repeated, and none collapsed (docs/compression.md).
+The three paired seeds of real SmolLM2 runs were then repeated, and none collapsed (docs/reference/compression.md).
 
 The constraint does not help distilgpt2, where it covers blocks 0 and 1: 38.77 against 37.99 at 4,096 tokens in
 flight, and 40.12 at 8,192, with the spikes still there. It therefore applies to the Llama family only. It was not

@@ -4,7 +4,7 @@
 
 At `d3522ce` a small packed run reached 0.6 times a stock PEFT loop on 32 AVX2 cores (739 and 782 tokens/s against 1,206).
 Accuracy limits the tokens in flight ([staleness.md](staleness.md)), so two to six steps run at once, and throughput is those
-tokens divided by a step's latency. [docs/performance.md](../docs/performance.md) names the machines and has the final
+tokens divided by a step's latency. [docs/reference/performance.md](../docs/reference/performance.md) names the machines and has the final
 figures. The earlier measurements of pipeline depth and of load are in this file at `d3522ce`;
 [phone-pipeline.md](phone-pipeline.md) supersedes them.
 
@@ -116,7 +116,7 @@ The sections above describe 925b52a and earlier. [pacing.md](pacing.md) and [int
 
 | Change | Its own gain |
 | --- | --- |
-| The shard evaluates the cancelled head term while the phone evaluates its own | It moves 0.45 s out of a first visit's gradient pass of about 1.3 s (distilgpt2, one thread, from a profile). Not timed in a whole run. The first version failed to store that term until the second visit, and the figures in docs/performance.md include that extra evaluation. |
+| The shard evaluates the cancelled head term while the phone evaluates its own | It moves 0.45 s out of a first visit's gradient pass of about 1.3 s (distilgpt2, one thread, from a profile). Not timed in a whole run. The first version failed to store that term until the second visit, and the figures in docs/reference/performance.md include that extra evaluation. |
 | A shard may commit three groups before the write budget paces it | Not measured. Before it, 1% of the commits of 16 shards took over 1 s, at a fifth of the budget. |
 | Suggestions are computed during the final evaluation, and ranks from the few higher logits | Not isolated |
 

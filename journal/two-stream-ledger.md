@@ -2,7 +2,7 @@
 
 The problem: with one stream of rounds a run had about 200 optimizer steps. Two streams need about 1,000 shard rounds in a
 run of 2.4 million tokens, several a second, and the time from a pass's end to the next version is staleness. At the
-pythia-1b shape, the store had taken 57 to 73 MB/s of sums. Current figures are in docs/ledger.md.
+pythia-1b shape, the store had taken 57 to 73 MB/s of sums. Current figures are in docs/reference/ledger.md.
 
 ## What makes an update unique
 

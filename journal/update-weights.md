@@ -25,7 +25,7 @@ A tight limit harms honest phones whose language the model has yet to learn: wit
 the second. The choice is 2.5 and the fifth power. The median is weighted by tokens, and leaves out phones that are above their share.
 
 **A flipped sign at the normal size is not detected.** Its norm rises to only 1.4 to 1.6 times the median. The table shows a bad case,
-since each language has only about six phones there. On small chat it cost 0.6%, and docs/accuracy.md has real runs. Two tests were considered and not
+since each language has only about six phones there. On small chat it cost 0.6%, and docs/reference/accuracy.md has real runs. Two tests were considered and not
 built, because each catches only this one fault: the skewness of the rows' estimated losses, and the correlation of the corrected head
 gradient with the hidden state's coding error.
 

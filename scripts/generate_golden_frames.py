@@ -1,4 +1,4 @@
-"""Write docs/golden-frames.json. Run it only after a change of the formats: encoders differ by processor."""
+"""Write the golden frames. Run it after a format change only: encoders differ by processor."""
 
 import json
 from pathlib import Path
@@ -16,7 +16,7 @@ from splittune.config.codec import CodecSettings
 from splittune.model.batch import BatchLayout
 from splittune.references.chain import DIGEST_BYTES, extend_reference
 
-OUTPUT_PATH = Path(__file__).parents[1] / "docs" / "golden-frames.json"
+OUTPUT_PATH = Path(__file__).parents[1] / "docs/reference/golden-frames.json"
 HIDDEN_SIZE = 12
 LAYOUT = BatchLayout((6, 1, 5))
 ADAPTER_SHAPES = ((2, 40), (40, 2))

@@ -1,4 +1,4 @@
-"""Rewrite the reference in docs/configuration.md from the settings classes and their docstrings."""
+"""Rewrite the reference in docs/reference/configuration.md from the settings classes and their docstrings."""
 
 import ast
 import dataclasses
@@ -13,7 +13,7 @@ from typing import Any
 from splittune.cli.options import SETTING_OPTIONS
 from splittune.config.loading import Settings
 
-DOCUMENT_PATH = Path(__file__).parents[1] / "docs" / "configuration.md"
+DOCUMENT_PATH = Path(__file__).parents[1] / "docs/reference/configuration.md"
 MARKER = "<!-- The rest is written by `make docs` from src/splittune/config/. -->\n"
 FLAGS_BY_SETTING = {name: flag for flag, (name, _) in SETTING_OPTIONS.items()}
 

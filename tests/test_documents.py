@@ -35,8 +35,8 @@ def test_example_configuration_is_valid():
 @pytest.mark.parametrize(
     "name",
     [
-        "docs/deployment.md",
-        "docs/operations.md",
+        "docs/operating/deployment.md",
+        "docs/operating/operations.md",
         "deploy/systemd/splittune-shard.service",
         "deploy/systemd/splittune-aggregator.service",
     ],
@@ -49,5 +49,5 @@ def test_documented_commands_parse(name):
 
 
 def test_api_guide_covers_every_public_name_and_summary_field():
-    words = set(re.findall(r"\w+", (ROOT / "docs" / "python-api.md").read_text()))
+    words = set(re.findall(r"\w+", (ROOT / "docs/embedding/python-api.md").read_text()))
     assert {*splittune.__all__, *(field.name for field in dataclasses.fields(splittune.Summary))} <= words

@@ -1,1 +1,1 @@
-"""Benchmarks of the phone package (docs/phone-package.md)."""
+"""Benchmarks of the phone package (docs/embedding/phone-package.md)."""

@@ -1,4 +1,4 @@
-"""Check the record of a run against docs/guarantees.md, independently of `splittune verify`.
+"""Check the record of a run against docs/operating/guarantees.md, independently of `splittune verify`.
 
     python -m benchmarks.promises.check RECORDS --self-test
 

@@ -1,6 +1,6 @@
 """Records a process's requests and replies where `ssl` encrypts and decrypts them.
 
-The messages are parsed as docs/protocol.md specifies them. Nothing here imports splittune.
+The messages are parsed as docs/reference/protocol.md specifies them. Nothing here imports splittune.
 """
 
 import hashlib

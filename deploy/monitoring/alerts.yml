@@ -1,4 +1,4 @@
-# The alerts table of docs/operations.md says what to do about each.
+# The alerts table of docs/operating/operations.md says what to do about each.
 groups:
   - name: splittune
     rules:

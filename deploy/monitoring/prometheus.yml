@@ -1,4 +1,4 @@
-# The targets are those of the one-machine rehearsal in docs/deployment.md. Replace them with your hosts.
+# The targets are those of the one-machine rehearsal in docs/operating/deployment.md. Replace them with your hosts.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

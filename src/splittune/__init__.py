@@ -1,4 +1,4 @@
-"""Split federated LoRA fine-tuning. The names below are the public API; see docs/python-api.md.
+"""Split federated LoRA fine-tuning. The names below are the public API; see docs/embedding/python-api.md.
 
 They are imported on first use, so that importing the package does not import torch.
 """

@@ -24,7 +24,7 @@ SEEDED = settings(derandomize=True, deadline=None, database=None)
 
 
 def test_documented_frames_are_what_the_package_and_the_minimal_client_produce():
-    document = (Path(__file__).parents[2] / "docs" / "frames.md").read_text()
+    document = (Path(__file__).parents[2] / "docs/reference/frames.md").read_text()
     documented = [bytes.fromhex(text) for text in re.findall(r"\| `([0-9a-f]+)` \|$", document, re.MULTILINE)]
     activation = [[1.0, -2.0], [0.5, 0.0]]
     assert documented == [

@@ -1,4 +1,4 @@
-"""docs/golden-frames.json fixes the formats of the default codec and of its adapter frames."""
+"""docs/reference/golden-frames.json fixes the formats of the default codec and of its adapter frames."""
 
 import json
 from pathlib import Path
@@ -14,7 +14,7 @@ from splittune.config.codec import CodecSettings
 from splittune.model.batch import BatchLayout
 from splittune.references.chain import extend_reference
 
-GOLDEN = json.loads((Path(__file__).parents[2] / "docs" / "golden-frames.json").read_text())
+GOLDEN = json.loads((Path(__file__).parents[2] / "docs/reference/golden-frames.json").read_text())
 
 
 def assert_decoded(tensor, entry):

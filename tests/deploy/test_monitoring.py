@@ -49,7 +49,7 @@ def test_every_named_metric_is_exported(tmp_path, reserved_urls):
     for path in (
         MONITORING_DIRECTORY / "alerts.yml",
         MONITORING_DIRECTORY / "grafana-dashboard.json",
-        ROOT / "docs" / "operations.md",
+        ROOT / "docs/operating/operations.md",
     ):
         names = set(re.findall(r"splittune_(?:shard|aggregator)_\w+", path.read_text()))
         assert names
@@ -61,7 +61,7 @@ def test_every_named_metric_is_exported(tmp_path, reserved_urls):
 def test_operations_guide_covers_every_alert():
     alerts = re.findall(r"alert: (\w+)", (MONITORING_DIRECTORY / "alerts.yml").read_text())
     assert alerts == re.findall(
-        r"^\| `(Splittune\w+)`", (ROOT / "docs" / "operations.md").read_text(), re.MULTILINE
+        r"^\| `(Splittune\w+)`", (ROOT / "docs/operating/operations.md").read_text(), re.MULTILINE
     )
 
 

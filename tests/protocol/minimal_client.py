@@ -1,4 +1,4 @@
-"""A phone client for `--codec none`, written from docs/protocol.md. It imports nothing from the package.
+"""A phone client for `--codec none`, written from docs/reference/protocol.md. It does not import splittune.
 
 It keeps its state in memory, stays on one shard, and retries only refusals with status 429 or 503.
 """

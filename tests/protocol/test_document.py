@@ -1,4 +1,4 @@
-"""docs/protocol.md is checked by a client that was written from it, and by its golden messages."""
+"""docs/reference/protocol.md is checked by a client that was written from it, and by its golden messages."""
 
 import ast
 import contextlib
@@ -17,7 +17,7 @@ from tests.cluster_harness import create_messages, start_harness
 from tests.polling import wait_until
 from tests.protocol import minimal_client
 
-DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "protocol.md"
+DOCUMENT_PATH = Path(__file__).parents[2] / "docs/reference/protocol.md"
 
 
 def compute_unsplit_loss_and_gradient(client, samples):

@@ -91,7 +91,7 @@ def test_members_export_the_metrics_of_the_alerts_and_stop_without_a_loss():
         assert [read_metric(index, "member_primary") for index in range(3)] == [1, 0, 0]
         assert read_metric(0, "copies") == 3
         exported_names = {key[0] for key in scrape_samples(metrics_addresses[0])}
-        for path in (*MONITORING_DIRECTORY.glob("[ag]*"), ROOT / "docs" / "store.md"):
+        for path in (*MONITORING_DIRECTORY.glob("[ag]*"), ROOT / "docs/operating/store.md"):
             names = set(re.findall(r"splittune_store_\w+", path.read_text()))
             assert names
             assert names <= exported_names, path

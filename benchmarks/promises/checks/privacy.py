@@ -1,4 +1,4 @@
-"""No text leaves a phone, and servers keep only what docs/security.md states."""
+"""No text leaves a phone, and servers keep only what docs/operating/security.md states."""
 
 import collections
 

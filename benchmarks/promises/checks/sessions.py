@@ -1,4 +1,4 @@
-"""What docs/python-api.md promises to a keyboard. A message is named by its row count."""
+"""What docs/embedding/python-api.md promises to a keyboard. A message is named by its row count."""
 
 import collections
 

@@ -32,7 +32,8 @@ class TrainingSettings:
     learning_rate: float | None = None
     """Peak RMS change of the adapters in a large round, at the default `lora_rank` and `lora_alpha`.
 
-    By default it follows the model. Smaller rounds, other ranks and other alphas scale it (docs/accuracy.md).
+    By default it follows the model. Smaller rounds, other ranks and other alphas scale it
+    (docs/reference/accuracy.md).
     """
     weight_decay: float | None = None
     """An epoch at the peak learning rate multiplies the adapters by `exp(-weight_decay)`.

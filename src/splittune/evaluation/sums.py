@@ -11,7 +11,7 @@ MAX_MEAN_LOSS = 50.0
 
 @dataclass(frozen=True, kw_only=True)
 class Evaluation:
-    """docs/evaluation.md defines each figure."""
+    """docs/getting-started/evaluation.md defines each figure."""
 
     perplexity: float
     loss: float

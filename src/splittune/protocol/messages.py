@@ -1,4 +1,4 @@
-"""Messages of wire protocol version 2 (docs/protocol.md).
+"""Messages of wire protocol version 2 (docs/reference/protocol.md).
 
 Each is a MessagePack array of its fields in order. A sender may omit trailing fields that have a default.
 """

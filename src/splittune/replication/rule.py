@@ -9,7 +9,7 @@ change of the set, needs a quorum:
 - all three members, voters or not.
 
 Any two quorums have a member in common, and every quorum holds every confirmed commit, provided that one of
-the commit's two copies still exists. The newest WAL of the quorum is promoted. See docs/store.md.
+the commit's two copies still exists. The newest WAL of the quorum is promoted. See docs/operating/store.md.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""Clipping, noise and accounting of user-level differential privacy (docs/security.md).
+"""Clipping, noise and accounting of user-level differential privacy (docs/operating/security.md).
 
 The ledger clips an update of t tokens to the norm `clip_norm * sqrt(t)`, lets a round hold one update of a
 phone, and saves at most `max_phone_token_count` tokens of a phone in each stream. The squares of a phone's

@@ -1,4 +1,4 @@
-"""Second decoders, written from docs/calibrated-codec.md, fix the formats."""
+"""Second decoders, written from docs/reference/calibrated-codec.md, fix the formats."""
 
 import hashlib
 import math

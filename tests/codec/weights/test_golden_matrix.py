@@ -1,4 +1,4 @@
-"""The published example of the matrix format, and a decoder that follows docs/phone-package.md."""
+"""The published example of the matrix format, and a decoder that follows docs/embedding/phone-package.md."""
 
 import json
 import struct

@@ -1,1 +1,1 @@
-"""Codec `calibrated`. docs/calibrated-codec.md describes the method and the formats."""
+"""Codec `calibrated`. docs/reference/calibrated-codec.md describes the method and the formats."""

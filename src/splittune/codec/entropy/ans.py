@@ -1,5 +1,6 @@
-"""An asymmetric numeral system with a 64-bit state, 32-bit words and 24-bit frequencies (docs/frames.md).
+"""An asymmetric numeral system with a 64-bit state, 32-bit words and 24-bit frequencies.
 
+The format is in docs/reference/frames.md.
 The coder is a stack: values are popped in the reverse order of the pushes. A push of an array takes its last
 value first, so the pop returns the array in order.
 """

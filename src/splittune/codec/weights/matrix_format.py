@@ -1,4 +1,4 @@
-"""The file format of one quantized matrix (docs/phone-package.md)."""
+"""The file format of one quantized matrix (docs/embedding/phone-package.md)."""
 
 import struct
 from collections.abc import Iterator

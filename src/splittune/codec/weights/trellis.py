@@ -1,4 +1,4 @@
-"""Trellis-coded rounding of a matrix's columns (docs/phone-package.md).
+"""Trellis-coded rounding of a matrix's columns (docs/embedding/phone-package.md).
 
 A matrix is divided into tiles of rows. The symbols at the same index of successive tiles form one path
 through a trellis. The state of a path gives the lowest bit of its next symbol, which is therefore not coded.
