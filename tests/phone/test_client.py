@@ -57,7 +57,7 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
 
         def post(self, path, body, **options):
             paths.append(path)
-            (may_answer_probe if path == "/v2/ping" else may_answer_requests).wait(60)
+            (may_answer_probe if path == "/v3/ping" else may_answer_requests).wait(60)
             if not answers_probe:
                 raise ShardUnreachableError(f"no reply to {path}")
             return 200, encode_message(Message())
@@ -87,6 +87,6 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
     with contextlib.closing(Workers(1, contextlib.nullcontext)) as workers:
         client = shard_client.ShardClient(runtime, Link(), ByteBudget(None), history, workers)
         outcomes = asyncio.run(send_requests(client))
-    assert paths.count("/v2/ping") == 1
-    expected = Message() if answers_probe else ShardUnreachableError("no reply to /v2/ping")
+    assert paths.count("/v3/ping") == 1
+    expected = Message() if answers_probe else ShardUnreachableError("no reply to /v3/ping")
     assert list(map(repr, outcomes)) == [repr(expected)] * PENDING_REQUEST_COUNT

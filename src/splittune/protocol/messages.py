@@ -1,4 +1,4 @@
-"""Messages of wire protocol version 2 (docs/reference/protocol.md).
+"""Messages of wire protocol version 3 (docs/reference/protocol.md).
 
 Each is a MessagePack array of its fields in order. A sender may omit trailing fields that have a default.
 """
@@ -11,7 +11,7 @@ import msgspec
 
 from splittune.errors import FrameError, RefusalCode
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 PATH_PREFIX = f"/v{PROTOCOL_VERSION}"
 MAX_SMALL_MESSAGE_BYTES = 32_768
 """Limit on a message's size, apart from its frames, audited rows and `sample_row_counts`."""
