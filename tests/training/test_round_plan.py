@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.training.progress import RunProgress, estimate_run_length
-from splittune.training.round_plan import plan_rounds
+from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
 from splittune.training.schedule import MAX_UNDAMPED_STALENESS
 
 LONG_RUN = RunProgress(reported_token_count=10**9)
@@ -53,3 +53,10 @@ def test_configured_round_sizes_set_the_limits_unless_those_are_configured_too()
 def test_reported_tokens_correct_the_hint(hint, reported, expected):
     progress = RunProgress(reported_token_count=reported)
     assert estimate_run_length(TrainingSettings(planned_token_count=hint), progress) == expected
+
+
+@pytest.mark.parametrize(("acknowledged_token_count", "expected_seconds"), [(0, 60), (900, 6), (999, 2)])
+def test_private_idle_timeout_falls_with_the_remaining_tokens(acknowledged_token_count, expected_seconds):
+    progress = RunProgress(reported_token_count=1000, acknowledged_token_count=acknowledged_token_count)
+    timeout_seconds = compute_private_idle_timeout_seconds(TrainingSettings(), progress)
+    assert timeout_seconds == pytest.approx(expected_seconds)

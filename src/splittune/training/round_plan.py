@@ -18,6 +18,8 @@ IN_FLIGHT_ROUND_COUNT = 2
 """Tokens in flight over those of a round, in either stream."""
 MAX_SUMMED_ROUND_FRACTION = 0.25
 """The part of a phone-stream round that one update may cover."""
+MIN_IDLE_TIMEOUT_FRACTION = 1 / 30
+"""Of `round_timeout_seconds`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,6 +67,16 @@ def plan_rounds(
         max_unclaimed_token_count=2 * max(shard_round, computing_limit, NOMINAL_STEP_TOKEN_COUNT),
         max_summed_token_count=math.ceil(MAX_SUMMED_ROUND_FRACTION * phone_round),
     )
+
+
+def compute_private_idle_timeout_seconds(settings: TrainingSettings, progress: RunProgress) -> float:
+    """Return the time without a new step after which a short round of a private run closes.
+
+    A round holds one update of a phone, so the last phones cannot fill one. The less of the run remains, the
+    fewer phones can still add an update, and the less a wait gains.
+    """
+    remaining_fraction = progress.remaining_token_count / max(progress.reported_token_count, 1)
+    return settings.round_timeout_seconds * max(remaining_fraction, MIN_IDLE_TIMEOUT_FRACTION)
 
 
 def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> RoundPlan:
