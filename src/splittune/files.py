@@ -9,9 +9,13 @@ from pathlib import Path
 from splittune.errors import ConfigurationError
 
 
+def get_partial_path(path: Path) -> Path:
+    return path.with_name(path.name + ".partial")
+
+
 def replace_file(path: Path, content: bytes | Iterable[bytes], *, is_durable: bool = True) -> None:
     """Replace `path` atomically, readable by its owner only. Unless durable, power loss may empty it."""
-    temporary_path = path.with_name(path.name + ".partial")
+    temporary_path = get_partial_path(path)
     with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.writelines([content] if isinstance(content, bytes | bytearray | memoryview) else content)
         if is_durable:

@@ -32,7 +32,7 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     import torch
 
-    from splittune.model.export import export_adapter, export_merged_model
+    from splittune.model.export import check_export_directory, export_adapter, export_merged_model
     from splittune.model.export_metadata import restore_base_tokenizer
     from splittune.report.comparison import read_reported_warnings
     from splittune.report.version_selection import select_version
@@ -47,6 +47,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         raise ConfigurationError(
             f"--output-dir {arguments.output_dir} is the base model; choose another directory"
         )
+    check_export_directory(arguments.output_dir)
     export = export_merged_model if arguments.merged else export_adapter
     export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir)
     if arguments.llama_cpp:

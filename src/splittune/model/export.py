@@ -3,18 +3,26 @@
 import os
 import shutil
 from pathlib import Path
+from typing import Any
 
 import torch
-from safetensors import SafetensorError
+from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_file, save_file
 
-from splittune.errors import ModelError
-from splittune.model.checkpoint import Checkpoint, read_json_object
-from splittune.model.export_metadata import write_json_object, write_model_card, write_tokenizer
+from splittune.errors import ConfigurationError, ModelError
+from splittune.model.checkpoint import TOKENIZER_FILE_PATTERNS, Checkpoint, read_json_object
+from splittune.model.export_metadata import (
+    has_own_model_card,
+    write_json_object,
+    write_model_card,
+    write_tokenizer,
+)
 from splittune.model.spec import ModelSpec
 
 _CONFIG_FILE = "adapter_config.json"
 _WEIGHT_FILE = "adapter_model.safetensors"
+_MERGED_WEIGHT_FILE = "model.safetensors"
+_WEIGHT_METADATA = {"format": "pt", "producer": "splittune"}
 _GENERATION_CONFIG_FILE = "generation_config.json"
 _UNSUPPORTED_PEFT_OPTIONS = (
     "use_rslora",
@@ -29,6 +37,17 @@ _UNSUPPORTED_PEFT_OPTIONS = (
 )
 _PLAIN_INITIALIZATIONS = (True, False, "gaussian", "eva", "orthogonal")
 """Others, such as PiSSA and OLoRA, also change the base weights when PEFT loads the adapter."""
+
+
+def check_export_directory(directory: Path) -> None:
+    """Raise if an export would replace a file in `directory` that no earlier export wrote."""
+    weight_files = (_WEIGHT_FILE, _MERGED_WEIGHT_FILE)
+    if has_own_model_card(directory) or any(_is_exported(directory / name) for name in weight_files):
+        return
+    configuration_files = (_CONFIG_FILE, "config.json", _GENERATION_CONFIG_FILE)
+    for pattern in (*weight_files, *configuration_files, *TOKENIZER_FILE_PATTERNS):
+        for path in directory.glob(pattern):
+            raise ConfigurationError(f"the export would overwrite {path}; choose another --output-dir")
 
 
 def export_adapter(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
@@ -80,11 +99,13 @@ def export_merged_model(spec: ModelSpec, weights: torch.Tensor, directory: Path)
         tensors[name] = tensors[name] + (update.T if spec.architecture.has_transposed_weights else update)
 
     directory.mkdir(parents=True, exist_ok=True)
-    _write_tensors(tensors, directory / "model.safetensors")
-    config = read_json_object(spec.directory / "config.json")
+    _write_tensors(tensors, directory / _MERGED_WEIGHT_FILE)
+    config = _read_config_with_eos(spec, "config.json")
     config.update(dtype="float32", torch_dtype="float32")
     if (spec.directory / _GENERATION_CONFIG_FILE).is_file():
-        shutil.copyfile(spec.directory / _GENERATION_CONFIG_FILE, directory / _GENERATION_CONFIG_FILE)
+        write_json_object(
+            directory / _GENERATION_CONFIG_FILE, _read_config_with_eos(spec, _GENERATION_CONFIG_FILE)
+        )
     write_tokenizer(spec, directory)
     write_model_card(spec, directory, is_merged=True)
     write_json_object(directory / "config.json", config)
@@ -130,6 +151,24 @@ def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
     return weights
 
 
+def _is_exported(weight_path: Path) -> bool:
+    try:
+        with safe_open(weight_path, "pt") as file:
+            return file.metadata() == _WEIGHT_METADATA
+    except (OSError, SafetensorError):
+        return False
+
+
+def _read_config_with_eos(spec: ModelSpec, file_name: str) -> dict[str, Any]:
+    """Return a configuration of the base model, in which generation also stops at the run's EOS token."""
+    config = read_json_object(spec.directory / file_name)
+    value = config.get("eos_token_id")
+    token_ids = [value] if isinstance(value, int) else value or []
+    if spec.eos_token_id not in token_ids:
+        config["eos_token_id"] = [spec.eos_token_id, *token_ids]
+    return config
+
+
 def _list_target_modules(spec: ModelSpec) -> list[str]:
     """Return each target's last name component, or its whole name where that would match another module."""
     short_names = [module.rpartition(".")[2] for module in spec.architecture.linear_shapes]
@@ -149,15 +188,18 @@ def _list_peft_names(spec: ModelSpec) -> list[str]:
 
 def _write_tensors(tensors: dict[str, torch.Tensor], path: Path) -> None:
     """Replace `path` atomically, so that a crash never leaves a partial file under its name."""
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    # safetensors writes a temporary file with a random name. After a crash, the next export deletes it here.
+    staging_directory = path.with_name(".splittune-export")
+    staging_directory.mkdir(exist_ok=True)
+    temporary_path = staging_directory / str(os.getpid())
     try:
         temporary_path.touch()
         default_mode = temporary_path.stat().st_mode
-        save_file(tensors, temporary_path, metadata={"format": "pt"})
+        save_file(tensors, temporary_path, metadata=_WEIGHT_METADATA)
         # safetensors replaces the file with one that only its owner can read.
         temporary_path.chmod(default_mode)
         temporary_path.replace(path)
     except SafetensorError as error:
         raise ModelError(f"cannot write {path}: {error}") from error
     finally:
-        temporary_path.unlink(missing_ok=True)
+        shutil.rmtree(staging_directory)

@@ -29,6 +29,7 @@ The base model's licence applies.
 
 Each training sample starts with the BOS token, and each message ends with the EOS token. **Without BOS, the
 predictions are much worse.** The tokenizer in this directory adds it; the base model's may not.
+To stop at the end of a message, pass `eos_token_id=tokenizer.eos_token_id` to `generate`.
 For llama.cpp, export a merged model with `--merged --llama-cpp`, and run it or the adapter with
 `--override-kv tokenizer.ggml.add_bos_token=bool:true`.
 
@@ -67,14 +68,18 @@ def write_tokenizer(spec: ModelSpec, directory: Path) -> None:
     (directory / "tokenizer.json").write_text(tokenizer.to_str(), encoding="utf-8")
     config_path = spec.directory / "tokenizer_config.json"
     config = read_json_object(config_path) if config_path.is_file() else {}
+    special_tokens = {"bos_token": bos_token, "eos_token": tokenizer.id_to_token(spec.eos_token_id)}
     config.update(
-        bos_token=bos_token,
+        special_tokens,
+        # A family's own class would replace the normalizer and the pre-tokenizer of tokenizer.json.
+        tokenizer_class="PreTrainedTokenizerFast",
         add_bos_token=True,
         add_eos_token=False,
         model_input_names=["input_ids", "attention_mask"],
     )
-    config.setdefault("eos_token", tokenizer.id_to_token(spec.eos_token_id))
     write_json_object(directory / config_path.name, config)
+    if (map_path := directory / "special_tokens_map.json").is_file():
+        write_json_object(map_path, read_json_object(map_path) | special_tokens)
 
 
 def restore_base_tokenizer(spec: ModelSpec, directory: Path) -> None:
@@ -85,10 +90,15 @@ def restore_base_tokenizer(spec: ModelSpec, directory: Path) -> None:
     shutil.copyfile(spec.directory / "tokenizer.json", directory / "tokenizer.json")
 
 
+def has_own_model_card(directory: Path) -> bool:
+    path = directory / "README.md"
+    return path.is_file() and b"\ntags: [lora, splittune]\n" in path.read_bytes()
+
+
 def write_model_card(spec: ModelSpec, directory: Path, *, is_merged: bool) -> None:
     """Write `README.md`, unless the directory has one that splittune did not write."""
     path = directory / "README.md"
-    if path.exists() and b"\ntags: [lora, splittune]\n" not in path.read_bytes():
+    if path.exists() and not has_own_model_card(directory):
         return
     base_model = spec.settings.name if spec.revision else spec.directory.name
     card = _MODEL_CARD.format(

@@ -19,7 +19,7 @@ from splittune.model.checkpoint import (
     read_json_object,
 )
 from splittune.model.families.registry import parse_architecture
-from splittune.model.validation import check_tokenizer_files, check_weight_files
+from splittune.model.validation import check_tokenizer_files, check_weight_files, read_special_tokens
 
 
 @dataclass(frozen=True)
@@ -97,11 +97,26 @@ class ModelSpec:
 
 
 def inspect_model(settings: ModelSettings) -> ModelSpec:
-    """Download the checkpoint if necessary and validate it. Raises ModelError."""
+    """Return the model of a new run, whose messages end with the tokenizer's EOS token. Raises ModelError."""
+    spec = inspect_checkpoint(settings)
+    file_name, token = next(iter(read_special_tokens(spec.directory, "eos_token").items()), (None, None))
+    if token is None:
+        return spec
+    token_id = load_tokenizer(spec).token_to_id(token)
+    if token_id is None or token_id >= spec.vocabulary_size:
+        raise ModelError(
+            f"cannot use model {settings.name!r}: eos_token in {file_name} is {token!r}, "
+            "which the model's vocabulary lacks"
+        )
+    return dataclasses.replace(spec, eos_token_id=token_id)
+
+
+def inspect_checkpoint(settings: ModelSettings) -> ModelSpec:
+    """Download the checkpoint if necessary and validate it. The EOS token is that of `config.json`."""
     try:
-        spec = _inspect_checkpoint(settings, locate_checkpoint(settings.name, settings.revision))
+        spec = _read_checkpoint_spec(settings, locate_checkpoint(settings.name, settings.revision))
         check_weight_files(spec.directory, Checkpoint(spec.directory, spec.architecture))
-        check_tokenizer_files(spec.directory, load_tokenizer(spec), spec.bos_token_id)
+        check_tokenizer_files(spec.directory, load_tokenizer(spec), spec.bos_token_id, spec.vocabulary_size)
         return spec
     except ModelError as error:
         raise ModelError(f"cannot use model {settings.name!r}: {error}") from error
@@ -110,14 +125,9 @@ def inspect_model(settings: ModelSettings) -> ModelSpec:
 def load_tokenizer(spec: ModelSpec) -> Tokenizer:
     path = spec.directory / "tokenizer.json"
     try:
-        tokenizer = parse_tokenizer(path.read_bytes())
+        return parse_tokenizer(path.read_bytes())
     except Exception as error:  # tokenizers raises the base class.
         raise ModelError(f"cannot read {path}: {error}") from error
-    if tokenizer.get_vocab_size() > spec.vocabulary_size:
-        raise ModelError(
-            f"{path} has {tokenizer.get_vocab_size()} tokens, but vocab_size is {spec.vocabulary_size}"
-        )
-    return tokenizer
 
 
 def parse_tokenizer(content: bytes) -> Tokenizer:
@@ -167,7 +177,7 @@ def build_model_spec(
     )
 
 
-def _inspect_checkpoint(settings: ModelSettings, directory: Path) -> ModelSpec:
+def _read_checkpoint_spec(settings: ModelSettings, directory: Path) -> ModelSpec:
     config = read_json_object(directory / "config.json")
     spec = build_model_spec(settings, config, directory=directory, digest=b"", phone_weight_bytes=0)
     if not (directory / "tokenizer.json").is_file():

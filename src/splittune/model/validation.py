@@ -37,16 +37,37 @@ def check_weight_files(directory: Path, checkpoint: Checkpoint) -> None:
             )
 
 
-def check_tokenizer_files(directory: Path, tokenizer: Tokenizer, bos_token_id: int) -> None:
+def read_special_tokens(directory: Path, field: str) -> dict[str, str]:
+    """Return the token in `field` of each tokenizer file that sets it. transformers uses the first."""
+    contents = {
+        name: _read_optional_object(directory / name)
+        for name in ("special_tokens_map.json", "tokenizer_config.json")
+    }
+    names = reversed(contents) if "added_tokens_decoder" in contents["tokenizer_config.json"] else contents
+    return {
+        name: str(token.get("content") if isinstance(token, dict) else token)
+        for name in names
+        if (token := contents[name].get(field))
+    }
+
+
+def check_tokenizer_files(
+    directory: Path, tokenizer: Tokenizer, bos_token_id: int, vocabulary_size: int
+) -> None:
     """`tokenizer` is that of `tokenizer.json`. transformers also applies the files that are checked here."""
+    # No text encodes to an added special token, such as Gemma 3's for images, so it needs no embedding.
+    text_token_ids = [
+        *tokenizer.get_vocab(with_added_tokens=False).values(),
+        *(token_id for token_id, token in tokenizer.get_added_tokens_decoder().items() if not token.special),
+    ]
+    if (token_count := max(text_token_ids, default=0) + 1) > vocabulary_size:
+        raise ModelError(f"tokenizer.json has {token_count} tokens, but vocab_size is {vocabulary_size}")
     if dropout := getattr(tokenizer.model, "dropout", None):
         raise ModelError(f"dropout in tokenizer.json is {dropout:g}; set it to null")
     if tokenizer.id_to_token(bos_token_id) is None:
         raise ModelError(f"config.json implies the BOS token ID {bos_token_id}, which tokenizer.json lacks")
-    for file_name in ("tokenizer_config.json", "special_tokens_map.json"):
-        bos_token = _read_optional_object(directory / file_name).get("bos_token")
-        bos_text = bos_token.get("content") if isinstance(bos_token, dict) else bos_token
-        if bos_text and (token_id := tokenizer.token_to_id(str(bos_text))) != bos_token_id:
+    for file_name, bos_text in read_special_tokens(directory, "bos_token").items():
+        if (token_id := tokenizer.token_to_id(bos_text)) != bos_token_id:
             raise ModelError(
                 f"bos_token in {file_name} is {bos_text!r}, with ID {token_id}, but config.json implies "
                 f"{bos_token_id}; correct bos_token or bos_token_id"

@@ -25,7 +25,7 @@ class PhoneRuntime:
         self.settings = bundle.manifest.settings
         self.compute = compute or ComputeSettings()
         if bundle.has_package:
-            self.spec = read_model_spec(bundle.files, self.settings.model)
+            self.spec = bundle.apply_eos_token(read_model_spec(bundle.files, self.settings.model))
             self.tokenizer = read_tokenizer(bundle.files)
             weights = PackageWeights(bundle.files, self.spec.architecture, is_compact=not expands_weights)
         else:

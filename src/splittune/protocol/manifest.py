@@ -39,6 +39,8 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
     model_digest: str
     model_revision: str | None = None
     """The base model's commit on the Hugging Face Hub, unless it is a directory."""
+    eos_token_id: int | None = None
+    """The token that ends each message. Without this field, it is the first one in `config.json`."""
     profile_digest: str
     files: dict[str, FileEntry] = {}
     """The phone package, by logical name."""
@@ -124,18 +126,22 @@ class PhoneBundle:
 
     def inspect_model(self, model_name: str | None = None) -> "ModelSpec":
         """Return the run's base model, from `model_name` if this machine keeps it under another name."""
-        from splittune.model.spec import inspect_model
+        from splittune.model.spec import inspect_checkpoint
 
         settings = dataclasses.replace(self.manifest.settings.model, revision=self.manifest.model_revision)
         if model_name and model_name != settings.name:
             settings = dataclasses.replace(settings, name=model_name, revision=None)
-        spec = inspect_model(settings)
+        spec = inspect_checkpoint(settings)
         if spec.digest.hex() != self.manifest.model_digest:
             raise ModelError(
                 f"the weights of {spec.settings.name} differ from those that the run was created with; "
                 "pass the original checkpoint as --model"
             )
-        return spec
+        return self.apply_eos_token(spec)
+
+    def apply_eos_token(self, spec: "ModelSpec") -> "ModelSpec":
+        eos_token_id = self.manifest.eos_token_id
+        return spec if eos_token_id is None else dataclasses.replace(spec, eos_token_id=eos_token_id)
 
     def create_codec(self, spec: "ModelSpec", compute: ComputeSettings) -> "Codec":
         from splittune.codec.registry import create_codec

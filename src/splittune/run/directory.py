@@ -1,6 +1,7 @@
 """The directory that `splittune init` writes. Its three parts go to phones, servers and operators."""
 
 import dataclasses
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -10,7 +11,7 @@ import msgspec
 
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file
+from splittune.files import get_partial_path, replace_file, sync_directory
 from splittune.protocol.enrolment_file import read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
 from splittune.store.ledger import Ledger
@@ -64,8 +65,34 @@ class RunDirectory:
         return self.path / "admin" / "token_key.pem"
 
     @property
+    def manifest_path(self) -> Path:
+        return self.phone_path / "manifest.json"
+
+    @property
     def is_initialized(self) -> bool:
-        return (self.phone_path / "manifest.json").exists()
+        return self.manifest_path.exists()
+
+    def require_unused(self) -> None:
+        """Raise if initialization would replace any file, except those of an interrupted initialization."""
+        if self.is_initialized:
+            raise ConfigurationError(f"{self.path} already holds a run; choose a new directory")
+        if get_partial_path(self.manifest_path).exists():
+            return
+        for path in (
+            *(self.server_configuration_path, self.certificate_path, self.certificate_key_path),
+            *(self.admin_secret_path, self.authority_key_path, self.token_key_path, self.enrolment_path),
+            *self.phone_path.rglob("*"),
+        ):
+            if os.path.lexists(path):
+                raise ConfigurationError(f"a new run would overwrite {path}; choose a new directory")
+
+    def begin_initialization(self) -> None:
+        """Create the manifest's partial file as a marker. Writing the manifest removes it atomically."""
+        self.phone_path.mkdir(parents=True, exist_ok=True)
+        get_partial_path(self.manifest_path).touch(mode=0o600)
+        sync_directory(self.phone_path)
+        for path in (self.certificate_path, self.admin_secret_path):
+            path.parent.mkdir(mode=0o700, exist_ok=True)
 
     @cached_property
     def bundle(self) -> PhoneBundle:

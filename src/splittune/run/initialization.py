@@ -13,7 +13,6 @@ from splittune.codec.weights.builder import build_model_files
 from splittune.codec.weights.package_files import PROFILE_FILE, write_package_files
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError
 from splittune.files import read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
 from splittune.model.backend import use_threads
@@ -93,8 +92,7 @@ def initialize_run(
 ) -> RunDirectory:
     """Create a run in the store and write its directory. The manifest, written last, marks completion."""
     run = RunDirectory(directory)
-    if run.is_initialized:
-        raise ConfigurationError(f"{directory} already holds a run; choose a new directory")
+    run.require_unused()
     host_names = list(dict.fromkeys([*(parse_shard_url(url).host for url in shard_urls), *extra_host_names]))
     for url in package_urls:
         require_http_url(url)
@@ -104,8 +102,7 @@ def initialize_run(
         if initial_adapter is None
         else load_adapter(spec, initial_adapter)
     )
-    for path in (run.certificate_path, run.admin_secret_path):
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates)
 
     with use_threads(min(count_usable_cores(), math.ceil(spec.hidden_size / MIN_COLUMNS_PER_THREAD))):
@@ -116,6 +113,7 @@ def initialize_run(
         run_id=secrets.token_hex(16),
         model_digest=spec.digest.hex(),
         model_revision=spec.revision,
+        eos_token_id=spec.eos_token_id,
         profile_digest=files.entries[PROFILE_FILE].digest,
         files=dict(files.entries),
         settings=settings,
