@@ -1,7 +1,17 @@
+import tempfile
+from pathlib import Path
+
 import pytest
 
 from tests.commit_load import CommitLoad
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.replicated_store_fixture import replicated_store  # noqa: F401
+from tests.replication.network import RelayedStore
+
+
+@pytest.fixture(scope="module")
+def running_store():
+    with tempfile.TemporaryDirectory() as directory, RelayedStore(Path(directory)) as store:
+        yield store
 
 
 @pytest.fixture

@@ -1,11 +1,49 @@
-"""Faults of a store member's disk and clone."""
+"""Faults of a store member's disk and clone, and ways to observe their effect."""
 
 import contextlib
 import os
 import subprocess
 
+from splittune.errors import ConfigurationError
+from splittune.replication.status import describe_store, read_status
 from tests.polling import wait_until
 from tests.replicated_store_fixture import filter_processes, find_processes, pause_processes, run_query
+
+
+def get_data_path(store, index):
+    return store.members[index].directory / "postgres/data"
+
+
+def list_set_aside_paths(store, index):
+    return sorted(store.members[index].directory.glob("postgres/set-aside/*"))
+
+
+def wait_for_status(store, index):
+    def read_recent_status():
+        with contextlib.suppress(ConfigurationError):
+            return read_status(store.members[index].directory)
+
+    return wait_until(read_recent_status)
+
+
+def read_own_state(store, index):
+    return wait_for_status(store, index).own_state
+
+
+def describe_status(store, index):
+    return describe_store(wait_for_status(store, index))
+
+
+def wait_for_sole_standby(store, load, primary):
+    """Wait until the primary counts one standby, and that standby has had time to learn it."""
+    wait_until(lambda: "," not in run_query(store, primary, "SHOW synchronous_standby_names"))
+    load.wait_for_commits(400)
+
+
+def flip_byte(path, offset):
+    with path.open("r+b") as file:
+        (value,) = os.pread(file.fileno(), 1, offset)
+        os.pwrite(file.fileno(), bytes([value ^ 0xFF]), offset)
 
 
 def recycle_wal(store, load, primary, standby):

@@ -12,10 +12,20 @@ import random
 from msgspec.structs import replace
 
 from splittune.replication import rule
-from splittune.replication.records import NO_TERM, LogOrigin, MemberState, Role, ServerStatus, Term
+from splittune.replication.records import (
+    NO_TERM,
+    Divergence,
+    LogOrigin,
+    MemberState,
+    Role,
+    ServerStatus,
+    Term,
+)
+from splittune.replication.status import StoreStatus
 from splittune.replication.transitions import advance_member
 
 END_OF_STREAM = None
+MAX_FAILED_PROBE_COUNT = 15
 EMPTY_MEMBER = MemberState(index=0, incarnation="restarted", end_lsn=0)
 LINKS = list(itertools.permutations(range(3), 2))
 
@@ -30,19 +40,25 @@ class Disk:
     origin: LogOrigin = dataclasses.field(default_factory=LogOrigin)
     wal: tuple = ()
     oldest_lsn: int = 0
+    is_damaged: bool = False
 
 
 class Process:
-    """One incarnation. Its server keeps running while its supervisor is paused."""
+    """One supervisor. Its server keeps running while it is paused, and it waits while its server hangs."""
 
     def __init__(self, state):
-        self.state = state
         self.is_paused = False
         self.peer_states = {}
         self.final_terms = {}
+        self.state = state
+        self.reset_server()
+
+    def reset_server(self):
         self.standby_lsns = {}
         self.is_cloning = False
-        self.is_stalled = False
+        self.is_hung = False
+        self.probe_progress = None
+        self.failed_probe_count = 0
 
 
 class StoreModel:
@@ -52,21 +68,41 @@ class StoreModel:
         self.processes = {}
         self.cut_links = set()
         self.lagging_index = None
+        self.blocked_index = None
+        """The member whose server sends no WAL, although its supervisor communicates."""
         self.confirmed_wal = ()
         self.damaged_index = None
         """The member whose disk was replaced, until it has caught up."""
         self._snapshots = [[Disk()] for _ in range(3)]
         self._streams = {}
+        self._term_wals = {}
         self._record_ids = itertools.count()
         for index in range(3):
             self.start_member(index)
 
     def start_member(self, index):
         if index not in self.processes:
-            incarnation = f"member{index}_{self.random.getrandbits(64):x}"
-            state = MemberState(index=index, incarnation=incarnation, term=self.disks[index].term)
-            self.processes[index] = Process(state)
-        self.processes[index].is_paused = False
+            self.processes[index] = Process(self._create_incarnation(index))
+        self.processes[index].is_paused = self.processes[index].is_hung = False
+
+    def hang_member(self, index):
+        """Stop the server, until it resumes or the watchdog restarts it."""
+        if index in self.processes:
+            self.processes[index].is_hung = True
+
+    def crash_member(self, index):
+        """Restart the server under its supervisor, whose streams stay open."""
+        if index in self.processes:
+            self.processes[index].reset_server()
+            self.apply_state(self._create_incarnation(index))
+
+    def block_member(self, index):
+        self.blocked_index = index
+
+    def suspect_member(self, index):
+        """Make the probes of the other members fail once, whatever the primary does."""
+        for other_index in self.processes.keys() - {index}:
+            self.processes[other_index].failed_probe_count = MAX_FAILED_PROBE_COUNT + 10
 
     def pause_member(self, index):
         if index in self.processes:
@@ -91,13 +127,21 @@ class StoreModel:
     def snapshot_member(self, index):
         self._snapshots[index].append(copy.copy(self.disks[index]))
 
-    def roll_back_member(self, index, snapshot_index=-1):
+    def roll_back_member(self, index, snapshot_index=-1, keeps_supervisor=False):
         """Snapshot 0 is the empty disk."""
-        self.kill_member(index)
+        if not keeps_supervisor:
+            self.kill_member(index)
         self.disks[index] = copy.copy(self._snapshots[index][snapshot_index % len(self._snapshots[index])])
         self.damaged_index = index
+        self.crash_member(index)
+
+    def corrupt_member(self, index):
+        self.disks[index] = Disk(term=self.disks[index].term, is_damaged=True)
+        self.damaged_index = index
+        self.crash_member(index)
 
     def restore_members(self):
+        self.blocked_index = None
         self.cut_links = set()
         self.lagging_index = None
         for index in range(3):
@@ -144,9 +188,9 @@ class StoreModel:
         if state.role is not previous.role:
             process.standby_lsns = {}
             process.is_cloning = state.role is Role.CLONING
-            process.is_stalled = False
             if state.role is Role.PRIMARY:
                 disk.wal += (next(self._record_ids),)
+                self._term_wals[state.term] = disk.wal
         process.state = state
         if state != previous:
             for publisher, messages in self.random.sample(list(self._streams.values()), len(self._streams)):
@@ -155,6 +199,11 @@ class StoreModel:
                         self.kill_member(state.index)
                         break
                     messages.append(state)
+
+    def _create_incarnation(self, index):
+        disk = self.disks[index]
+        incarnation = f"member{index}_{self.random.getrandbits(64):x}"
+        return MemberState(index=index, incarnation=incarnation, term=disk.term, origin=disk.origin)
 
     def _check_possible_elections(self):
         """Check every promotion that the rule would allow if any members were cut off now."""
@@ -180,6 +229,10 @@ class StoreModel:
         disk = self.disks[index]
         if process is None or process.is_paused:
             return
+        if process.is_hung:
+            if self.random.random() < 0.05:
+                self.crash_member(index)
+            return
         role = process.state.role
         server = ServerStatus(
             origin=disk.origin,
@@ -189,7 +242,9 @@ class StoreModel:
             oldest_lsn=disk.oldest_lsn,
             standby_lsns=process.standby_lsns.copy(),
             is_cloning=process.is_cloning,
-            is_stalled=process.is_stalled,
+            received_lsn=len(disk.wal) if role is Role.STANDBY else None,
+            is_damaged=disk.is_damaged,
+            suspected_membership=self._probe_primary(process),
         )
         state = advance_member(process.state, server, list(process.peer_states.values()), process.final_terms)
         if state != process.state and role in (Role.PRIMARY, Role.STANDBY):
@@ -197,7 +252,29 @@ class StoreModel:
             for event in (self._write_record, self._copy_wal, self._confirm_commits):
                 for other_index in self.random.sample(range(3), 2):
                     event(other_index)
+        if state.role is Role.CLONING and role is not Role.CLONING:
+            self._check_divergence(process, state, server.end_lsn)
         self.apply_state(state, crash_probability)
+
+    def _probe_primary(self, process):
+        peer_states = list(process.peer_states.values())
+        copies = StoreStatus(addresses=[], own_state=process.state, peer_states=peer_states).list_copies()
+        if len(copies) < rule.COPY_COUNT or process.state.role is Role.PRIMARY:
+            process.failed_probe_count = 0
+            return None
+        has_failed = process.probe_progress == len(self.confirmed_wal)
+        process.failed_probe_count = max(0, process.failed_probe_count + (1 if has_failed else -3))
+        process.probe_progress = len(self.confirmed_wal)
+        return copies[0].membership if process.failed_probe_count > MAX_FAILED_PROBE_COUNT else None
+
+    def _check_divergence(self, process, state, end_lsn):
+        (primary,) = (
+            peer for peer in process.peer_states.values() if peer.incarnation == state.term.candidate
+        )
+        wal = self.disks[state.index].wal
+        is_deleted = rule.assess_divergence(state, end_lsn, primary) is Divergence.NONE
+        if is_deleted and wal != self._term_wals[primary.term][: len(wal)]:
+            raise LostCommitError(f"member {state.index} deletes records that the primary lacks")
 
     def _deliver_states(self, source, target):
         receiver = self.processes.get(target)
@@ -212,10 +289,15 @@ class StoreModel:
         elif messages and not is_cut:
             for _ in range(self.random.randint(1, len(messages))):
                 if (message := messages.popleft()) is not END_OF_STREAM:
+                    last_state = receiver.peer_states.get(source, message)
+                    if last_state.incarnation != message.incarnation:
+                        receiver.final_terms[last_state.incarnation] = last_state.term
                     receiver.peer_states[source] = message
                 elif last_state := self._close_stream(source, target):
                     receiver.final_terms[last_state.incarnation] = last_state.term
-        elif (is_cut or publisher is not sender or sender.is_paused) and self.random.random() < 0.3:
+        elif (
+            is_cut or publisher is not sender or sender.is_paused or sender.is_hung
+        ) and self.random.random() < 0.3:
             self._close_stream(source, target)
 
     def _close_stream(self, source, target):
@@ -225,8 +307,9 @@ class StoreModel:
     def _write_record(self, index):
         process = self.processes.get(index)
         disk = self.disks[index]
-        if process and process.state.role is Role.PRIMARY:
+        if process and process.state.role is Role.PRIMARY and not process.is_hung:
             disk.wal += (next(self._record_ids),)
+            self._term_wals[process.state.term] = disk.wal
             disk.oldest_lsn = max(disk.oldest_lsn, (len(disk.wal) - 30) // 20 * 20)
 
     def _copy_wal(self, index):
@@ -234,31 +317,29 @@ class StoreModel:
         disk = self.disks[index]
         if process is None or not (process.is_cloning or process.state.role is Role.STANDBY):
             return
-        if index == self.lagging_index and self.random.random() < 0.9:
+        if process.is_hung or (index == self.lagging_index and self.random.random() < 0.9):
             return
         term = process.state.term
         for source, primary in self.processes.items():
             has_slot = primary.state.role is Role.PRIMARY and primary.state.term == term
-            if not has_slot:
+            if not has_slot or primary.is_hung:
                 continue
             source_disk = self.disks[source]
-            if self.cut_links & {(source, index), (index, source)}:
+            if source == self.blocked_index or self.cut_links & {(source, index), (index, source)}:
                 primary.standby_lsns.pop(process.state.incarnation, None)
             elif process.is_cloning:
-                process.is_cloning = False
+                process.is_cloning = disk.is_damaged = False
                 disk.origin = replace(source_disk.origin, synced_term=term)
                 disk.wal = source_disk.wal
                 disk.oldest_lsn = len(disk.wal)
-            elif len(disk.wal) < source_disk.oldest_lsn:
-                process.is_stalled = True
-            else:
+            elif len(disk.wal) >= source_disk.oldest_lsn:
                 # Unlike PostgreSQL, the model does not check that the records continue the standby's WAL.
                 disk.wal += source_disk.wal[len(disk.wal) : len(disk.wal) + self.random.randint(1, 8)]
                 primary.standby_lsns[process.state.incarnation] = len(disk.wal)
 
     def _confirm_commits(self, index):
         process = self.processes.get(index)
-        if process is None or process.state.role is not Role.PRIMARY:
+        if process is None or process.state.role is not Role.PRIMARY or process.is_hung:
             return
         counted = rule.select_counted_standbys(process.state.membership)
         lsn = max((lsn for standby, lsn in process.standby_lsns.items() if standby in counted), default=0)

@@ -8,7 +8,13 @@ import pytest
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, run_query
-from tests.replication.member_faults import hold_clone, recycle_wal
+from tests.replication.member_faults import (
+    get_data_path,
+    hold_clone,
+    list_set_aside_paths,
+    recycle_wal,
+    wait_for_sole_standby,
+)
 
 pytestmark = pytest.mark.replicated_store
 
@@ -59,12 +65,6 @@ def test_unfinished_clone_is_not_a_copy(store, load):
         store.kill_member(other)
         assert load.count_new_commits(10) == 0
         store.kill_member(cloning)
-
-
-def wait_for_sole_standby(store, load, primary):
-    """Wait until the primary counts one standby, and that standby has had time to learn it."""
-    wait_until(lambda: "," not in run_query(store, primary, "SHOW synchronous_standby_names"))
-    load.wait_for_commits(400)
 
 
 def test_standby_with_every_commit_is_promoted_although_the_other_needs_a_clone(store, load):
@@ -141,6 +141,9 @@ def test_disk_of_an_abandoned_history_does_not_replace_the_voters(store):
         load.wait_for_commits(100)
         store.wipe_member(2)
         abandoned_directory.rename(directory)
+        inode = get_data_path(store, 2).stat().st_ino
         store.restore_members()
         load.wait_for_commits()
         assert load.find_lost_commits() == set()
+    kept_path = list_set_aside_paths(store, 2)[-1]
+    assert (kept_path.stat().st_ino, kept_path.name[7:]) == (inode, "unknown")

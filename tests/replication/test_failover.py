@@ -143,6 +143,22 @@ def test_primary_whose_file_system_freezes_is_replaced():
         assert load.find_lost_commits() == set()
 
 
+def test_standby_with_higher_limits_is_promoted_without_the_third_member(store, load):
+    primary, raised, other = find_roles(store)
+    path = store.members[raised].directory / "local.conf"
+    path.write_text("max_connections = 700\nmax_locks_per_transaction = 80\n")
+    store.restart_member(raised)
+    store.wait_until_healthy()
+    load.wait_for_commits(100)
+    senders = f"pg_stat_replication WHERE application_name ^@ 'member{other}'"
+    with pause_processes([psutil.Process(run_query(store, primary, f"SELECT pid FROM {senders}"))]):
+        load.wait_for_commits()
+        store.kill_member(primary)
+    assert store.find_primary() == raised
+    load.wait_for_commits()
+    assert run_query(store, other, "SHOW max_connections") == "700"
+
+
 def test_server_exits_with_a_killed_supervisor(store, load):
     primary = store.find_primary()
     signal_processes([find_supervisor(store, primary)], signal.SIGKILL)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from splittune.errors import ConfigurationError
 from splittune.replication import rule
 from splittune.replication.records import (
+    Divergence,
     LogOrigin,
     Membership,
     MemberState,
@@ -21,23 +22,31 @@ from splittune.replication.status import StoreStatus, describe_store
 from splittune.replication.transitions import advance_member, force_membership
 from tests.replication.store_model import LINKS, LostCommitError, StoreModel
 
+FAULT_WEIGHTS = {
+    **{"start": 8, "restore": 3, "snapshot": 1, "roll_back": 3, "corrupt": 1},
+    **{"kill": 2, "power_off": 1, "pause": 2, "isolate": 2, "cut": 1},
+    **{"lag": 1, "hang": 1, "crash": 1, "block": 1, "suspect": 1},
+}
+
 
 def inject_random_fault(model):
     generator = model.random
     index = generator.randrange(3)
-    kind = generator.choices(
-        ["start", "kill", "power_off", "pause", "isolate", "lag", "snapshot", "roll_back", "cut", "restore"],
-        weights=[6, 2, 1, 2, 2, 1, 1, 3, 1, 2],
-    )[0]
+    (kind,) = generator.choices(list(FAULT_WEIGHTS), FAULT_WEIGHTS.values())
     if kind == "restore":
         model.restore_members()
     elif kind == "cut":
         model.cut_links = set(generator.sample(LINKS, generator.randrange(4)))
-    elif kind == "roll_back":
+    elif kind in ("roll_back", "corrupt"):
         # Two copies survive the loss of one disk at a time. That disk may be replaced any number of times.
         index = index if model.damaged_index is None else model.damaged_index
         model.snapshot_member(index)
-        model.roll_back_member(index, generator.randrange(-4, 1))
+        if kind == "corrupt":
+            model.corrupt_member(index)
+        else:
+            model.roll_back_member(
+                index, generator.randrange(-4, 1), keeps_supervisor=generator.random() < 0.3
+            )
         model.start_member(index)
     else:
         getattr(model, f"{kind}_member")(index)
@@ -104,30 +113,30 @@ class AnyStandby:
 
 
 def count_restarted_voters(original):
-    def has_voter_quorum(voter_set, members):
-        return len(members) >= 2
-
-    return has_voter_quorum
+    return lambda voter_set, incarnations, members: len(members) >= 2
 
 
 def trust_a_lone_primary(original):
-    def has_voter_quorum(voter_set, members):
-        return voter_set.term.candidate in [m.incarnation for m in members] or original(voter_set, members)
+    def has_voter_quorum(voter_set, incarnations, members):
+        return voter_set.term.candidate in incarnations or original(voter_set, incarnations, members)
 
     return has_voter_quorum
 
 
 def trust_one_of_two_standbys(original):
-    def has_voter_quorum(voter_set, members):
-        return any(m.incarnation in voter_set.standbys for m in members) or original(voter_set, members)
+    def has_voter_quorum(voter_set, incarnations, members):
+        return bool(voter_set.standbys & incarnations) or original(voter_set, incarnations, members)
 
     return has_voter_quorum
 
 
 def ignore_the_final_term(original):
-    def has_voter_quorum(voter_set, members):
-        members = [replace(m, final_terms=dict.fromkeys(m.final_terms, voter_set.term)) for m in members]
-        return original(voter_set, members)
+    return lambda term, members: {incarnation for member in members for incarnation in member.final_terms}
+
+
+def count_exited_standbys_without_a_primary(original):
+    def has_voter_quorum(voter_set, incarnations, members):
+        return original(voter_set, incarnations | rule.find_exited_standbys(voter_set.term, members), members)
 
     return has_voter_quorum
 
@@ -168,7 +177,9 @@ WEAKENED_RULES = [
     ("has_voter_quorum", count_restarted_voters),
     ("has_voter_quorum", trust_a_lone_primary),
     ("has_voter_quorum", trust_one_of_two_standbys),
-    ("has_voter_quorum", ignore_the_final_term),
+    ("has_voter_quorum", count_exited_standbys_without_a_primary),
+    ("find_exited_standbys", ignore_the_final_term),
+    ("assess_divergence", lambda original: lambda member, end_lsn, primary: Divergence.NONE),
     ("has_quorum", ignore_the_proposal),
     ("may_promote", promote_any_wal),
     ("select_counted_standbys", count_any_connection),
@@ -188,13 +199,82 @@ def test_random_faults_lose_commits_under_a_weaker_rule(monkeypatch, name, weake
             run_random_faults(seed)
 
 
-@pytest.mark.parametrize("fault", ["kill_member", "power_off_member", "pause_member", "isolate_member"])
+def test_random_faults_lose_commits_if_a_restarted_server_keeps_its_vote(monkeypatch):
+    def restart_server(model, index):
+        if process := model.processes.get(index):
+            process.reset_server()
+            origin = model.disks[index].origin
+            model.apply_state(replace(process.state, role=Role.DETACHED, branch=None, origin=origin))
+
+    monkeypatch.setattr(StoreModel, "crash_member", restart_server)
+    with pytest.raises(LostCommitError):
+        for seed in range(400):
+            run_random_faults(seed)
+
+
+@pytest.mark.parametrize(
+    "fault", ["kill", "power_off", "pause", "isolate", "hang", "crash", "block", "corrupt", "suspect"]
+)
 def test_commits_continue_after_any_single_fault(fault):
     for seed in range(30):
         model, *indices = start_store(seed)
-        getattr(model, fault)(indices[seed % 3])
+        getattr(model, f"{fault}_member")(indices[seed % 3])
         assert model.makes_progress()
         assert_full_recovery(model)
+
+
+def wait_for_promotion(model, deposed):
+    """Return the index of the new primary, before it has confirmed a commit."""
+    model.kill_member(deposed)
+    while all(process.state.role is not Role.PRIMARY for process in model.processes.values()):
+        model.run_events(1)
+    return model.find_primary()
+
+
+def test_new_primary_continues_when_its_other_voter_restarts():
+    for seed in range(30):
+        model, deposed, *standbys = start_store(seed)
+        (other,) = set(standbys) - {wait_for_promotion(model, deposed)}
+        model.crash_member(other)
+        assert model.makes_progress()
+
+
+def test_standby_waits_for_the_third_member_when_the_new_primary_restarts():
+    """With an old disk, the restarted member would lack the commits that only it confirmed."""
+    for seed in range(10):
+        model, deposed, *_ = start_store(seed)
+        model.crash_member(wait_for_promotion(model, deposed))
+        assert not model.makes_progress()
+        assert_full_recovery(model)
+
+
+def test_primary_waits_for_its_sole_standby_while_that_is_silent():
+    """The silent standby could be elected with the other member, once that has an old disk."""
+    for seed in range(10):
+        model, _, first, second = start_store(seed)
+        model.pause_member(first)
+        assert model.makes_progress()
+        model.power_off_member(second)
+        model.start_member(first)
+        assert not model.makes_progress()
+        assert_full_recovery(model)
+
+
+def test_store_restarts_with_one_corrupt_disk():
+    for seed in range(12):
+        model, *_ = start_store(seed)
+        for index in range(3):
+            model.kill_member(index)
+        model.corrupt_member(seed % 3)
+        assert_full_recovery(model)
+
+
+def test_three_corrupt_disks_are_no_new_store():
+    model, *_ = start_store(0)
+    for index in range(3):
+        model.corrupt_member(index)
+    assert not model.makes_progress()
+    assert all(disk.is_damaged and not disk.wal for disk in model.disks)
 
 
 @pytest.mark.parametrize("link", LINKS)

@@ -11,11 +11,13 @@ import psycopg
 import pytest
 
 from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.replication.processes import create_service_directory, find_postgres_directory, start_program
 from splittune.store.database import Access
 from splittune.store.postgresql import PostgresqlDatabase
+from splittune.store.records import ShardLease
 from tests.faults.proxy import TcpProxy, reserve_port
+from tests.ledger_fixtures import open_new_run
 from tests.polling import wait_until
 
 pytestmark = pytest.mark.replicated_store
@@ -39,13 +41,13 @@ def build_url(port):
 
 
 @contextlib.contextmanager
-def start_server(*options):
+def start_server(*options, encoding="UTF8"):
     """Yield the URLs of a single server: over TCP, over its Unix socket, and through a proxy."""
     programs = find_postgres_directory()
     with tempfile.TemporaryDirectory() as name, reserve_port() as port:
         directory = create_service_directory(Path(name))
         command = [programs / "initdb", "--no-sync", "--auth=trust", "--username=owner", "data"]
-        assert start_program(command, directory).wait() == 0
+        assert start_program([*command, "--locale=C", f"--encoding={encoding}"], directory).wait() == 0
         command = [
             programs / "postgres",
             "-D",
@@ -103,3 +105,33 @@ def test_loopback_proxy_is_not_a_local_server():
 def test_server_without_fsync_is_refused():
     with start_server("--fsync=off") as (url, _, _), pytest.raises(ConfigurationError, match="fsync = off"):
         read_setting(url, "fsync")
+
+
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "LATIN1"])
+def test_ledger_works_in_a_database_of_another_encoding(encoding):
+    with (
+        start_server(encoding=encoding) as (url, _, _),
+        open_new_run(StoreSettings(url=url, timeout_seconds=60)) as ledger,
+    ):
+        ledger.renew_lease(ShardLease(shard_id="zürich", url="", load=0))
+        assert [shard.shard_id for shard in ledger.read_status().shards] == ["zürich"]
+
+
+def test_commits_that_time_out_do_not_use_up_the_connections():
+    with start_server("--max_connections=8", "--synchronous_standby_names=absent") as (url, _, _):
+        for _ in range(12):
+            with (
+                contextlib.closing(
+                    PostgresqlDatabase(StoreSettings(url=url, timeout_seconds=0.5))
+                ) as database,
+                pytest.raises(StoreUnavailableError, match="waits for a synchronous standby"),
+                database.open_transaction(Access.READ),
+            ):
+                pass
+
+
+def test_connection_error_names_the_cause_at_every_host():
+    with start_server() as (url, _, _), reserve_port() as closed_port:
+        url = url.replace("/postgres?", f",127.0.0.1:{closed_port}/absent?")
+        with pytest.raises(StoreUnavailableError, match=r'"absent" does not exist.*Connection refused'):
+            read_setting(url, "fsync")

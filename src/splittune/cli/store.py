@@ -45,9 +45,12 @@ def run_command(arguments: argparse.Namespace) -> None:
     if arguments.accept_data_loss and arguments.action != "recover":
         raise ConfigurationError("--accept-data-loss applies only to `splittune store recover`")
     if arguments.action == "status":
+        from splittune.replication.data_directory import list_set_aside_data
         from splittune.replication.status import describe_store, read_status
 
         print(describe_store(read_status(directory)))
+        for path in list_set_aside_data(directory):
+            print(f"Replaced data is kept in {path}")
     elif arguments.action == "recover":
         _recover_store(directory, accepts_data_loss=arguments.accept_data_loss)
     elif all(member_options):

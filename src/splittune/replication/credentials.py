@@ -26,7 +26,13 @@ CLIENT_ROLE = "splittune"
 CLIENT_DATABASE = "splittune"
 SUPERUSER_ROLE = "postgres"
 REPLICATION_ROLE = "replicator"
-TLS_OPTIONS = {"sslmode": "require", "channel_binding": "require"}
+# libpq would otherwise use the certificates in ~/.postgresql, which belong to other services.
+TLS_OPTIONS = {
+    "sslmode": "require",
+    "channel_binding": "require",
+    "sslrootcert": "/nonexistent",
+    "sslcert": "/nonexistent",
+}
 # Without these, libpq waits minutes for a machine that is gone before it tries the next host.
 _TIMEOUT_OPTIONS = {
     "connect_timeout": 2,

@@ -7,6 +7,8 @@ import shutil
 import signal
 import subprocess
 import time
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,7 +16,7 @@ import msgspec
 import psycopg
 
 from splittune.config.replicated_store import MemberSettings
-from splittune.errors import ConfigurationError
+from splittune.files import sync_directory
 from splittune.replication.credentials import (
     CLIENT_DATABASE,
     CLIENT_ROLE,
@@ -25,33 +27,52 @@ from splittune.replication.credentials import (
 from splittune.replication.processes import (
     create_service_directory,
     find_postgres_directory,
+    find_postgres_version,
     run_program,
     start_program,
+    summarize_errors,
     write_service_file,
 )
-from splittune.replication.records import NO_TERM, LogOrigin, Term
+from splittune.replication.records import NO_TERM, Divergence, LogOrigin, Term
 
 logger = logging.getLogger(__name__)
 
 ORIGIN_FILE_NAME = "splittune_origin.json"
+_SET_ASIDE_PATH = "postgres/set-aside"
+_MAX_UNCONFIRMED_COPY_COUNT = 2
 _CLONE_RETRY_SECONDS = 3.0
-_Record = TypeVar("_Record")
+_Record = TypeVar("_Record", bound=msgspec.Struct)
+
+
+class DamagedDataError(OSError):
+    """The data is corrupt or incomplete."""
 
 
 class DataDirectory:
-    """New data is built beside the present data, and replaces it only when it is complete."""
+    """New data is built beside the present data, and replaces it only when it is complete.
 
-    def __init__(self, settings: MemberSettings) -> None:
+    With `is_damaged`, the present data is left untouched and the directory acts as an empty one.
+    """
+
+    def __init__(self, settings: MemberSettings, *, is_damaged: bool = False) -> None:
         self._settings = settings
         self._parent = create_service_directory(settings.directory / "postgres")
         self.path = self._parent / "data"
         self._partial_path = self._parent / "partial"
         self._complete_path = self._parent / "complete"
         self._term_path = self._parent / "term.json"
-        self._clone: tuple[subprocess.Popen, Term] | None = None
+        self._clone_log_path = self._parent / "clone.log"
+        self._clone: tuple[subprocess.Popen, LogOrigin] | None = None
         self._next_clone_seconds = 0.0
-        self.term = _read_record(self._term_path, Term) or NO_TERM
-        self._install_complete_data()
+        self._marker: tuple[int, int] | None = None
+        self.is_damaged = is_damaged
+        self.clone_error = ""
+        self.term = NO_TERM
+        # The rule tolerates a forgotten term, as on an old disk.
+        with contextlib.suppress(DamagedDataError):
+            self.term = _read_record(self._term_path, Term) or NO_TERM
+        self._install_complete_data(Divergence.UNKNOWN)
+        self.origin = LogOrigin() if is_damaged else self._load_origin()
 
     @property
     def has_data(self) -> bool:
@@ -67,39 +88,24 @@ class DataDirectory:
             self.term = term
         if origin != self.origin:
             _write_record(self.path / ORIGIN_FILE_NAME, origin)
-            self.origin: LogOrigin = origin
+            self.origin = origin
 
-    def prepare_start(self) -> None:
-        """Make the server start as a standby, without the replication slots of an earlier term."""
-        write_service_file(self.path / "standby.signal", b"")
-        # The directory's lock excludes a second server, and after a reboot the process ID may be in use.
-        (self.path / "postmaster.pid").unlink(missing_ok=True)
-        for slot_path in self.path.glob("pg_replslot/*"):
-            shutil.rmtree(slot_path)
+    def require_same_data(self) -> None:
+        """Raise if the data was replaced since the last call. Each call leaves a mark that copies lack."""
+        if not self.has_data:
+            return
+        path = self.path / "PG_VERSION"
+        if self._marker and self._marker != _read_marker(path):
+            raise OSError(f"{self.path} was replaced while the member ran")
+        os.utime(path, ns=(time.time_ns(),) * 2)
+        self._marker = _read_marker(path)
 
     def initialize_data(self, incarnation: str) -> None:
-        """Create the data of a new store, with its roles and the clients' database."""
-        programs = find_postgres_directory()
-        shutil.rmtree(self._partial_path, ignore_errors=True)
-        options = ["--data-checksums", "--encoding=UTF8", "--locale=C", f"--username={SUPERUSER_ROLE}"]
-        run_program([programs / "initdb", "--auth=reject", *options, self._partial_path], self._parent)
-        roles = (SUPERUSER_ROLE, REPLICATION_ROLE, CLIENT_ROLE)
-        statements = [
-            f"CREATE ROLE {REPLICATION_ROLE} LOGIN REPLICATION",
-            f"CREATE ROLE {CLIENT_ROLE} LOGIN CREATEDB IN ROLE pg_read_all_stats",
-            f"CREATE DATABASE {CLIENT_DATABASE} OWNER {CLIENT_ROLE}",
-            *(
-                f"ALTER ROLE {role} PASSWORD '{derive_password(self._settings.secret, role)}'"
-                for role in roles
-            ),
-        ]
-        options = ["--exit_on_error=on", "--log_min_error_statement=panic"]
-        command: list[str | Path] = [programs / "postgres", "--single", "-D", self._partial_path, *options]
-        run_program([*command, "postgres"], self._parent, "\n".join(statements) + "\n")
-        self.replace_data(LogOrigin(source_term=Term(0, incarnation)))
+        _create_data(self._settings, self._partial_path)
+        self.replace_data(LogOrigin(source_term=Term(0, incarnation)), Divergence.UNKNOWN)
 
-    def start_clone(self, connection_options: dict[str, Any], slot_name: str, term: Term) -> None:
-        """Start a clone in the background, unless one runs or one has just failed."""
+    def start_clone(self, connection_options: dict[str, Any], slot_name: str, origin: LogOrigin) -> None:
+        """Start to clone the primary whose WAL has `origin`, unless one runs or one has just failed."""
         if self.is_cloning:
             return
         shutil.rmtree(self._partial_path, ignore_errors=True)
@@ -112,22 +118,24 @@ class DataDirectory:
             "--no-manifest",
             "--no-password",
         ]
-        self._clone = (start_program(command, self._parent), term)
+        with self._clone_log_path.open("wb") as log:
+            self._clone = (start_program(command, self._parent, stderr=log), origin)
 
     def poll_clone(self) -> LogOrigin | None:
         """Return the origin of the clone, once, when it is ready for `replace_data`."""
         if self._clone is None or self._clone[0].poll() is None:
             return None
-        process, term = self._clone
+        process, origin = self._clone
         if process.returncode != 0:
-            logger.warning("pg_basebackup exited with status %d", process.returncode)
+            log_lines = self._clone_log_path.read_text(errors="replace").splitlines()
+            self.clone_error = f"the clone failed: {summarize_errors(log_lines)}"
+            logger.warning("%s", self.clone_error)
             self.cancel_clone()
             shutil.rmtree(self._partial_path, ignore_errors=True)
             self._next_clone_seconds = time.monotonic() + _CLONE_RETRY_SECONDS
             return None
         self._clone = None
-        # The clone includes the primary's origin file.
-        return msgspec.structs.replace(_read_origin(self._partial_path), source_term=term, synced_term=term)
+        return msgspec.structs.replace(origin, synced_term=origin.source_term)
 
     def cancel_clone(self) -> None:
         if self._clone is not None:
@@ -138,48 +146,125 @@ class DataDirectory:
             process.wait()
             self._clone = None
 
-    def replace_data(self, origin: LogOrigin) -> None:
-        """Replace the data by the new data, whose WAL has `origin`. The server must be stopped."""
+    def replace_data(self, origin: LogOrigin, divergence: Divergence) -> None:
+        """Install the new data, whose WAL has `origin`. The server must be stopped."""
         _write_record(self._partial_path / ORIGIN_FILE_NAME, origin)
+        self._marker = _read_marker(self._partial_path / "PG_VERSION")
         self._partial_path.rename(self._complete_path)
-        self._install_complete_data()
+        self._install_complete_data(divergence)
+        self.origin = self._load_origin()
+        self.is_damaged = False
 
-    def _install_complete_data(self) -> None:
-        """Finish a replacement, which a crash may have interrupted."""
-        replaced_path = self._parent / "replaced"
+    def _install_complete_data(self, divergence: Divergence) -> None:
+        """Finish a replacement, which a crash may have interrupted. `divergence` is that of the old data."""
+        deleted_path = self._parent / "replaced"
         if self._complete_path.exists():
-            with contextlib.suppress(FileNotFoundError):
-                self.path.rename(replaced_path)
+            if self.path.exists() and divergence is Divergence.NONE:
+                self.path.rename(deleted_path)
+            elif self.path.exists():
+                self._set_data_aside(divergence)
             self._complete_path.rename(self.path)
             # The write also synchronizes the directory, and with it the renames.
             _write_record(self._term_path, self.term)
-        shutil.rmtree(replaced_path, ignore_errors=True)
-        self.origin = _read_origin(self.path)
+        # Nearly every failover leaves unconfirmed commits, so these copies would fill the disk.
+        copies = list_set_aside_data(self._settings.directory)
+        unconfirmed = [path for path in copies if path.name.endswith(Divergence.UNCONFIRMED)]
+        for path in (deleted_path, *unconfirmed[:-_MAX_UNCONFIRMED_COPY_COUNT]):
+            shutil.rmtree(path, ignore_errors=True)
+
+    def _set_data_aside(self, divergence: Divergence) -> None:
+        directory = self._settings.directory
+        number = 1 + max((int(path.name[:6]) for path in list_set_aside_data(directory)), default=0)
+        path = create_service_directory(directory / _SET_ASIDE_PATH) / f"{number:06}-{divergence}"
+        self.path.rename(path)
+        sync_directory(path.parent)
+        logger.warning("the previous data may hold commits that the primary lacks, and is kept in %s", path)
+
+    def _load_origin(self) -> LogOrigin:
+        if not any(self.path.glob("*")):
+            return LogOrigin()
+        try:
+            store_id = (self.path / "global" / "pg_control").read_bytes()[:8].hex()
+            data_version = int((self.path / "PG_VERSION").read_bytes())
+            if data_version != int((self.path / "base" / "1" / "PG_VERSION").read_bytes()):
+                raise ValueError("its PG_VERSION files differ")
+        except (FileNotFoundError, ValueError) as error:
+            raise DamagedDataError(f"{self.path} is incomplete or corrupt: {error}") from None
+        if data_version != (server_version := find_postgres_version(self.path)):
+            raise OSError(f"{self.path} needs PostgreSQL {data_version}, and {server_version} is installed")
+        origin = _read_record(self.path / ORIGIN_FILE_NAME, LogOrigin)
+        if origin is None:
+            if self.term.candidate not in ("", store_id):
+                raise DamagedDataError(f"{self.path / ORIGIN_FILE_NAME} is missing")
+            # Release 0.1.0 stored no origin. Its terms are PostgreSQL's timelines.
+            timelines = [int(segment.name[:8], 16) for segment in self.path.glob("pg_wal/" + "[0-9A-F]" * 24)]
+            term = Term(max(timelines, default=1), store_id)
+            origin = LogOrigin(store_id=store_id, source_term=term, synced_term=term)
+            _write_record(self.path / ORIGIN_FILE_NAME, origin)
+        return msgspec.structs.replace(origin, store_id=origin.store_id or store_id)
 
 
-def _read_origin(path: Path) -> LogOrigin:
-    control_path = path / "global" / "pg_control"
-    if not control_path.exists():
-        return LogOrigin()
-    store_id = control_path.read_bytes()[:8].hex()
-    if origin := _read_record(path / ORIGIN_FILE_NAME, LogOrigin):
-        return msgspec.structs.replace(origin, store_id=store_id)
-    # Release 0.1.0 stored no origin. Its terms are PostgreSQL's timelines.
-    timelines = [int(segment.name[:8], 16) for segment in path.glob("pg_wal/" + "[0-9A-F]" * 24)]
-    term = Term(max(timelines, default=1), store_id)
-    return LogOrigin(store_id=store_id, source_term=term, synced_term=term)
+def list_set_aside_data(directory: Path) -> list[Path]:
+    """Return the data that clones have replaced in the state directory `directory`, from old to new."""
+    return sorted((directory / _SET_ASIDE_PATH).glob("[0-9]" * 6 + "-*"))
+
+
+def prepare_standby_start(data_path: Path) -> None:
+    """Make the server start as a standby, without the replication slots of an earlier term."""
+    write_service_file(data_path / "standby.signal", b"")
+    # The directory's lock excludes a second server, and after a reboot the process ID may be in use.
+    (data_path / "postmaster.pid").unlink(missing_ok=True)
+    for slot_path in data_path.glob("pg_replslot/*"):
+        shutil.rmtree(slot_path)
+
+
+@contextlib.contextmanager
+def create_trial_data(settings: MemberSettings) -> Iterator[Path]:
+    path = settings.directory / "postgres" / "trial"
+    try:
+        _create_data(settings, path, "--no-sync")
+        yield path
+    finally:
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def _create_data(settings: MemberSettings, path: Path, *initdb_options: str) -> None:
+    """Create the data of a new store, with its roles and the clients' database."""
+    programs = find_postgres_directory()
+    shutil.rmtree(path, ignore_errors=True)
+    options = ["--data-checksums", "--encoding=UTF8", "--locale=C", f"--username={SUPERUSER_ROLE}"]
+    run_program([programs / "initdb", "--auth=reject", *options, *initdb_options, path], path.parent)
+    roles = (SUPERUSER_ROLE, REPLICATION_ROLE, CLIENT_ROLE)
+    statements = [
+        f"CREATE ROLE {REPLICATION_ROLE} LOGIN REPLICATION",
+        f"CREATE ROLE {CLIENT_ROLE} LOGIN CREATEDB IN ROLE pg_read_all_stats",
+        f"CREATE DATABASE {CLIENT_DATABASE} OWNER {CLIENT_ROLE}",
+        *(f"ALTER ROLE {role} PASSWORD '{derive_password(settings.secret, role)}'" for role in roles),
+    ]
+    options = ["--exit_on_error=on", "--log_min_error_statement=panic"]
+    command: list[str | Path] = [programs / "postgres", "--single", "-D", path, *options]
+    run_program([*command, "postgres"], path.parent, "\n".join(statements) + "\n")
+
+
+def _read_marker(path: Path) -> tuple[int, int]:
+    status = path.stat()
+    return status.st_ino, status.st_mtime_ns
 
 
 def _read_record(path: Path, record_type: type[_Record]) -> _Record | None:
+    """Raises DamagedDataError if the file is corrupt. The files of release 0.2.0 have no checksum."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=record_type)
+        fields = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+        if fields.pop("checksum", None) not in (None, zlib.crc32(msgspec.json.encode(fields))):
+            raise ValueError("its checksum is incorrect")
+        return msgspec.convert(fields, record_type)
     except FileNotFoundError:
         return None
-    except msgspec.DecodeError as error:
-        raise ConfigurationError(
-            f"{path} is corrupt ({error}); start the member with an empty state directory"
-        ) from None
+    except (msgspec.DecodeError, ValueError) as error:
+        raise DamagedDataError(f"{path} is corrupt: {error}") from None
 
 
 def _write_record(path: Path, record: msgspec.Struct) -> None:
-    write_service_file(path, msgspec.json.encode(record), is_durable=True)
+    fields = msgspec.to_builtins(record)
+    fields["checksum"] = zlib.crc32(msgspec.json.encode(fields))
+    write_service_file(path, msgspec.json.encode(fields), is_durable=True)

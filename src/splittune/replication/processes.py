@@ -21,6 +21,7 @@ from splittune.processes import exit_with_parent
 
 _MIN_POSTGRES_VERSION = 15
 _DEBIAN_DIRECTORY = Path("/usr/lib/postgresql")
+_MAX_ERROR_LENGTH = 500
 _PROGRAM_NAMES = ("postgres", "pg_basebackup", "initdb")
 
 
@@ -71,11 +72,22 @@ def start_program(command: Sequence[str | Path], directory: Path, **streams: Any
 
 def run_program(command: Sequence[str | Path], directory: Path, input_text: str = "") -> str:
     """Return the standard output of `command`. Raises ChildProcessError if it fails."""
-    process = start_program(command, directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    output, _ = process.communicate(input_text)
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    process = start_program(command, directory, errors="replace", **streams)
+    output, log = process.communicate(input_text)
     if process.returncode != 0:
-        raise ChildProcessError(f"{command[0]} exited with status {process.returncode}")
+        raise ChildProcessError(
+            f"{command[0]} exited with status {process.returncode}: {summarize_errors(log.splitlines())}"
+        )
     return output
+
+
+def summarize_errors(log_lines: Iterable[str]) -> str:
+    """Return a failed program's last fatal message with the one before it, or else its last messages."""
+    lines = [line.strip() for line in log_lines if line.strip()]
+    fatal_indices = [index for index, line in enumerate(lines) if re.search("FATAL|PANIC|by signal", line)]
+    lines = lines[: fatal_indices[-1] + 1][-2:] if fatal_indices else lines[-3:]
+    return "; ".join(re.sub(r"^.*?\b[A-Z]{3,}:  ", "", line) for line in lines)[:_MAX_ERROR_LENGTH]
 
 
 def require_service_access(directory: Path) -> None:

@@ -1,7 +1,7 @@
 """The state that members report to each other, and what a member observes of its own server.
 
-An incarnation is the random name of one run of a member. Nothing on disk names the running incarnation, so a
-restarted member inherits no vote. An LSN is a byte offset in PostgreSQL's write-ahead log (WAL).
+An incarnation is the random name of one run of a member's server. Nothing on disk names the running
+incarnation, so a restarted server inherits no vote. An LSN is a byte offset in the write-ahead log (WAL).
 """
 
 import enum
@@ -82,6 +82,8 @@ class Branch(msgspec.Struct, frozen=True, kw_only=True):
 
     parent_term: Term
     parent_end_lsn: int
+    is_elected_by_voters: bool = False
+    """If so, no commit of `parent_term` after `parent_end_lsn` was confirmed, whichever disks were old."""
     start_lsn: int | None = None
     """The end of the WAL just after the promotion. None until then."""
     oldest_lsn: int = 0
@@ -96,6 +98,14 @@ class Role(enum.StrEnum):
     PRIMARY = "primary"
     STANDBY = "standby"
     CLONING = "cloning"
+
+
+class Divergence(enum.StrEnum):
+    """What a member's data may hold that the primary lacks."""
+
+    NONE = "none"
+    UNCONFIRMED = "unconfirmed"
+    UNKNOWN = "unknown"
 
 
 class MemberState(msgspec.Struct, frozen=True, kw_only=True):
@@ -123,10 +133,25 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """Set on the primary."""
     barrier_lsn: int | None = None
     """On the primary: the LSN that the standbys of the proposal must reach."""
+    is_damaged: bool = False
+    """The disk has data that no server can use. `origin` is that of an empty disk."""
+    suspected_membership: Membership | None = None
+    """The membership under which this member's probes of the primary keep failing."""
+    server_version: int | None = None
+    """PostgreSQL's major version."""
+    probe_error: str = ""
+    """Why the latest probe of the primary failed. It is only shown to operators."""
+    last_error: str = ""
+    """The member's latest failure since it last was a voter. It is only shown to operators."""
 
     @property
     def is_empty(self) -> bool:
         return self.origin.source_term == NO_TERM
+
+    @property
+    def is_voter(self) -> bool:
+        voter_sets = self.membership.voter_sets
+        return any(self.incarnation in (voters.term.candidate, *voters.standbys) for voters in voter_sets)
 
     @property
     def log_position(self) -> tuple[Term, int]:
@@ -155,4 +180,8 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The flushed LSN of each incarnation that streams from this server."""
     is_cloning: bool = False
     is_stalled: bool = False
-    """The server neither streams nor replays, or does not start."""
+    """The server follows a primary, and replays nothing."""
+    received_lsn: int | None = None
+    """On a server that follows a primary: the end of the WAL that it has."""
+    is_damaged: bool = False
+    suspected_membership: Membership | None = None

@@ -37,7 +37,7 @@ def describe_possible_loss(status: StoreStatus, survivors: list[MemberState]) ->
         f"{newest.last_commit_time}.\n"
         "A forced recovery loses every commit that was confirmed after that time, "
         "and the runs that acknowledged one halt with ledger_rollback.\n"
-        "The data of a member that returns later is overwritten, so copy its directory before you start it."
+        "A member that returns later keeps its data in postgres/set-aside."
     )
 
 

@@ -1,6 +1,6 @@
 """The rule for who may vote, count as a copy, and be promoted.
 
-Only voters do. A voter is one run of a member that has caught up from a primary, so a restarted member is
+Only voters do. A voter is one run of a server that has caught up from a primary, so a restarted server is
 none, whatever its disk holds. A commit needs the primary and one standby of the voter set. An election, or a
 change of the set, needs a quorum:
 
@@ -15,7 +15,15 @@ the commit's two copies still exists. The newest WAL of the quorum is promoted. 
 from collections.abc import Sequence
 
 from splittune.config.replicated_store import MEMBER_COUNT
-from splittune.replication.records import NO_TERM, Membership, MemberState, VoterSet
+from splittune.replication.records import (
+    FORCED_TERM_INCREMENT,
+    NO_TERM,
+    Divergence,
+    Membership,
+    MemberState,
+    Term,
+    VoterSet,
+)
 
 COPY_COUNT = 2
 
@@ -24,22 +32,33 @@ def has_quorum(membership: Membership, members: Sequence[MemberState]) -> bool:
     # A sole standby needs no second vote, but its term must be on a second disk.
     if len(members) < COPY_COUNT:
         return False
-    return is_whole_store(members) or all(has_voter_quorum(voters, members) for voters in membership.all_sets)
+    return is_whole_store(members) or has_all_voter_quorums(membership, members)
 
 
-def has_voter_quorum(voter_set: VoterSet, members: Sequence[MemberState]) -> bool:
+def has_all_voter_quorums(membership: Membership, members: Sequence[MemberState]) -> bool:
     incarnations = {member.incarnation for member in members}
-    if voter_set.term.candidate not in incarnations:
+    term = membership.term
+    # A standby that exited by a primary's term has voted for no successor, and has no commit that it lacks.
+    if any(member.incarnation == term.candidate and member.origin.source_term == term for member in members):
+        incarnations |= find_exited_standbys(term, members)
+    return all(has_voter_quorum(voter_set, incarnations, members) for voter_set in membership.all_sets)
+
+
+def has_voter_quorum(voter_set: VoterSet, incarnations: set[str], members: Sequence[MemberState]) -> bool:
+    if all(member.incarnation != voter_set.term.candidate for member in members):
         return bool(voter_set.standbys) and voter_set.standbys <= incarnations
-    # The primary has every commit. It needs a standby only as proof that the standbys elected no successor,
-    # and one that exited within the term proves that too.
-    exited = {
+    # The primary has every commit. It needs a standby only as proof that the standbys elected no successor.
+    return not voter_set.standbys.isdisjoint(incarnations | find_exited_standbys(voter_set.term, members))
+
+
+def find_exited_standbys(term: Term, members: Sequence[MemberState]) -> set[str]:
+    """Return the standbys that exited before they saw a later term than `term`."""
+    return {
         incarnation
         for member in members
         for incarnation, final_term in member.final_terms.items()
-        if final_term == voter_set.term
+        if final_term <= term
     }
-    return not voter_set.standbys.isdisjoint(incarnations | exited)
 
 
 def is_whole_store(members: Sequence[MemberState]) -> bool:
@@ -49,7 +68,7 @@ def is_whole_store(members: Sequence[MemberState]) -> bool:
         return False
     if any(member.visible_peers != incarnations - {member.incarnation} for member in members):
         return False
-    is_new_store = all(member.origin.synced_term == NO_TERM for member in members)
+    is_new_store = all(member.origin.synced_term == NO_TERM and not member.is_damaged for member in members)
     return is_new_store or sum(member.is_empty for member in members) < COPY_COUNT
 
 
@@ -102,3 +121,17 @@ def can_stream(member: MemberState, primary: MemberState) -> bool:
     if member.origin.source_term == branch.parent_term:
         return member.end_lsn <= branch.parent_end_lsn
     return member.origin.source_term == primary.term
+
+
+def assess_divergence(member: MemberState, end_lsn: int | None, primary: MemberState) -> Divergence:
+    """Judge the data of `member`, whose WAL ends at `end_lsn`, before a clone of `primary` replaces it."""
+    branch, source_term = primary.branch, member.origin.source_term
+    assert branch is not None
+    if source_term == primary.term:
+        return Divergence.NONE
+    if source_term != branch.parent_term or end_lsn is None:
+        return Divergence.UNKNOWN
+    if end_lsn <= branch.parent_end_lsn:
+        return Divergence.NONE
+    was_forced = primary.term.number // FORCED_TERM_INCREMENT > source_term.number // FORCED_TERM_INCREMENT
+    return Divergence.UNCONFIRMED if branch.is_elected_by_voters and not was_forced else Divergence.UNKNOWN

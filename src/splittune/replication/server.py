@@ -1,59 +1,51 @@
 """Observes a member's PostgreSQL server, and makes it conform to the member's state.
 
-The server always starts as a standby. A primary leaves its role by a restart.
+The server always starts as a standby. If it crashes or hangs, or its data is replaced, the incarnation ends.
+The incarnation outlives only two restarts, after which the supervisor knows the data: to install a clone, and
+to demote a primary, which writes a last record and votes only after it has replayed that record.
 """
 
 import contextlib
-import logging
-import re
 import signal
-import subprocess
 import time
+from collections.abc import Iterator
 from typing import Any
 
-import psutil
 import psycopg
-from psycopg.rows import namedtuple_row
 
-from splittune.config.replicated_store import MEMBER_COUNT, MemberAddress, MemberSettings
-from splittune.replication.credentials import TlsFiles, build_superuser_options
-from splittune.replication.data_directory import DataDirectory
-from splittune.replication.processes import (
-    find_postgres_directory,
-    find_postgres_version,
-    kill_member_processes,
-    signal_processes,
-    start_program,
-)
-from splittune.replication.records import MemberState, Role, ServerStatus
+from splittune.config.replicated_store import MEMBER_COUNT, MemberSettings
+from splittune.replication import rule
+from splittune.replication.data_directory import DamagedDataError, DataDirectory
+from splittune.replication.postmaster import Postmaster
+from splittune.replication.processes import find_postgres_version
+from splittune.replication.records import Divergence, MemberState, Role, ServerStatus
 from splittune.replication.server_configuration import (
+    DETACHED_PARAMETERS,
     build_replication_options,
     build_role_parameters,
     get_slot_name,
-    write_configuration,
     write_password_file,
 )
+from splittune.replication.wal import is_incomplete_record, parse_segment_lsn
+from splittune.replication.watchdog import StallTimer
 
-logger = logging.getLogger(__name__)
+_MIN_REPLAY_TIMEOUT_SECONDS = 20.0
+_MISSING_WAL_TIMEOUT_SECONDS = 10.0
+_LOST_WAL_TIMEOUT_SECONDS = 3.0
+_DAMAGED_DATA_RETRY_SECONDS = 60.0
 
-REPLAY_TIMEOUT_SECONDS = 20.0
-"""A standby that neither streams nor replays for this long is cloned."""
-_SHUTDOWN_TIMEOUT_SECONDS = 10.0
-_START_INTERVAL_SECONDS = 1.0
-_SESSION_OPTIONS: dict[str, Any] = {
-    "connect_timeout": 3600,
-    "options": "-c synchronous_commit=local -c timezone=UTC -c jit=off",
-}
-
+_WRITE_RECORD = "SELECT (pg_logical_emit_message(true, 'splittune', '') - '0/0')::bigint AS lsn"
 # The startup process waits in RecoveryRetrieveRetryInterval only after it has stopped the WAL receiver, and
 # has read the WAL that was on disk when the server started.
 _STANDBY_QUERY = """
     SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint AS lsn,
         EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval') AS is_idle,
-        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') AS is_streaming
+        (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint AS received_lsn,
+        pg_is_wal_replay_paused() AS is_paused
 """
 _WAL_END_QUERY = """
     SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint AS lsn,
+        (pg_last_wal_replay_lsn() - '0/0')::bigint AS replayed_lsn,
         to_char(coalesce(pg_last_xact_replay_timestamp(), checkpoint_time), 'YYYY-MM-DD HH24:MI:SS TZ')
             AS time
     FROM pg_control_checkpoint()
@@ -63,7 +55,8 @@ _PRIMARY_QUERY = """
         (SELECT min(substr(name, 9)) FROM pg_ls_dir('pg_wal') AS name
             WHERE name ~ '^[0-9A-F]{24}$') AS segment,
         (SELECT json_object_agg(application_name, flush_lsn - '0/0') FROM pg_stat_replication
-            WHERE state = 'streaming' AND flush_lsn IS NOT NULL) AS standby_lsns
+            WHERE state = 'streaming' AND flush_lsn IS NOT NULL) AS standby_lsns,
+        EXISTS (SELECT FROM pg_stat_database WHERE checksum_failures > 0) AS has_corrupt_pages
 """
 _DROP_LOST_SLOTS = """
     SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
@@ -73,185 +66,192 @@ _CREATE_MISSING_SLOTS = """
     SELECT pg_create_physical_replication_slot(name) FROM unnest(%s::text[]) AS name
     WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)
 """
-_SETTINGS_QUERY = "SELECT array_agg(current_setting(name)) AS settings FROM unnest(%s::text[]) AS name"
+
+
+class RestartRequest(Exception):
+    """The incarnation ends although nothing has failed."""
 
 
 class Server:
-    """The server of one incarnation. Methods raise OSError if it crashes or its disk fails."""
+    """The server of one incarnation. Methods raise OSError or RestartRequest to end the incarnation."""
 
-    def __init__(self, settings: MemberSettings, tls_files: TlsFiles) -> None:
+    def __init__(self, settings: MemberSettings, *, is_damaged: bool) -> None:
         write_password_file(settings)
-        self.data = DataDirectory(settings)
+        self.data = DataDirectory(settings, is_damaged=is_damaged)
+        self.version = find_postgres_version(self.data.path)
         self._settings = settings
-        self._tls_files = tls_files
-        self._process: subprocess.Popen | None = None
-        self._connection: psycopg.Connection[Any] | None = None
-        self._parameters: dict[str, str] = {}
+        self._postmaster: Postmaster | None = None
         self._is_primary = False
-        self._has_started = False
-        """The server has accepted a connection, and the supervisor has not killed it."""
-        self._next_start_seconds = 0.0
-        self._progress: tuple[object, float] = (None, time.monotonic())
+        self._is_killed = False
+        self._min_end_lsn = 0
+        self._divergence: Divergence | None = None
+        self._last_status = ServerStatus(origin=self.data.origin)
+        self._stall_timer = StallTimer()
+        self._lost_wal_timer = StallTimer()
+        self._replay_timeout_seconds = max(_MIN_REPLAY_TIMEOUT_SECONDS, 2 * settings.stall_timeout_seconds)
 
     def observe_status(self) -> ServerStatus:
-        if origin := self.data.poll_clone():
-            self.stop_server(signal.SIGQUIT)
-            self.data.replace_data(origin)
-            self._progress = (None, time.monotonic())
-        if self._process and self._process.poll() is not None:
-            self._handle_failure(f"PostgreSQL exited with status {self._process.returncode}")
-        if not self.data.has_data:
-            return self._build_status(end_lsn=0)
-        if self._process:
-            try:
-                return self._observe_primary() if self._is_primary else self._observe_standby()
-            except psycopg.Error as error:
-                if self._has_started:
-                    self._handle_failure(f"PostgreSQL failed: {error}")
-        return self._build_status(is_stalled=self._has_stalled(self._find_startup_progress()))
+        with self._detect_failure():
+            if origin := self.data.poll_clone():
+                self.stop_server(signal.SIGQUIT)
+                self.data.replace_data(origin, self._divergence or Divergence.UNKNOWN)
+                self._min_end_lsn = 0
+            if self._postmaster is None:
+                self._last_status = self._observe_stopped_server()
+            elif self._is_primary:
+                self._last_status = self._observe_primary(self._postmaster)
+            elif self._has_started(self._postmaster):
+                self._last_status = self._observe_standby(self._postmaster)
+            else:
+                self._last_status = self._build_status()
+        return self._last_status
 
-    def apply_state(self, state: MemberState, primary: MemberAddress | None) -> None:
+    def apply_state(self, state: MemberState, primary: MemberState | None) -> None:
         """On return, the disk holds the term of `state`, and the server has its settings or is stopped."""
-        if self._is_primary and state.role is not Role.PRIMARY:
-            self.stop_server(signal.SIGQUIT)
-        if state.role is not Role.CLONING:
-            self.data.cancel_clone()
-        self.data.save_state(state.term, state.origin)
-        if state.role is Role.INITIALIZING:
-            self.data.initialize_data(state.incarnation)
-        try:
-            self._apply_parameters(build_role_parameters(self._settings, state, primary))
-            if state.role is Role.PRIMARY:
-                self._maintain_primary(state)
-        except psycopg.Error as error:
-            self._handle_failure(f"PostgreSQL did not take the role {state.role}: {error}")
-        if state.role is Role.CLONING:
-            assert primary is not None
-            options = build_replication_options(self._settings, primary)
-            self.data.start_clone(options, get_slot_name(state.term, state.index), state.term)
+        with self._detect_failure():
+            if self._postmaster and self._is_primary and state.role is not Role.PRIMARY:
+                self._postmaster.apply_parameters(DETACHED_PARAMETERS)
+                self._min_end_lsn = self._postmaster.run_query(_WRITE_RECORD).lsn
+                self.stop_server(signal.SIGQUIT)
+            if state.role is not Role.CLONING:
+                self.data.cancel_clone()
+                self._divergence = None
+            self.data.save_state(state.term, state.origin)
+            if state.role is Role.INITIALIZING:
+                self.data.initialize_data(state.incarnation)
+            address = self._settings.members[primary.index] if primary else None
+            parameters = build_role_parameters(self._settings, state, address)
+            if self._postmaster:
+                self._postmaster.apply_parameters(parameters)
+                if state.role is Role.PRIMARY:
+                    self._maintain_primary(self._postmaster, state)
+            elif self.data.has_data:
+                self._postmaster = Postmaster(self._settings, self.data.path, parameters)
+            if state.role is Role.CLONING:
+                assert primary is not None
+                self._start_clone(state, primary)
 
-    def probe_wal(self) -> None:
-        """On a primary, commit locally. The call hangs if the clients' commits do, for a local reason."""
-        if self._is_primary:
-            with contextlib.suppress(psycopg.OperationalError):
-                self._run_query("SELECT pg_logical_emit_message(true, 'splittune', '')")
+    def probe_server(self) -> None:
+        """Hang if the server accepts no connection. A primary also writes a record for standbys to replay."""
+        if self._postmaster and self._postmaster.has_connected:
+            with contextlib.suppress(psycopg.Error), self._postmaster.open_connection() as connection:
+                if self._is_primary:
+                    connection.execute(_WRITE_RECORD)
 
     def stop_server(self, shutdown_signal: signal.Signals) -> None:
-        """SIGINT first sends all WAL to the standbys. SIGQUIT stops at once."""
-        if self._process:
-            self._process.send_signal(shutdown_signal)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                self._process.wait(_SHUTDOWN_TIMEOUT_SECONDS)
-            kill_member_processes(self.data.path)
-            self._process.kill()
-            self._process.wait()
-        self._disconnect()
-        self._process = None
+        if self._postmaster:
+            self._postmaster.stop_processes(shutdown_signal)
+        self._postmaster = None
         self._is_primary = False
-        self._has_started = False
 
     def kill_server(self) -> None:
-        """Kill a server that hangs, without waiting. Any thread may call this."""
-        self._has_started = False
-        signal_processes(self._list_processes(), signal.SIGKILL)
+        """Kill a server that hangs, and end its incarnation. Any thread may call this."""
+        if postmaster := self._postmaster:
+            self._is_killed = True
+            postmaster.kill_processes()
 
-    def _handle_failure(self, message: str) -> None:
-        """End the incarnation, unless the server was still starting or the supervisor killed it."""
-        if self._has_started:
+    @contextlib.contextmanager
+    def _detect_failure(self) -> Iterator[None]:
+        self._require_same_server()
+        try:
+            yield
+        except psycopg.Error as error:
+            # A crash closes the connections shortly before the postmaster exits with the cause.
+            time.sleep(0.1)
+            self._require_same_server()
+            raise ChildProcessError(f"PostgreSQL failed: {str(error).splitlines()[0]}") from None
+        self._require_same_server()
+
+    def _require_same_server(self) -> None:
+        if self._is_killed:
+            timeout_seconds = self._settings.stall_timeout_seconds
+            raise TimeoutError(f"the disk or PostgreSQL did not respond for {timeout_seconds:g} s")
+        self.data.require_same_data()
+        if self._postmaster and (message := self._postmaster.describe_exit()):
             raise ChildProcessError(message)
-        logger.warning("%s", message)
-        self.stop_server(signal.SIGQUIT)
 
     def _build_status(self, **fields: Any) -> ServerStatus:
-        return ServerStatus(origin=self.data.origin, is_cloning=self.data.is_cloning, **fields)
+        data = self.data
+        return ServerStatus(
+            origin=data.origin, is_cloning=data.is_cloning, is_damaged=data.is_damaged, **fields
+        )
 
-    def _observe_primary(self) -> ServerStatus:
-        row = self._run_query(_PRIMARY_QUERY)
-        # A segment's name ends with the LSN's upper 32 bits, and the index of its 16 MiB within those.
-        oldest_lsn = (int(row.segment[:8], 16) << 32) + (int(row.segment[8:], 16) << 24)
+    def _observe_stopped_server(self) -> ServerStatus:
+        idle_seconds = self._stall_timer.measure_stall(self.data.is_cloning and time.monotonic())
+        if self.data.is_damaged and idle_seconds > _DAMAGED_DATA_RETRY_SECONDS:
+            raise RestartRequest("there is no primary to clone, and the data may have been repaired")
+        return self._build_status(end_lsn=None if self.data.has_data else 0)
+
+    def _has_started(self, postmaster: Postmaster) -> bool:
+        try:
+            return postmaster.has_connected or bool(postmaster.run_query("SELECT 1 AS value"))
+        except psycopg.OperationalError as error:
+            if "the database system is" in str(error):
+                segment = postmaster.find_awaited_segment()
+                if segment and self._stall_timer.measure_stall(segment) > _MISSING_WAL_TIMEOUT_SECONDS:
+                    raise DamagedDataError(f"the WAL from segment {segment} on is incomplete") from None
+            # Any other reply comes from a server that has finished its start.
+            elif "FATAL" in str(error) or self._stall_timer.measure_stall("") > self._replay_timeout_seconds:
+                raise
+            return False
+
+    def _observe_primary(self, postmaster: Postmaster) -> ServerStatus:
+        row = postmaster.run_query(_PRIMARY_QUERY)
+        if row.has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
+            raise DamagedDataError("a page of the data has an incorrect checksum")
         return self._build_status(
-            is_primary=True, lsn=row.lsn, oldest_lsn=oldest_lsn, standby_lsns=row.standby_lsns or {}
+            is_primary=True,
+            lsn=row.lsn,
+            oldest_lsn=parse_segment_lsn(row.segment),
+            standby_lsns=row.standby_lsns or {},
         )
 
-    def _observe_standby(self) -> ServerStatus:
-        row = self._run_query(_STANDBY_QUERY)
-        is_attached = bool(self._parameters["primary_conninfo"])
-        is_stalled = self._has_stalled(row.lsn if is_attached and not row.is_streaming else time.monotonic())
-        if is_attached or not row.is_idle:
-            return self._build_status(lsn=row.lsn, is_stalled=is_stalled)
+    def _observe_standby(self, postmaster: Postmaster) -> ServerStatus:
+        row = postmaster.run_query(_STANDBY_QUERY)
+        if row.is_paused:
+            raise RestartRequest("the replay has paused, as it does when the primary has higher limits")
+        is_attached = bool(postmaster.role_parameters["primary_conninfo"])
+        has_replayed_all = row.is_idle and not is_attached
+        stall_seconds = self._stall_timer.measure_stall(time.monotonic() if has_replayed_all else row.lsn)
+        is_stalled = stall_seconds > self._replay_timeout_seconds
+        if is_attached:
+            return self._build_status(lsn=row.lsn, received_lsn=row.received_lsn, is_stalled=is_stalled)
+        if not has_replayed_all:
+            if is_stalled and not self.data.is_cloning:
+                raise TimeoutError(
+                    f"PostgreSQL's replay did not respond for {self._replay_timeout_seconds:g} s"
+                )
+            return self._build_status(lsn=row.lsn)
         # Only an LSN that is read after the receiver has stopped is final.
-        end = self._run_query(_WAL_END_QUERY)
-        return self._build_status(lsn=row.lsn, end_lsn=end.lsn, last_commit_time=end.time)
-
-    def _find_startup_progress(self) -> object:
-        """Return a value that changes for as long as a server that refuses connections makes progress."""
-        for process in self._list_processes():
-            with contextlib.suppress(psutil.Error):
-                if match := re.search(r"startup .*([0-9A-F]{24})", " ".join(process.cmdline())):
-                    return match[1]
-        return None
-
-    def _has_stalled(self, progress: object) -> bool:
-        if progress != self._progress[0]:
-            self._progress = (progress, time.monotonic())
-        return time.monotonic() - self._progress[1] > REPLAY_TIMEOUT_SECONDS
-
-    def _list_processes(self) -> list[psutil.Process]:
-        if (process := self._process) and process.returncode is None:
-            with contextlib.suppress(psutil.Error):
-                postmaster = psutil.Process(process.pid)
-                return [postmaster, *postmaster.children()]
-        return []
-
-    def _apply_parameters(self, parameters: dict[str, str]) -> None:
-        if self._process is None:
-            if self.data.has_data and time.monotonic() >= self._next_start_seconds:
-                self._start_server(parameters)
-        elif parameters != self._parameters:
-            write_configuration(
-                self._settings, self._tls_files, find_postgres_version(self.data.path), parameters
-            )
-            self._process.send_signal(signal.SIGHUP)
-            while self._run_query(_SETTINGS_QUERY, list(parameters)).settings != list(parameters.values()):
-                time.sleep(0.005)
-            # The postmaster accepts the next connection only after it has signalled all of its children.
-            self._disconnect()
-            self._parameters = parameters
-
-    def _start_server(self, parameters: dict[str, str]) -> None:
-        path = write_configuration(
-            self._settings, self._tls_files, find_postgres_version(self.data.path), parameters
+        end = postmaster.run_query(_WAL_END_QUERY)
+        has_lost_wal = end.replayed_lsn < self._min_end_lsn or (
+            end.replayed_lsn < end.lsn and not is_incomplete_record(self.data.path, end.replayed_lsn, end.lsn)
         )
-        self.data.prepare_start()
-        program = find_postgres_directory(self.data.path) / "postgres"
-        self._process = start_program(
-            [program, "-D", self.data.path, f"--config-file={path}"], self.data.path
-        )
-        self._parameters = parameters
-        self._next_start_seconds = time.monotonic() + _START_INTERVAL_SECONDS
+        if not has_lost_wal:
+            return self._build_status(lsn=end.replayed_lsn, end_lsn=end.lsn, last_commit_time=end.time)
+        # The startup process may not have read the last WAL yet. It tries again several times a second.
+        if self._lost_wal_timer.measure_stall(end) > _LOST_WAL_TIMEOUT_SECONDS and not self.data.is_cloning:
+            raise OSError(f"the WAL in {self.data.path} lacks records that this server has written")
+        return self._build_status(lsn=row.lsn)
 
-    def _maintain_primary(self, state: MemberState) -> None:
+    def _maintain_primary(self, postmaster: Postmaster, state: MemberState) -> None:
         if not self._is_primary:
             self._is_primary = True
-            self._run_query("SELECT pg_promote(true, 3600)")
-        peer_indices = set(range(MEMBER_COUNT)) - {state.index}
+            postmaster.run_query("SELECT pg_promote(true, 3600)")
+        slot_names = [
+            get_slot_name(state.term, index) for index in range(MEMBER_COUNT) if index != state.index
+        ]
         with contextlib.suppress(psycopg.errors.ObjectInUse):
-            self._run_query(_DROP_LOST_SLOTS)
-        self._run_query(_CREATE_MISSING_SLOTS, [get_slot_name(state.term, index) for index in peer_indices])
+            postmaster.run_query(_DROP_LOST_SLOTS)
+        postmaster.run_query(_CREATE_MISSING_SLOTS, slot_names)
 
-    def _run_query(self, query: str, *parameters: object) -> Any:
-        """Return the first row. There is no timeout: the supervisor's watchdog kills a server that hangs."""
-        if self._connection and not self._connection.closed:
-            try:
-                return self._connection.execute(query, parameters or None).fetchone()
-            except psycopg.OperationalError:
-                if not self._connection.closed:
-                    raise
-        options = build_superuser_options(self._settings) | _SESSION_OPTIONS
-        self._connection = psycopg.connect(**options, autocommit=True, row_factory=namedtuple_row)
-        self._has_started = True
-        return self._connection.execute(query, parameters or None).fetchone()
-
-    def _disconnect(self) -> None:
-        if self._connection:
-            self._connection.close()
+    def _start_clone(self, state: MemberState, primary: MemberState) -> None:
+        if primary.server_version not in (None, self.version):
+            raise OSError(
+                f"the primary runs PostgreSQL {primary.server_version} and this member {self.version}; "
+                "install the primary's version"
+            )
+        if self._divergence is None:
+            self._divergence = rule.assess_divergence(state, self._last_status.end_lsn, primary)
+        options = build_replication_options(self._settings, self._settings.members[primary.index])
+        self.data.start_clone(options, get_slot_name(state.term, state.index), primary.origin)

@@ -1,6 +1,10 @@
 """Translates a member's state into PostgreSQL's settings."""
 
+import functools
 import importlib.resources
+import logging
+import os
+import re
 from pathlib import Path
 from typing import Any
 
@@ -9,10 +13,31 @@ import psycopg
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication import rule
-from splittune.replication.credentials import REPLICATION_ROLE, TLS_OPTIONS, TlsFiles, derive_password
-from splittune.replication.processes import write_service_file
+from splittune.replication.credentials import REPLICATION_ROLE, TLS_OPTIONS, derive_password, write_tls_files
+from splittune.replication.processes import (
+    find_postgres_directory,
+    find_postgres_version,
+    run_program,
+    write_service_file,
+)
 from splittune.replication.records import MemberState, Role, Term
 
+logger = logging.getLogger(__name__)
+
+DETACHED_PARAMETERS = {
+    # An empty value would turn synchronous replication off. No connection has the name `nobody`.
+    "synchronous_standby_names": "ANY 1 (nobody)",
+    "primary_conninfo": "",
+    "primary_slot_name": "",
+}
+_LIMIT_LABELS = {
+    "max_connections": "max_connections",
+    "max_worker_processes": "max_worker_processes",
+    "max_wal_senders": "max_wal_senders",
+    "max_prepared_transactions": "max_prepared_xacts",
+    "max_locks_per_transaction": "max_locks_per_xact",
+}
+"""The settings that may not be lower on a standby than on its primary, with their names in pg_controldata."""
 _MAX_CACHE_BYTES = 4 << 30
 _ACCESS_RULES = (
     f"hostssl all all all scram-sha-256\nhostssl replication {REPLICATION_ROLE} all scram-sha-256\n"
@@ -49,13 +74,9 @@ def build_role_parameters(
     settings: MemberSettings, state: MemberState, primary: MemberAddress | None
 ) -> dict[str, str]:
     """Return the settings that depend on `state`. PostgreSQL applies them on a reload."""
-    standbys = rule.select_counted_standbys(state.membership) if state.role is Role.PRIMARY else frozenset()
-    parameters = {
-        # An empty value would turn synchronous replication off. No connection has the name `nobody`.
-        "synchronous_standby_names": f"ANY 1 ({', '.join(sorted(standbys)) or 'nobody'})",
-        "primary_conninfo": "",
-        "primary_slot_name": "",
-    }
+    parameters = DETACHED_PARAMETERS.copy()
+    if state.role is Role.PRIMARY and (standbys := rule.select_counted_standbys(state.membership)):
+        parameters["synchronous_standby_names"] = f"ANY 1 ({', '.join(sorted(standbys))})"
     if state.role is Role.STANDBY:
         assert primary is not None
         options = build_replication_options(settings, primary) | {"application_name": state.incarnation}
@@ -64,14 +85,21 @@ def build_role_parameters(
     return parameters
 
 
-def write_configuration(
-    settings: MemberSettings, tls_files: TlsFiles, major_version: int, role_parameters: dict[str, str]
-) -> Path:
-    """Write the server's configuration files, and return the path of the main one."""
+def write_role_parameters(settings: MemberSettings, role_parameters: dict[str, str]) -> None:
+    write_service_file(settings.directory / "role.conf", _format_parameters(role_parameters).encode())
+
+
+def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
+    """Write the files with which a server starts on `data_path`, and return the path of the main one."""
     directory = settings.directory
+    programs = find_postgres_directory(data_path)
+    tls_files = write_tls_files(settings)
     # Vacuum keeps pace with the deleted rows only while their pages are in this cache.
     defaults = {"shared_buffers": f"{min(psutil.virtual_memory().total // 4, _MAX_CACHE_BYTES) >> 20}MB"}
-    if major_version >= 16:
+    if _supports_lz4(programs):
+        # Rows of several MB hardly compress, and lz4 takes the least time to find that out.
+        defaults["default_toast_compression"] = "lz4"
+    if find_postgres_version(data_path) >= 16:
         # With a small buffer ring, vacuum waits for a WAL flush every few pages.
         defaults["vacuum_buffer_usage_limit"] = "256MB"
     required = {
@@ -93,9 +121,39 @@ def write_configuration(
         importlib.resources.files("splittune.replication").joinpath("postgresql.conf").read_text(),
         _format_parameters(defaults),
         "include_if_exists 'local.conf'\n",
-        _format_parameters(required | role_parameters),
+        _format_parameters(required),
+        "include 'role.conf'\n",
     ]
-    return write_service_file(directory / "postgresql.conf", "".join(sections).encode())
+    path = write_service_file(directory / "postgresql.conf", "".join(sections).encode())
+    sections.append(_format_parameters(_find_raised_limits(programs, data_path, path)))
+    return write_service_file(path, "".join(sections).encode())
+
+
+def _find_raised_limits(programs: Path, data_path: Path, configuration_path: Path) -> dict[str, int]:
+    """Return the limits of the data's last primary that exceed the configured ones."""
+    control_data = run_program([programs / "pg_controldata", data_path], data_path)
+    raised_limits = {}
+    for name, label in _LIMIT_LABELS.items():
+        configured = int(_read_parameter(programs, name, f"--config-file={configuration_path}"))
+        match = re.search(rf"{label} setting: +(\d+)", control_data)
+        if match and int(match[1]) > configured:
+            logger.warning("%s is %s as on the last primary, instead of %d", name, match[1], configured)
+            raised_limits[name] = int(match[1])
+    return raised_limits
+
+
+@functools.cache
+def _supports_lz4(programs: Path) -> bool:
+    name = "default_toast_compression"
+    try:
+        _read_parameter(programs, name, f"--config_file={os.devnull}", f"--{name}=lz4")
+    except ChildProcessError:
+        return False
+    return True
+
+
+def _read_parameter(programs: Path, name: str, *options: str) -> str:
+    return run_program([programs / "postgres", "-C", name, "-D", "/", *options], Path("/"))
 
 
 def _format_parameters(parameters: dict[str, Any]) -> str:

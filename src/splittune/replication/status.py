@@ -36,6 +36,11 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
                 return [primary, *(state for state in self.states if state.incarnation in standbys)]
         return []
 
+    def find_commit_error(self) -> str:
+        """Return why the primary confirms no commit, if the latest probes of all other members failed."""
+        errors = [state.probe_error for state in self.states if state.role is not Role.PRIMARY]
+        return errors[0] if errors and all(errors) else ""
+
 
 def write_status(directory: Path, status: StoreStatus) -> None:
     write_service_file(directory / _STATUS_PATH, msgspec.json.encode(status), is_durable=True)
@@ -51,11 +56,16 @@ def read_status(directory: Path) -> StoreStatus:
 
 
 def describe_member(state: MemberState) -> str:
-    voter_sets = state.membership.voter_sets
-    is_voter = any(state.incarnation in (voters.term.candidate, *voters.standbys) for voters in voter_sets)
-    data_status = "empty disk" if state.is_empty else "voter" if is_voter else "not caught up"
+    data_status = "empty disk" if state.is_empty else "voter" if state.is_voter else "not caught up"
+    if state.is_damaged:
+        data_status = "damaged data"
+    elif state.is_empty and state.end_lsn is None and state.role is Role.DETACHED:
+        data_status = "not started"
     peer_count = len(state.visible_peers)
-    return f"{state.role}, {data_status}, term {state.term.number}, reaches {peer_count} of 2 peers"
+    description = f"{state.role}, {data_status}, term {state.term.number}, reaches {peer_count} of 2 peers"
+    if state.probe_error:
+        description += f"; cannot commit on the primary: {state.probe_error}"
+    return f"{description}; last error: {state.last_error}" if state.last_error else description
 
 
 def describe_store(status: StoreStatus) -> str:
@@ -70,7 +80,7 @@ def describe_store(status: StoreStatus) -> str:
         for index, address in enumerate(status.addresses)
     ]
     copy_count = len(status.list_copies())
-    if copy_count >= rule.COPY_COUNT:
+    if copy_count >= rule.COPY_COUNT and not status.find_commit_error():
         lines.append(f"The store confirms commits, and keeps {copy_count} copies.")
     else:
         lines.append("The store confirms no commits.")

@@ -2,15 +2,21 @@
 
 import contextlib
 import logging
+import os
 import secrets
 import signal
 import threading
 import time
 
+from msgspec.structs import replace
+
 from splittune.config.replicated_store import MemberSettings
 from splittune.files import lock_directory, replace_file
 from splittune.monitoring import serve_monitoring
+from splittune.replication import rule
+from splittune.replication.commit_probe import CommitProbe, ProbeTarget
 from splittune.replication.credentials import TlsFiles, build_store_url, write_tls_files
+from splittune.replication.diagnosis import FailureDiagnosis
 from splittune.replication.metrics import collect_member_metrics
 from splittune.replication.peers import PeerMonitor, StatePublisher
 from splittune.replication.processes import (
@@ -18,9 +24,9 @@ from splittune.replication.processes import (
     kill_member_processes,
     require_service_access,
 )
-from splittune.replication.records import MemberState, Role
+from splittune.replication.records import Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
-from splittune.replication.server import Server
+from splittune.replication.server import RestartRequest, Server
 from splittune.replication.status import StoreStatus, describe_member, write_status
 from splittune.replication.transitions import advance_member, force_membership
 from splittune.replication.watchdog import Watchdog
@@ -34,6 +40,9 @@ _RESTART_DELAY_SECONDS = 1.0
 
 def run_member(settings: MemberSettings, stop: threading.Event) -> None:
     """Run the member until `stop` is set. The clients' URL is written to the file `url` in its directory."""
+    # libpq would apply these variables, which belong to other services, to the member's own connections.
+    for name in [name for name in os.environ if name.startswith("PG")]:
+        del os.environ[name]
     with lock_directory(settings.directory):
         settings.directory.chmod(0o755)
         require_service_access(settings.directory)
@@ -48,15 +57,16 @@ def run_member(settings: MemberSettings, stop: threading.Event) -> None:
 class _Supervisor:
     def __init__(self, settings: MemberSettings, tls_files: TlsFiles, stop: threading.Event) -> None:
         self._settings = settings
-        self._tls_files = tls_files
         self._stop = stop
         self._publisher = StatePublisher(settings, tls_files)
         self._peers = PeerMonitor(settings, tls_files)
         self._watchdog = Watchdog(
             settings.stall_timeout_seconds, self._publisher.send_heartbeat, self._kill_stalled_server
         )
+        self._probe = CommitProbe(settings)
+        self._diagnosis = FailureDiagnosis(settings, self._watchdog.record_progress)
         self._server: Server | None = None
-        self._state = self._create_incarnation()
+        self._state = self._create_incarnation("")
 
     def run_incarnations(self) -> None:
         monitoring = serve_monitoring(
@@ -65,30 +75,41 @@ class _Supervisor:
             self._collect_metrics,
             lambda: bool(self._collect_metrics()["member_counted"]),
         )
-        with self._publisher, self._peers, self._watchdog, monitoring:
+        is_damaged = False
+        with self._publisher, self._peers, self._watchdog, self._probe, monitoring:
             while not self._stop.is_set():
                 try:
-                    self._run_incarnation()
+                    self._run_incarnation(is_damaged)
+                except RestartRequest as request:
+                    logger.info("%s; restarting the server", request)
+                    self._end_incarnation(self._state.last_error)
+                    is_damaged = False
                 except OSError as error:
-                    # After a crash or a disk error, the data is as unknown as after a restart.
-                    self._state = self._create_incarnation()
-                    self._publisher.publish_state(self._state)
-                    logger.warning("%s; restarting the member", error)
+                    logger.warning("%s; restarting the server", error)
+                    self._end_incarnation(str(error))
+                    is_damaged = self._diagnosis.is_data_damaged(error)
                     self._stop.wait(_RESTART_DELAY_SECONDS)
 
-    def _create_incarnation(self) -> MemberState:
+    def _create_incarnation(self, last_error: str) -> MemberState:
         index = self._settings.members.index(self._settings.address)
-        return MemberState(index=index, incarnation=f"member{index}_{secrets.token_hex(8)}")
-
-    def _run_incarnation(self) -> None:
-        server = self._server = Server(self._settings, self._tls_files)
-        self._state = MemberState(
-            index=self._state.index, incarnation=self._state.incarnation, term=server.data.term
+        return MemberState(
+            index=index, incarnation=f"member{index}_{secrets.token_hex(8)}", last_error=last_error
         )
+
+    def _end_incarnation(self, last_error: str) -> None:
+        """Give up the vote: once the server has stopped, the data is as unknown as after a reboot."""
+        self._state = self._create_incarnation(last_error)
+        self._publisher.publish_state(self._state)
+        with contextlib.suppress(OSError):
+            write_status(self._settings.directory, self._get_status())
+        self._watchdog.record_progress()
+
+    def _run_incarnation(self, is_damaged: bool) -> None:
+        self._settings.directory.mkdir(mode=0o755, exist_ok=True)
+        server = self._server = Server(self._settings, is_damaged=is_damaged)
+        self._state = replace(self._state, term=server.data.term, server_version=server.version)
         next_probe_seconds = 0.0
-        with contextlib.ExitStack() as cleanup:
-            cleanup.callback(server.stop_server, signal.SIGINT)
-            cleanup.callback(server.data.cancel_clone)
+        try:
             while not self._stop.is_set():
                 self._watchdog.record_progress()
                 self._peers.has_changed.clear()
@@ -96,22 +117,33 @@ class _Supervisor:
                     continue
                 if time.monotonic() >= next_probe_seconds:
                     write_status(self._settings.directory, self._get_status())
-                    server.probe_wal()
+                    server.probe_server()
                     next_probe_seconds = time.monotonic() + _DISK_PROBE_SECONDS
                 self._peers.has_changed.wait(_POLL_SECONDS)
+        except (OSError, RestartRequest):
+            server.stop_server(signal.SIGQUIT)
+            raise
+        finally:
+            server.data.cancel_clone()
+            server.stop_server(signal.SIGINT)
 
     def _advance_state(self, server: Server) -> bool:
         """Return whether the state has changed."""
         previous = self._state
         server_status = server.observe_status()
         peer_states, final_terms = self._peers.get_snapshot()
+        server_status = replace(server_status, suspected_membership=self._find_suspected_membership())
         state = advance_member(previous, server_status, peer_states, final_terms)
+        if state.is_voter:
+            self._diagnosis.clear_failures()
+        last_error = "" if state.is_voter else server.data.clone_error or state.last_error
+        state = replace(state, last_error=last_error, probe_error=self._probe.get_error())
         forced_incarnations = take_recovery_request(self._settings.directory)
         if state.incarnation in forced_incarnations and state.role is Role.DETACHED:
             logger.warning("forcing an election among %s", ", ".join(sorted(forced_incarnations)))
             state = force_membership(previous, forced_incarnations)
-        addresses = {peer.incarnation: self._settings.members[peer.index] for peer in peer_states}
-        server.apply_state(state, addresses.get(state.term.candidate))
+        primary = next((peer for peer in peer_states if peer.incarnation == state.term.candidate), None)
+        server.apply_state(state, primary)
         if state == previous:
             return False
         self._state = state
@@ -120,7 +152,17 @@ class _Supervisor:
             logger.info("%s", describe_member(state))
         return True
 
+    def _find_suspected_membership(self) -> Membership | None:
+        """Probe another member that is the primary, while it has the standbys to confirm a commit."""
+        copies = self._get_status().list_copies()
+        target = None
+        if len(copies) >= rule.COPY_COUNT and self._state.role is not Role.PRIMARY:
+            target = ProbeTarget(self._settings.members[copies[0].index], copies[0].membership)
+        return copies[0].membership if self._probe.is_target_failing(target) else None
+
     def _kill_stalled_server(self) -> None:
+        if postmaster := self._diagnosis.trial_postmaster:
+            postmaster.kill_processes()
         if self._server:
             self._server.kill_server()
         logger.warning(

@@ -40,6 +40,8 @@ def advance_member(
         origin=origin,
         end_lsn=server.end_lsn,
         last_commit_time=server.last_commit_time,
+        is_damaged=server.is_damaged,
+        suspected_membership=server.suspected_membership,
         membership=membership,
         visible_peers=frozenset(peer.incarnation for peer in received_states),
         final_terms={name: final_terms[name] for name in membership.standbys & final_terms.keys()},
@@ -52,7 +54,10 @@ def advance_member(
     if state.role is Role.PRIMARY:
         return _advance_primary(state, server, peers)
     term_owner = next((peer for peer in peers if peer.incarnation == state.term.candidate), None)
-    if term_owner and term_owner.term == state.term and term_owner.branch:
+    # Members leave a primary that confirms no commits only if they can elect another.
+    suspecting = [member for member in (state, *peers) if member.suspected_membership == membership]
+    is_primary_rejected = rule.has_quorum(membership, suspecting)
+    if term_owner and term_owner.term == state.term and term_owner.branch and not is_primary_rejected:
         return _follow_primary(state, server, term_owner)
     if state.role not in (Role.DETACHED, Role.CANDIDATE) or state.end_lsn is None:
         return _detach(state)
@@ -93,13 +98,18 @@ def _advance_election(state: MemberState, server: ServerStatus, peers: Sequence[
     # Until a member has caught up, `end_lsn` can include an incomplete record of a term before its source.
     has_caught_up = state.origin.synced_term == state.origin.source_term
     parent_end_lsn = state.end_lsn if has_caught_up else server.lsn
+    supporters = [voter for voter in voters if rule.has_all_commits(state, voter)]
     return replace(
         state,
         role=Role.PRIMARY,
         origin=state.origin.begin_term(state.term),
         end_lsn=None,
         membership=Membership(term=state.term, voter_sets=state.membership.all_sets),
-        branch=Branch(parent_term=state.origin.source_term, parent_end_lsn=parent_end_lsn),
+        branch=Branch(
+            parent_term=state.origin.source_term,
+            parent_end_lsn=parent_end_lsn,
+            is_elected_by_voters=rule.has_all_voter_quorums(state.membership, supporters),
+        ),
     )
 
 
@@ -120,7 +130,12 @@ def _follow_primary(state: MemberState, server: ServerStatus, primary: MemberSta
         return state
     if state.role is Role.CLONING:
         return replace(state, end_lsn=None) if server.is_cloning else _detach(state)
-    if server.is_stalled or (state.end_lsn is not None and not rule.can_stream(state, primary)):
+    is_wal_recycled = server.received_lsn is not None and server.received_lsn < primary.branch.oldest_lsn
+    if (
+        server.is_stalled
+        or is_wal_recycled
+        or (state.end_lsn is not None and not rule.can_stream(state, primary))
+    ):
         return replace(state, role=Role.CLONING, end_lsn=None)
     if state.end_lsn is not None:
         origin = replace(state.origin, source_term=state.term, ancestor_terms=primary.origin.ancestor_terms)

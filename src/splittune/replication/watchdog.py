@@ -1,10 +1,28 @@
-"""Makes a member whose disk or server hangs look like one that is down, to its peers and to its clients."""
+"""Detects a lack of progress. A pause of the whole machine does not count as one."""
 
 import threading
+import time
 from collections.abc import Callable
 from typing import Self
 
 _TICK_SECONDS = 0.2
+_MAX_STEP_SECONDS = 1.0
+
+
+class StallTimer:
+    def __init__(self) -> None:
+        self._progress: object = None
+        self._stall_seconds = 0.0
+        self._last_call_seconds = time.monotonic()
+
+    def measure_stall(self, progress: object) -> float:
+        """Return for how many seconds the calls have had this value of `progress`."""
+        now_seconds = time.monotonic()
+        self._stall_seconds += min(now_seconds - self._last_call_seconds, _MAX_STEP_SECONDS)
+        self._last_call_seconds = now_seconds
+        if progress != self._progress:
+            self._progress, self._stall_seconds = progress, 0.0
+        return self._stall_seconds
 
 
 class Watchdog:
@@ -13,7 +31,6 @@ class Watchdog:
     def __init__(
         self, timeout_seconds: float, on_progress: Callable[[], None], on_stall: Callable[[], None]
     ) -> None:
-        # Ticks are counted instead of seconds, so that a pause of the whole machine is not a stall.
         self._max_tick_count = round(timeout_seconds / _TICK_SECONDS)
         self._tick_count = 0
         self._progress_tick = 0

@@ -36,6 +36,14 @@ _TERMINATE_STATEMENT = sa.text(
     "AND xact_start < clock_timestamp() - current_setting('lock_timeout')::interval"
 )
 
+# A backend that waits for a standby does not notice that its client has timed out, and keeps its connection.
+_TERMINATE_ABANDONED_COMMITS = (
+    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity, make_interval(secs => %s) AS timeout "
+    "WHERE usename = current_user AND datname = current_database() "
+    "AND application_name = current_setting('application_name') AND wait_event = 'SyncRep' "
+    "AND xact_start < clock_timestamp() - timeout AND query_start < clock_timestamp() - timeout / 2"
+)
+
 
 class _BinaryCursor(psycopg.Cursor[Any]):
     """Receives results in binary format, in which a vector has half the size of its text form."""
@@ -110,6 +118,14 @@ def move_host(parameters: dict[str, Any], host: str, port: int, *, to_front: boo
     return parameters | {"host": ",".join(m[0] for m in members), "port": ",".join(m[1] for m in members)}
 
 
+def describe_connection_error(error: psycopg.OperationalError) -> str:
+    """Return the failure of every host on one line. psycopg's first line is only that of the last host."""
+    cause = " ".join(str(error).rpartition("All failures were:")[2].split())
+    if "certificate verify failed" in cause:
+        cause += "; the authority is the url's sslrootcert, or else ~/.postgresql/root.crt"
+    return f"cannot connect to the store's primary: {cause.removeprefix('- ')}"
+
+
 def _build_setup_statement(timeout_milliseconds: int) -> str:
     """Return the first statement of every transaction.
 
@@ -148,6 +164,7 @@ class PostgresqlDatabase(Database):
             "keepalives_interval": 1,
             **url_parameters,
             "target_session_attrs": "read-write",
+            "client_encoding": "UTF8",
         }
         self.engine = sa.create_engine(
             "postgresql+psycopg://",
@@ -161,8 +178,13 @@ class PostgresqlDatabase(Database):
         )
 
     def _connect(self) -> psycopg.Connection[Any]:
-        # A generic plan that is prepared while a table is empty keeps scanning it sequentially as it grows.
-        connection = psycopg.connect(cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters)
+        try:
+            # A generic plan that is prepared while a table is empty keeps scanning it as it grows.
+            connection = psycopg.connect(
+                cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters
+            )
+        except psycopg.OperationalError as error:
+            raise StoreUnavailableError(describe_connection_error(error)) from None
         server = self._thread_state.server = (connection.info.host, connection.info.port)
         self._parameters = move_host(self._parameters, *server, to_front=True)
         if deadline := getattr(self._thread_state, "deadline", None):
@@ -170,6 +192,8 @@ class PostgresqlDatabase(Database):
             deadline.watch_connection(connection)
         if self._is_local_server and not is_direct_connection(connection):
             self._is_local_server = False
+        with contextlib.suppress(psycopg.errors.InsufficientPrivilege), connection.transaction():
+            connection.execute(_TERMINATE_ABANDONED_COMMITS, [self._timeout_seconds])
         return connection
 
     @contextlib.contextmanager
@@ -200,9 +224,11 @@ class PostgresqlDatabase(Database):
             if not deadline.has_expired:
                 raise
             # A deposed primary, or one whose disk hangs, may still accept connections.
-            self._parameters = move_host(self._parameters, *self._thread_state.server, to_front=False)
+            host, port = self._thread_state.server
+            self._parameters = move_host(self._parameters, host, port, to_front=False)
             raise StoreUnavailableError(
-                f"the store did not confirm a transaction within timeout_seconds={self._timeout_seconds:g}"
+                f"the store did not confirm a transaction within timeout_seconds={self._timeout_seconds:g}; "
+                f"the primary {host}:{port} is unresponsive, or waits for a synchronous standby"
             ) from None
         finally:
             self._thread_state.deadline = None

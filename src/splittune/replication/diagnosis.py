@@ -1,0 +1,74 @@
+"""Decides whether a member's failures come from its data, which a clone repairs, or from its machine."""
+
+import logging
+import re
+import signal
+import time
+from collections.abc import Callable
+
+import psycopg
+
+from splittune.config.replicated_store import MemberSettings
+from splittune.replication.data_directory import DamagedDataError, create_trial_data
+from splittune.replication.postmaster import Postmaster
+from splittune.replication.server_configuration import DETACHED_PARAMETERS
+
+logger = logging.getLogger(__name__)
+
+_MIN_FAILURE_COUNT = 3
+_TRIAL_INTERVAL_FAILURE_COUNT = 30
+_EXTERNAL_CAUSE_PATTERN = re.compile(r"by signal 9|with status 0|No space left|out of memory")
+
+
+class FailureDiagnosis:
+    """Data is damaged if its server fails repeatedly in one way, while a server with new data starts."""
+
+    def __init__(self, settings: MemberSettings, record_progress: Callable[[], None]) -> None:
+        self._settings = settings
+        self._record_progress = record_progress
+        self._last_message = ""
+        self._failure_count = 0
+        self.trial_postmaster: Postmaster | None = None
+
+    def clear_failures(self) -> None:
+        self._failure_count = 0
+
+    def is_data_damaged(self, error: Exception) -> bool:
+        """Record the `error` that ended an incarnation, and judge the data."""
+        message = re.sub(r"\d+", "", str(error))
+        self._failure_count = self._failure_count + 1 if message == self._last_message else 1
+        self._last_message = message
+        is_damaged = isinstance(error, DamagedDataError) or (
+            isinstance(error, ChildProcessError)
+            and not _EXTERNAL_CAUSE_PATTERN.search(str(error))
+            and self._failure_count % _TRIAL_INTERVAL_FAILURE_COUNT == _MIN_FAILURE_COUNT
+            and self._can_start_with_new_data()
+        )
+        if is_damaged:
+            self.clear_failures()
+        return is_damaged
+
+    def _can_start_with_new_data(self) -> bool:
+        try:
+            with create_trial_data(self._settings) as data_path:
+                self._record_progress()
+                postmaster = self.trial_postmaster = Postmaster(
+                    self._settings, data_path, DETACHED_PARAMETERS
+                )
+                try:
+                    return self._wait_for_connection(postmaster)
+                finally:
+                    postmaster.stop_processes(signal.SIGQUIT)
+        except OSError as error:
+            logger.warning("a server with new data fails too: %s", error)
+            return False
+
+    def _wait_for_connection(self, postmaster: Postmaster) -> bool:
+        """Return False if the server exits first. The watchdog kills one that does neither."""
+        while postmaster.describe_exit() is None:
+            try:
+                postmaster.run_query("SELECT 1 AS value")
+                return True
+            except psycopg.Error:
+                time.sleep(0.1)
+        return False

@@ -1,0 +1,126 @@
+"""Corrupt data is cloned, a failure of the machine is reported, and no data that may matter is deleted."""
+
+import os
+import shutil
+
+import psycopg
+import pytest
+
+from splittune.replication.processes import find_postgres_directory, find_postgres_version
+from tests.polling import wait_until
+from tests.replicated_store_fixture import find_roles, run_query
+from tests.replication.member_faults import (
+    describe_status,
+    flip_byte,
+    get_data_path,
+    list_set_aside_paths,
+    wait_for_sole_standby,
+)
+
+pytestmark = pytest.mark.replicated_store
+
+ELECTION_TIMEOUT_SECONDS = 90
+
+
+def raise_term_number(data_path):
+    path = data_path / "splittune_origin.json"
+    path.write_text(path.read_text().replace('"synced_term":{"number":', '"synced_term":{"number":9'))
+
+
+CORRUPTIONS = {
+    "control_file": lambda path: flip_byte(path / "global/pg_control", 40),
+    "system_identifier": lambda path: flip_byte(path / "global/pg_control", 2),
+    "version_file": lambda path: (path / "PG_VERSION").write_text("25\n"),
+    "relation_map": lambda path: flip_byte(path / "global/pg_filenode.map", 12),
+    "truncated_origin": lambda path: os.truncate(path / "splittune_origin.json", 20),
+    "missing_origin": lambda path: (path / "splittune_origin.json").unlink(),
+    "term_number": raise_term_number,
+}
+
+
+def test_sole_standby_is_elected_with_a_member_whose_data_is_corrupt(store, load):
+    primary, current, corrupt = find_roles(store)
+    store.kill_member(corrupt)
+    wait_for_sole_standby(store, load, primary)
+    store.kill_member(primary)
+    CORRUPTIONS["control_file"](get_data_path(store, corrupt))
+    store.restart_member(corrupt)
+    assert store.find_primary(ELECTION_TIMEOUT_SECONDS) == current
+
+
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+def test_store_restarts_with_one_corrupt_disk_and_keeps_its_data(store, load, corruption):
+    index = store.find_primary()
+    store.kill_member(0, 1, 2)
+    data_path = get_data_path(store, index)
+    CORRUPTIONS[corruption](data_path)
+    inode = data_path.stat().st_ino
+    store.restore_members()
+    assert list_set_aside_paths(store, index)[-1].stat().st_ino == inode
+
+
+def test_status_names_a_corrupt_member_and_the_cause(store, load):
+    store.kill_member(0, 1, 2)
+    CORRUPTIONS["control_file"](get_data_path(store, 1))
+    for index in (0, 1):
+        store.restart_member(index)
+    prefix = f"{store.members[1].address}: detached, damaged data"
+    (line,) = wait_until(lambda: [line for line in describe_status(store, 0).splitlines() if prefix in line])
+    assert "incorrect checksum in control file" in line
+
+
+def test_primary_with_a_corrupt_page_is_replaced(store, load):
+    primary = store.find_primary()
+    run_query(store, primary, "CREATE TABLE pages AS SELECT 7 AS value")
+    # The rewrite bypasses the cache, so the next query reads the disk.
+    run_query(store, primary, "VACUUM FULL pages")
+    path = get_data_path(store, primary) / run_query(store, primary, "SELECT pg_relation_filepath('pages')")
+    load.wait_for_commits()
+    flip_byte(path, 8184)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        run_query(store, primary, "SELECT value FROM pages")
+    wait_until(lambda: store.find_primary() != primary)
+    assert run_query(store, store.find_primary(), "SELECT value FROM pages") == 7
+
+
+def test_error_in_local_conf_is_reported_and_causes_no_clone(store, load):
+    primary, index, _ = find_roles(store)
+    inode = get_data_path(store, index).stat().st_ino
+    path = store.members[index].directory / "local.conf"
+    log_path = store.directory / f"member{index}.log"
+    try:
+        for line, cause in (
+            ("max_conections = 700", 'unrecognized configuration parameter "max_conections"'),
+            ("shared_preload_libraries = absent", 'could not access file "absent"'),
+        ):
+            path.write_text(line)
+            log_offset = len(log_path.read_text())
+            store.restart_member(index)
+            wait_until(lambda: log_path.read_text()[log_offset:].count("restarting the server") > 4)  # noqa: B023
+            assert cause in describe_status(store, primary)
+            assert "cloning" not in log_path.read_text()[log_offset:]
+    finally:
+        path.unlink()
+    store.wait_until_healthy()
+    assert get_data_path(store, index).stat().st_ino == inode
+
+
+def test_member_with_another_major_version_is_reported_and_clones_nothing(store, load, monkeypatch):
+    primary, index, _ = find_roles(store)
+    version = find_postgres_version()
+    program_directory = store.directory / "bin"
+    program_directory.mkdir()
+    shutil.copy(find_postgres_directory() / "initdb", program_directory)
+    (program_directory / "postgres").write_text("#!/bin/sh\necho 'postgres (PostgreSQL) 99.0'")
+    (program_directory / "postgres").chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(program_directory), prepend=os.pathsep)
+        store.restart_member(index)
+        wait_until(
+            lambda: f"needs PostgreSQL {version}, and 99 is installed" in describe_status(store, primary)
+        )
+        store.wipe_member(index)
+        store.restart_member(index)
+        wait_until(lambda: f"runs PostgreSQL {version} and this member 99" in describe_status(store, primary))
+    assert not get_data_path(store, index).exists()
+    store.kill_member(index)

@@ -1,0 +1,79 @@
+"""Servers that their supervisors still reach, but that confirm no commits or fall behind."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+
+from tests.polling import wait_until
+from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
+from tests.replication.member_faults import describe_status, read_own_state, recycle_wal
+
+pytestmark = pytest.mark.replicated_store
+
+FAILOVER_TIMEOUT_SECONDS = 30
+
+
+def has_promoted(store, indices):
+    with contextlib.suppress(psycopg.OperationalError):
+        return not all(run_query(store, index, "SELECT pg_is_in_recovery()") for index in indices)
+
+
+def block_port(store, index):
+    return store.relays[index].apply_conditions(bytes_per_second=0)
+
+
+def block_new_connections(store, index):
+    return store.relays[index].apply_conditions(accepts_connections=False)
+
+
+def throttle_port(store, index):
+    return store.relays[index].apply_conditions(bytes_per_second=1000)
+
+
+def pause_postmaster(store, index):
+    (writer,) = find_processes(store, index, "walwriter")
+    return pause_processes([writer.parent()])
+
+
+@pytest.mark.parametrize("inject_fault", [block_port, block_new_connections, throttle_port, pause_postmaster])
+def test_primary_that_serves_no_new_client_is_replaced(store, load, inject_fault):
+    primary, *standbys = find_roles(store)
+    with inject_fault(store, primary):
+        wait_until(lambda: has_promoted(store, standbys), FAILOVER_TIMEOUT_SECONDS)
+        load.wait_for_commits()
+
+
+def test_primary_with_repeated_stalls_is_replaced(store, load):
+    primary, *standbys = find_roles(store)
+    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
+    while not has_promoted(store, standbys):
+        assert time.monotonic() < deadline
+        # Each stall is shorter than the watchdog's timeout, and than a single outage that ends a term.
+        with pause_processes(find_processes(store, primary, "walsender")):
+            time.sleep(6.5)
+        time.sleep(2)
+    load.wait_for_commits()
+
+
+def test_status_reports_failing_commits_while_no_election_is_possible(store, load):
+    primary, standby, absent = find_roles(store)
+    store.kill_member(absent)
+    with block_new_connections(store, primary):
+        wait_until(lambda: "confirms no commits" in describe_status(store, primary), 60)
+        assert "cannot commit on the primary" in describe_status(store, standby)
+        # The standby keeps serving the clients that have a connection.
+        wait_until(lambda: read_own_state(store, standby).suspected_membership)
+        load.wait_for_commits()
+
+
+def test_running_standby_is_cloned_once_its_wal_is_recycled(store, load):
+    primary, lagging, other = find_roles(store)
+    with pause_processes(find_processes(store, lagging, "walreceiver")):
+        senders = f"pg_stat_replication WHERE application_name ^@ 'member{lagging}'"
+        run_query(store, primary, f"SELECT pg_terminate_backend(pid) FROM {senders}")
+        recycle_wal(store, load, primary, other)
+    store.kill_member(other)
+    confirmed_count = len(load.confirmation_times)
+    wait_until(lambda: len(load.confirmation_times) > confirmed_count + 20, 90)
