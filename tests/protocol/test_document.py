@@ -11,7 +11,7 @@ import torch
 from splittune.errors import RefusalCode
 from splittune.protocol import messages
 from splittune.protocol.messages import Receipt, Refusal, encode_message
-from splittune.shard.api.response_writer import STATUS_BY_CODE
+from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.store.records import Stream
 from tests.cluster_harness import create_messages, start_harness
 from tests.polling import wait_until
@@ -117,4 +117,6 @@ def test_golden_messages_are_what_the_package_produces():
 
 def test_every_refusal_is_documented_with_its_status():
     rows = re.findall(r"^\| `(\w+)` \| (\d{3}) \|", DOCUMENT_PATH.read_text(), re.MULTILINE)
-    assert {code: int(status) for code, status in rows} == STATUS_BY_CODE
+    assert {code: int(status) for code, status in rows} == {
+        code: rule.http_status for code, rule in REFUSAL_RULES.items()
+    }

@@ -12,21 +12,11 @@ from splittune.audit.step_checks import PhoneRows
 from splittune.config.run import RunSettings
 from splittune.errors import RefusalCode
 from splittune.phone import history
+from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.store.reader import LedgerReader
 from splittune.store.records import SavedStep, Stream
 
-HINTED_CODES = frozenset(
-    {
-        RefusalCode.OVERLOADED,
-        RefusalCode.TOO_MANY_PHONES,
-        RefusalCode.KEYFRAME_BUDGET,
-        RefusalCode.AHEAD_OF_RUN,
-        RefusalCode.AGGREGATION_BACKLOG,
-        RefusalCode.STORE_UNAVAILABLE,
-        RefusalCode.RUN_PAUSED,
-        RefusalCode.SHARD_DRAINING,
-    }
-)
+HINTED_CODES = frozenset(code for code, rule in REFUSAL_RULES.items() if rule.is_temporary)
 
 
 @dataclass(kw_only=True)

@@ -178,7 +178,7 @@ class ShardComponents:
             url_path=parse_shard_url(self._options.url).path,
             authenticator=authenticator,
             reader=RequestReader(),
-            writer=ResponseWriter(self.drain),
+            writer=ResponseWriter(self.drain, self._gate),
             steps=self.steps,
             membership=MembershipService(
                 manifest_digest=self._run.bundle.manifest_digest,

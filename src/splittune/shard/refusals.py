@@ -1,18 +1,17 @@
 """Refusals, as exceptions and as messages."""
 
 import math
-import random
 
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.protocol.messages import Refusal
+from splittune.protocol.refusals import draw_backoff_seconds
 
-MAX_RETRY_SECONDS = 1.0
 MAX_DETAIL_LENGTH = 500
 
 
 def build_retryable_refusal(code: RefusalCode, detail: str = "") -> RefusalError:
     """Return a refusal for a condition of unknown duration, with a hint that spreads the retries."""
-    return RefusalError(code, detail, random.uniform(0.1, 1.0) * MAX_RETRY_SECONDS)
+    return RefusalError(code, detail, draw_backoff_seconds(0.0))
 
 
 def build_refusal_message(error: RefusalError | FrameError) -> Refusal:

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import RefusalCode, RefusalError
 from splittune.protocol.messages import AdmitRequest, JoinRequest
+from splittune.protocol.refusals import MIN_BACKOFF_SECONDS, draw_backoff_seconds
 from splittune.run.credentials import Signer
 from splittune.shard.drain import DrainState
 from splittune.shard.refusals import build_retryable_refusal
@@ -17,6 +19,8 @@ from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 
 CONTACT_CHECK_INTERVAL_SECONDS = 0.1
+MIN_PAUSE_HINT_SECONDS = 5.0
+"""A pause ends a phone's session, so each retry costs a TLS handshake and a `join`."""
 
 
 class RunGate:
@@ -28,6 +32,8 @@ class RunGate:
         self._drain = drain
         self._signer = signer
         self._timeouts: set[asyncio.Timeout] = set()
+        self._outage_code: RefusalCode | None = None
+        self._outage_start_time = 0.0
 
     @property
     def is_run_closed(self) -> bool:
@@ -51,15 +57,36 @@ class RunGate:
     def require_open_run(self) -> None:
         """Refuse unless a new step may start."""
         self.tracker.require_current()
-        view = self.tracker.view
         if self.is_run_closed:
             raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")
+        if code := self._find_outage():
+            raise build_retryable_refusal(code)
+
+    def draw_outage_hint(self, code: RefusalCode) -> float | None:
+        """Return the hint in seconds for a refusal with `code`, or None if no such outage is in progress."""
+        if code is not self._update_outage():
+            return None
+        min_seconds = MIN_PAUSE_HINT_SECONDS if code is RefusalCode.RUN_PAUSED else MIN_BACKOFF_SECONDS
+        return draw_backoff_seconds(time.monotonic() - self._outage_start_time, min_seconds)
+
+    def _update_outage(self) -> RefusalCode | None:
+        code = self._find_outage()
+        if code is not self._outage_code:
+            self._outage_code = code
+            self._outage_start_time = time.monotonic()
+        return code
+
+    def _find_outage(self) -> RefusalCode | None:
+        if not self.tracker.is_current:
+            return RefusalCode.STORE_UNAVAILABLE
         if self._drain.is_draining:
-            raise build_retryable_refusal(RefusalCode.SHARD_DRAINING)
+            return RefusalCode.SHARD_DRAINING
+        view = self.tracker.view
         if view.run_state is RunState.PAUSED:
-            raise build_retryable_refusal(RefusalCode.RUN_PAUSED)
+            return RefusalCode.RUN_PAUSED
         if view.unclaimed_token_counts[Stream.SHARD] > self.compute_round_plan().max_unclaimed_token_count:
-            raise build_retryable_refusal(RefusalCode.AGGREGATION_BACKLOG)
+            return RefusalCode.AGGREGATION_BACKLOG
+        return None
 
     async def confirm_versions(self, request: JoinRequest | AdmitRequest) -> None:
         """Return once the shard's versions are at least the phone's. Halts the run if the store lacks one."""
@@ -87,5 +114,6 @@ class RunGate:
     async def monitor_store_contact(self) -> NoReturn:
         while True:
             await asyncio.sleep(CONTACT_CHECK_INTERVAL_SECONDS)
+            self._update_outage()
             while self._timeouts and not self.tracker.is_current:
                 self._timeouts.pop().reschedule(0.0)

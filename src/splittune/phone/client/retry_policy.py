@@ -5,6 +5,7 @@ import random
 
 from splittune.config.phone import PhoneSettings
 from splittune.errors import CertificateError, RefusalCode, RefusalError, ShardUnreachableError
+from splittune.protocol.refusals import REFUSAL_RULES, RefusalKind, draw_backoff_seconds, get_refusal_kind
 
 MAX_INVALID_ATTEMPTS = 4
 MAX_BACKOFF_SECONDS = 3.0
@@ -12,16 +13,6 @@ MAX_IGNORED_HINT_COUNT = 2
 """Refusals after which another shard is asked at once. More suggest that the store is down for all."""
 MAX_REFUSED_SECONDS = 600.0
 """Time without an acknowledgement after which a refusal ends the session, however short its hint."""
-FATAL_CODES = (RefusalCode.LEDGER_ROLLBACK, RefusalCode.TOO_LARGE)
-FATAL_JOIN_CODES = (*FATAL_CODES, RefusalCode.UNAUTHORIZED)
-"""Any other request is also unauthorized after a rotation of the signing key, which `join` repairs."""
-JOIN_CODES = (
-    RefusalCode.SHARD_DRAINING,
-    RefusalCode.STEP_CONFLICT,
-    RefusalCode.RUN_CLOSED,
-    RefusalCode.UNAUTHORIZED,
-)
-INVALID_ATTEMPT_CODES = (RefusalCode.MALFORMED, RefusalCode.AUDIT_FAILED, RefusalCode.REFERENCE_MISMATCH)
 
 
 def is_shard_failure(error: BaseException) -> bool:
@@ -31,13 +22,17 @@ def is_shard_failure(error: BaseException) -> bool:
 
 
 def is_fatal_for_join(error: BaseException) -> bool:
-    is_refused = isinstance(error, RefusalError) and error.code in FATAL_JOIN_CODES
-    return is_refused or isinstance(error, CertificateError)
+    """Any other request is also unauthorized after a rotation of the signing key, which `join` repairs."""
+    if isinstance(error, RefusalError):
+        return error.code is RefusalCode.UNAUTHORIZED or get_refusal_kind(error) is RefusalKind.FATAL
+    return isinstance(error, CertificateError)
 
 
 def requires_join(error: BaseException) -> bool:
     """Whether the phone must ask again for its shard, its saved steps or the run's state."""
-    return is_shard_failure(error) or (isinstance(error, RefusalError) and error.code in JOIN_CODES)
+    if isinstance(error, RefusalError):
+        return REFUSAL_RULES[error.code].requires_join
+    return is_shard_failure(error)
 
 
 class RetryPolicy:
@@ -66,13 +61,14 @@ class RetryPolicy:
             ) from error
         backoff_seconds = min(MAX_BACKOFF_SECONDS, 0.2 * 2.0 ** min(self._unreachable_count, 8))
         self._unreachable_count += 1
-        return self._random.random() * backoff_seconds
+        offline_seconds = now - self._offline_start_time
+        return max(self._random.random() * backoff_seconds, draw_backoff_seconds(offline_seconds, 0.0))
 
     def record_refusal(self, refusal: RefusalError, now: float) -> bool:
         """Return whether the session sleeps for the hint. Otherwise it ends, and its caller gets the hint."""
-        if refusal.code in FATAL_CODES:
+        if get_refusal_kind(refusal) is RefusalKind.FATAL:
             raise refusal
-        if refusal.code in (*INVALID_ATTEMPT_CODES, RefusalCode.STEP_CONFLICT):
+        if get_refusal_kind(refusal) is RefusalKind.INVALID:
             self.record_invalid_attempt(refusal)
         self._offline_start_time = math.inf
         self._first_refusal_time = min(self._first_refusal_time, now)

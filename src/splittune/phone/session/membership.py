@@ -8,7 +8,7 @@ import time
 from msgspec.structs import replace
 
 from splittune.errors import CertificateError, RefusalCode, RefusalError, ShardUnreachableError
-from splittune.phone.client.retry_policy import FATAL_JOIN_CODES, MAX_IGNORED_HINT_COUNT
+from splittune.phone.client.retry_policy import MAX_IGNORED_HINT_COUNT, is_fatal_for_join
 from splittune.phone.context import SessionContext
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
@@ -20,6 +20,7 @@ from splittune.protocol.messages import (
     SavedStep,
     UpdateReply,
 )
+from splittune.protocol.refusals import MIN_BACKOFF_SECONDS
 
 UNUSABLE_SECONDS = 5.0
 """Time for which the phone avoids a shard that failed a probe or has lost the store."""
@@ -92,7 +93,7 @@ class Membership:
         failures: list[ShardUnreachableError] = []
         for url in urls:
             if len(refusals) > MAX_IGNORED_HINT_COUNT:
-                await asyncio.sleep(refusals[-1].retry_after_seconds)
+                await asyncio.sleep(min(refusals[-1].retry_after_seconds, MIN_BACKOFF_SECONDS))
             # If several shards lost the store, it was down for all, which is no reason to change shards.
             cut_off_urls = _list_recent_urls(self._cut_off_times)
             unusable_urls = {*failed_urls, *(cut_off_urls if len(cut_off_urls) == 1 else ())} - {url}
@@ -110,7 +111,7 @@ class Membership:
                 failed_urls.append(url)
                 failures.append(error)
             except RefusalError as refusal:
-                if refusal.code in FATAL_JOIN_CODES:
+                if is_fatal_for_join(refusal):
                     raise
                 self._record_shard_failure(url, refusal)
                 refusals.append(refusal)

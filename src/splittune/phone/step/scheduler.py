@@ -21,7 +21,7 @@ from splittune.errors import (
     ShardUnreachableError,
 )
 from splittune.phone.client.byte_budget import HEAD_BYTES
-from splittune.phone.client.retry_policy import INVALID_ATTEMPT_CODES, is_shard_failure, requires_join
+from splittune.phone.client.retry_policy import is_shard_failure, requires_join
 from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import build_refusal_event
@@ -33,13 +33,8 @@ from splittune.phone.step.stop_timing import compute_grace_seconds
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.phone.step.window import PipelineLoad, StepWindow
 from splittune.protocol.messages import AdmitReply, StepReply, StepRequest
+from splittune.protocol.refusals import RefusalKind, get_refusal_kind
 
-QUEUE_CODES = (
-    RefusalCode.OVERLOADED,
-    RefusalCode.TOO_MANY_PHONES,
-    RefusalCode.KEYFRAME_BUDGET,
-    RefusalCode.AHEAD_OF_RUN,
-)
 RECOVERABLE_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError, FrameError, ReferenceMismatchError)
 
 
@@ -217,7 +212,7 @@ class StepScheduler:
         self._window.record_grants(grant_count, len(admission.offered_steps))
         if refusal is None:
             return
-        if refusal.code not in QUEUE_CODES:
+        if get_refusal_kind(refusal) is not RefusalKind.QUEUED:
             raise refusal
         retry_time = time.monotonic() + refusal.retry_after_seconds
         self._next_admission_time = max(self._next_admission_time, retry_time)
@@ -229,7 +224,7 @@ class StepScheduler:
         try:
             result = await run_attempt(self._context, attempt, send_request, record_receipt)
         except (RefusalError, FrameError, ReferenceMismatchError) as error:
-            if not isinstance(error, RefusalError) or error.code in INVALID_ATTEMPT_CODES:
+            if get_refusal_kind(error) in (None, RefusalKind.INVALID):
                 self._context.references.delete_references([attempt.step.batch_id])
             raise
         if result is not None:

@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.monitoring import create_counters
@@ -18,28 +19,11 @@ from splittune.protocol.messages import (
     UpdateReply,
     encode_message,
 )
+from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.shard.drain import DrainState
 from splittune.shard.refusals import build_refusal_message
+from splittune.shard.run_gate import RunGate
 
-STATUS_BY_CODE = {
-    RefusalCode.OVERLOADED: 429,
-    RefusalCode.TOO_MANY_PHONES: 429,
-    RefusalCode.KEYFRAME_BUDGET: 429,
-    RefusalCode.AHEAD_OF_RUN: 429,
-    RefusalCode.AGGREGATION_BACKLOG: 429,
-    RefusalCode.STORE_UNAVAILABLE: 503,
-    RefusalCode.RUN_PAUSED: 503,
-    RefusalCode.SHARD_DRAINING: 503,
-    RefusalCode.ATTEMPT_EXPIRED: 409,
-    RefusalCode.STEP_CONFLICT: 409,
-    RefusalCode.REFERENCE_MISMATCH: 409,
-    RefusalCode.AUDIT_FAILED: 409,
-    RefusalCode.LEDGER_ROLLBACK: 409,
-    RefusalCode.MALFORMED: 400,
-    RefusalCode.UNAUTHORIZED: 401,
-    RefusalCode.RUN_CLOSED: 410,
-    RefusalCode.TOO_LARGE: 413,
-}
 COUNTER_NAMES = (
     "uplink_body_bytes_total",
     "downlink_body_bytes_total",
@@ -51,7 +35,8 @@ Handler = Callable[[web.Request], Awaitable[Message]]
 
 
 class ResponseWriter:
-    def __init__(self, drain: DrainState) -> None:
+    def __init__(self, drain: DrainState, gate: RunGate) -> None:
+        self._gate = gate
         self._drain = drain
         self._counters = create_counters(COUNTER_NAMES)
 
@@ -63,6 +48,7 @@ class ResponseWriter:
             reply = await handler(request)
         except (RefusalError, FrameError) as error:
             reply = build_refusal_message(error)
+        reply = self._apply_outage_hint(reply)
         self._record_reply(reply)
         body = encode_message(reply)
         self._counters["uplink_body_bytes_total"] += request.content.total_bytes
@@ -74,7 +60,15 @@ class ResponseWriter:
             return web.Response(body=body)
         hint_seconds = math.ceil(reply.retry_after_milliseconds / 1000)
         headers = {"Retry-After": str(hint_seconds)} if hint_seconds else None
-        return web.Response(body=body, status=STATUS_BY_CODE[reply.code], headers=headers)
+        return web.Response(body=body, status=REFUSAL_RULES[reply.code].http_status, headers=headers)
+
+    def _apply_outage_hint(self, reply: Message) -> Message:
+        """Any component may refuse because of an outage, but only the gate knows the outage's duration."""
+        if isinstance(reply, UpdateReply) and reply.refusal is not None:
+            return replace(reply, refusal=self._apply_outage_hint(reply.refusal))
+        if isinstance(reply, Refusal) and (hint_seconds := self._gate.draw_outage_hint(reply.code)):
+            return replace(reply, retry_after_milliseconds=math.ceil(1000 * hint_seconds))
+        return reply
 
     def _record_reply(self, reply: Message | None) -> None:
         """Count the refusals in `reply`, and record when its hints end."""

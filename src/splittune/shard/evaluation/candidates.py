@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from dataclasses import dataclass, field
@@ -10,7 +11,8 @@ from typing import NoReturn
 from splittune.config.run import RunSettings
 from splittune.errors import RefusalError
 from splittune.evaluation.results import FederatedResults, read_federated_results
-from splittune.evaluation.schedule import MIN_DELAY_SECONDS, compute_due_token_count, compute_return_delay
+from splittune.evaluation.schedule import compute_due_token_count, compute_return_delay
+from splittune.protocol.refusals import draw_backoff_seconds
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
 from splittune.store.evaluations import Candidate
@@ -29,6 +31,8 @@ class CandidateTracker:
     results: FederatedResults = field(default_factory=FederatedResults)
     _first_request: tuple[float, int] | None = None
     """Its time, and the run's acknowledged tokens then."""
+    _close_time: float = math.inf
+    """The time of the first request after the run was closed."""
     _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def fetch_newest_candidate(self) -> Candidate:
@@ -53,11 +57,12 @@ class CandidateTracker:
         token_count = view.progress.acknowledged_token_count
         run_token_count = estimate_run_length(self.settings.training, view.progress)
         remaining_token_count = min(self._compute_due_token_count(newest), run_token_count) - token_count
-        delay_seconds = MIN_DELAY_SECONDS
-        if view.run_state not in (RunState.DRAINING, RunState.SEALED):
-            delay_seconds = compute_return_delay(
-                remaining_token_count, token_count - start_token_count, time.monotonic() - start_time
-            )
+        now = time.monotonic()
+        if view.run_state in (RunState.DRAINING, RunState.SEALED):
+            self._close_time = min(self._close_time, now)
+            return draw_backoff_seconds(now - self._close_time)
+        observed_token_count = token_count - start_token_count
+        delay_seconds = compute_return_delay(remaining_token_count, observed_token_count, now - start_time)
         return delay_seconds * random.uniform(1.0, 1.1)
 
     async def follow_reports(self) -> NoReturn:

@@ -1,0 +1,47 @@
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from splittune.config.training import TrainingSettings
+from splittune.errors import RefusalCode
+from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, REFUSAL_RULES, RefusalKind
+from splittune.shard.drain import DrainState
+from splittune.shard.run_gate import MIN_PAUSE_HINT_SECONDS, RunGate
+from splittune.store.records import RunState, Stream
+from splittune.training.progress import RunProgress
+
+OUTAGE_CODES = [code for code in RefusalCode if REFUSAL_RULES[code].kind is RefusalKind.OUTAGE]
+
+
+def set_outage(tracker, drain, code):
+    tracker.is_current = code is not RefusalCode.STORE_UNAVAILABLE
+    drain.is_draining = code is RefusalCode.SHARD_DRAINING
+    tracker.view = SimpleNamespace(
+        run_state=RunState.PAUSED if code is RefusalCode.RUN_PAUSED else RunState.OPEN,
+        unclaimed_token_counts={Stream.SHARD: 10**9 if code is RefusalCode.AGGREGATION_BACKLOG else 0},
+        progress=RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0),
+        shards=(),
+    )
+
+
+@pytest.mark.parametrize("code", OUTAGE_CODES)
+def test_phone_that_obeys_hints_retries_rarely_in_a_long_outage(monkeypatch, code):
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    tracker = SimpleNamespace(has_view=True)
+    drain = DrainState()
+    gate = RunGate(TrainingSettings(), tracker, drain, None)
+    set_outage(tracker, drain, code)
+    request_count = 0
+    while now < 3600:
+        hint_seconds = gate.draw_outage_hint(code)
+        assert hint_seconds <= min(max(now / 4, MIN_PAUSE_HINT_SECONDS), MAX_BACKOFF_SECONDS)
+        now += hint_seconds
+        request_count += 1
+    assert request_count < 70
+
+    set_outage(tracker, drain, None)
+    assert gate.draw_outage_hint(code) is None
+    set_outage(tracker, drain, code)
+    assert gate.draw_outage_hint(code) <= MIN_PAUSE_HINT_SECONDS
