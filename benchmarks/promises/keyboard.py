@@ -117,6 +117,8 @@ class Slot:
         generator = random.Random(f"{phone} session {session_index}")
         (kind,) = generator.choices(list(SESSION_KINDS), list(SESSION_KINDS.values()))
         kind = "whole" if session_index == MAX_SESSION_COUNT else kind
+        if kind == "withdraw" and not (directory / "snapshot.msgpack").exists():
+            kind = "one_epoch"
         messages, deleted_messages = self._list_messages(phone, session_index)
         max_bytes = generator.randrange(20_000, 400_000) if kind == "max_bytes" else None
         self._write_row(

@@ -188,7 +188,8 @@ def read_slot(path: Path, shard_names: dict[str, str]) -> tuple[list[Row], list[
     for exchange in exchanges.values():
         if enrolment := exchange["reply"].get("enrolment"):
             phone_ids[enrolment["token_digest"]] = enrolment["phone_id"]
-        exchange["phone_id"] = phone_ids.get((enrolment or exchange)["token_digest"])
+        phone_id = phone_ids.get((enrolment or exchange)["token_digest"])
+        exchange["phone_id"] = exchange["request"].get("phone_id", phone_id)
     return sessions, list(exchanges.values())
 
 

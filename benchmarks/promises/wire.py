@@ -16,6 +16,8 @@ import msgspec
 
 from benchmarks.promises.json_lines import Row
 
+WITHDRAWAL_REASON = 2
+
 Parse = Callable[[Any], Any]
 
 
@@ -43,6 +45,11 @@ def parse_frame(frame: bytes) -> Row:
 
 def digest_secret(secret: bytes) -> str:
     return hashlib.sha256(secret).hexdigest()[:12]
+
+
+def parse_withdrawal(values: list[bytes]) -> Row:
+    """Return the form of a `leave`, with the phone that the enrolment key identifies."""
+    return {"reason": WITHDRAWAL_REASON, "phone_id": hashlib.sha256(values[0]).hexdigest()[:32]}
 
 
 RECEIPT = define_message(step_index=int, attempt_id=bytes.hex)
@@ -89,6 +96,7 @@ PARSERS: dict[str, tuple[Parse, Parse]] = {
     "backward": (STEP_REQUEST, STEP_REPLY),
     "update": (lambda body: {"update": UPDATE(body)}, lambda body: {"update": UPDATE_REPLY(body)}),
     "leave": (define_message(reason=int, update=UPDATE), lambda body: {"update": UPDATE_REPLY(body)}),
+    "withdraw": (parse_withdrawal, lambda body: {"update": {}}),
     "evaluation": (define_message(), define_message()),
 }
 

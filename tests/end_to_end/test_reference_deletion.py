@@ -3,7 +3,7 @@
 import pytest
 
 from splittune.errors import RefusalCode
-from splittune.protocol.messages import LeaveReason
+from splittune.protocol.messages import LeaveReason, Message, WithdrawRequest
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.manual_phone import ManualPhone, assert_refused
 from tests.polling import wait_until
@@ -59,7 +59,10 @@ def test_only_the_former_shard_deletes_a_phone_that_has_moved(phone):
 
 
 def test_every_shard_deletes_and_refuses_a_phone_that_withdraws(phone, harness):
-    phone.leave(LeaveReason.WITHDRAWN)
+    credential = phone.token
+    phone.token = harness.run.bundle.enrolment_secret
+    phone.send_request("withdraw", WithdrawRequest(phone.enrolment_key), Message)
+    phone.token = credential
 
     wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))
     assert_refused(RefusalCode.UNAUTHORIZED, phone.admit)

@@ -1,12 +1,17 @@
 """Sessions between which a user adds and deletes messages."""
 
 import contextlib
+import copy
+import dataclasses
 import random
 from collections import Counter
 
+import msgspec
 import pytest
 
+from splittune import train_phone
 from splittune.errors import DataError
+from splittune.phone.data.batches import build_samples, group_samples
 from splittune.phone.history import CommitEvent, DatasetEvent, GrantEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepStage
@@ -118,3 +123,25 @@ def test_no_sample_is_saved_twice_in_an_epoch_through_crashes_and_deletions(phon
     assert {visit_counts[batch_id] for batch_id in event.batch_sizes} == {EPOCH_COUNT}
     assert len(phone.read_events(GrantEvent)) > len(saved_steps)
     assert_run_verifies(phone.harness)
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+@pytest.mark.parametrize(
+    "text", ["line one\r\nline two", "one\r\r\ntwo " * 50, " \t ", "soon" * 5001], ids=len
+)
+def test_message_of_format_1_matches_although_it_is_now_encoded_differently(
+    harness, tmp_path, text, is_packed
+):
+    runtime = copy.copy(harness.runtime)
+    samples = dataclasses.replace(runtime.settings.samples, pack=is_packed)
+    runtime.settings = dataclasses.replace(runtime.settings, samples=samples)
+    messages = [text, "see you soon"]
+    encodings = [runtime.tokenizer.encode(message, add_special_tokens=False).ids for message in messages]
+    max_token_count = None if is_packed else samples.max_sample_tokens
+    encoded = [[*token_ids, runtime.spec.eos_token_id][:max_token_count] for token_ids in encodings]
+    batches = group_samples(build_samples(encoded, runtime.spec, samples), samples)
+    snapshot = {"format_version": 1, "run_id": runtime.bundle.run_id, "secret": bytes(32), "batches": batches}
+    (tmp_path / "snapshot.msgpack").write_bytes(msgspec.msgpack.encode(snapshot))
+    results = [train_phone(runtime, texts, tmp_path, max_bytes=0) for texts in (None, messages, messages[1:])]
+    assert [result.deleted_message_count for result in results] == [0, 0, 1]
+    assert results[1].planned_step_count == results[0].planned_step_count

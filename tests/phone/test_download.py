@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
@@ -28,6 +29,8 @@ class FileHandler(http.server.BaseHTTPRequestHandler):
         server.header_names.update(self.headers.keys())
         content = (server.directory / self.path.rpartition("/")[2]).read_bytes()
         fault = server.faults.pop(0) if server.faults and len(content) > 100_000 else None
+        if self.path.startswith("/corrupt") and len(content) > 100_000:
+            fault = "corrupt"
         if isinstance(fault, int):
             self.send_response(fault)
             self.send_header("Location", f"/moved{self.path}")
@@ -138,7 +141,7 @@ def test_killed_download_resumes_and_leaves_no_extra_file(tmp_path, server, run)
                 download_phone_package(run.enrolment_path, directory)
         finally:
             process.kill()
-    stored_bytes = sum(map(len, read_tree(directory).values()))
+    stored_bytes = sum(len(data) for path, data in read_tree(directory).items() if path.suffix != ".json")
     result = download_phone_package(run.enrolment_path, directory)
     assert result.downloaded_bytes == count_package_bytes(run) - stored_bytes
     assert read_tree(directory) == read_tree(run.phone_path)
@@ -252,3 +255,33 @@ def test_unreachable_server_is_tried_once_for_all_files(tmp_path, server, run, m
     assert download_phone_package(run.enrolment_path, tmp_path / "phone").is_complete
     assert len(requested_urls) > 3
     assert requested_urls.count(server.shard_url) == 1
+
+
+def test_small_calls_fall_back_from_a_corrupt_copy(tmp_path, server, run):
+    fields = json.loads(run.enrolment_path.read_text())
+    fields["package_urls"].insert(0, f"http://127.0.0.1:{server.server_port}/corrupt")
+    run.enrolment_path.write_text(json.dumps(fields))
+    results = [
+        download_phone_package(run.enrolment_path, tmp_path / "phone", max_bytes=40_000) for _ in range(40)
+    ]
+    assert read_tree(tmp_path / "phone") == read_tree(run.phone_path)
+    assert sum(result.downloaded_bytes for result in results) < 2 * count_package_bytes(run)
+
+
+def test_only_copy_that_is_corrupt_is_fetched_twice_and_again_after_a_day(tmp_path, server, run, monkeypatch):
+    server.faults = ["corrupt"] * 1000
+    link = Link()
+    errors = []
+    for _ in range(40):
+        try:
+            download_phone_package(
+                run.enrolment_path, tmp_path / "phone", max_bytes=40_000, timeout_seconds=0, link=link
+            )
+        except DownloadError as error:
+            errors.append(str(error))
+    assert link.downlink_bytes < 2.1 * count_package_bytes(run)
+    assert "does not match its digest" in errors[-1]
+    server.faults = []
+    later_time = time.time() + 86_400
+    monkeypatch.setattr(time, "time", lambda: later_time)
+    assert download_phone_package(run.enrolment_path, tmp_path / "phone").is_complete

@@ -217,3 +217,21 @@ def test_session_leaves_no_thread_or_descriptor_and_runs_inside_an_event_loop(ph
     wait_until(
         lambda: set(threading.enumerate()) <= threads and psutil.Process().num_fds() <= descriptor_count
     )
+
+
+@pytest.mark.parametrize("codec_name", ["none", "svd"])
+def test_step_that_exceeds_max_bytes_is_not_uploaded_repeatedly(tmp_path, caplog, codec_name):
+    values = {"codec.name": codec_name, "samples.batch_token_count": 2048}
+    messages = create_messages(90)
+    with start_harness(tmp_path, values) as harness:
+        unlimited = HarnessPhone(harness).train(messages, max_epochs=1)
+        assert unlimited.acknowledged_step_count == 1
+        max_bytes = (unlimited.uplink_bytes + unlimited.downlink_bytes) * 3 // 4
+        phone = HarnessPhone(harness)
+        results = [phone.train(messages, max_bytes=max_bytes) for _ in range(6)]
+        assert not results[-1].acknowledged_step_count
+        assert len(phone.read_events(GrantEvent)) == (0 if codec_name == "none" else 2)
+        assert all(result.is_byte_limit_too_low for result in results)
+        assert caplog.text.count(f"max_bytes is {max_bytes}") == len(results)
+        result = phone.train(messages, max_bytes=2 * max_bytes)
+        assert result.acknowledged_step_count and not result.is_byte_limit_too_low

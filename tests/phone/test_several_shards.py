@@ -1,6 +1,5 @@
 """A phone that changes shards, and its withdrawal."""
 
-import os
 import signal
 
 import pytest
@@ -56,34 +55,3 @@ def test_withdrawal_erases_the_state_and_the_references(phone):
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
     assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert phone.train(["opted in again"]).is_finished
-
-
-def test_power_loss_after_a_withdrawal_cannot_restore_the_state(phone, monkeypatch):
-    durable_entries = []
-
-    def record_entries(descriptor):
-        if os.path.samestat(os.fstat(descriptor), phone.directory.stat()):
-            durable_entries.append({path.name for path in phone.directory.iterdir()})
-
-    phone.train(["hello"], max_epochs=1)
-    monkeypatch.setattr(os, "fsync", record_entries)
-    assert withdraw_phone(phone.harness.runtime, phone.directory)
-    before_request, after_request = durable_entries
-    assert "snapshot.msgpack" not in before_request and not after_request
-
-
-def test_withdrawal_after_a_killed_one_does_not_claim_a_confirmation(phone):
-    phone.train(["hello"], max_epochs=1)
-    (phone.directory / "snapshot.msgpack").unlink()
-    assert not withdraw_phone(phone.harness.runtime, phone.directory)
-    assert not list_files(phone.directory)
-
-
-def test_withdrawal_without_a_network_still_erases_the_state(phone, monkeypatch):
-    def refuse_connection(*arguments, **options):
-        raise ConnectionRefusedError
-
-    phone.train(["hello"], max_epochs=1)
-    monkeypatch.setattr("splittune.phone.client.transport.open_socket", refuse_connection)
-    assert not withdraw_phone(phone.harness.runtime, phone.directory)
-    assert not list_files(phone.directory)

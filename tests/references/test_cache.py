@@ -330,3 +330,12 @@ def test_one_long_absence_expires(clock):
         index.record_absence(1000)
         overdue_seconds.append(index.overdue_seconds)
     assert overdue_seconds == [20_000] * 20 + [2000] * 10
+
+
+@pytest.mark.parametrize("name", ["2024/draft.tmp", f"{'ab' * 16}/draft.tmp"])
+def test_directories_of_other_programs_are_not_indexed(tmp_path, name):
+    path = tmp_path / name
+    path.parent.mkdir()
+    path.write_bytes(bytes(100_000))
+    ReferenceCache(tmp_path, 50_000).close()
+    assert path.exists()

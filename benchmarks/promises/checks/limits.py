@@ -5,6 +5,7 @@ import itertools
 import math
 
 from benchmarks.promises.record import Attempt, Comparisons, Record
+from benchmarks.promises.wire import WITHDRAWAL_REASON
 
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
 HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
@@ -14,7 +15,6 @@ MAX_RESIDENT_BYTES = 2**31
 PROPAGATION_SECONDS = 5.0
 """The default `store.lease_seconds`: a shard that still grants steps has read the store within this time."""
 KEYFRAME_WINDOW_SECONDS = 10.0
-WITHDRAWAL_REASON = 2
 
 
 def list_acknowledged_attempts(record: Record) -> list[Attempt]:

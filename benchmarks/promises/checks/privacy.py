@@ -2,10 +2,11 @@
 
 import collections
 
-from benchmarks.promises.checks.limits import PROPAGATION_SECONDS, WITHDRAWAL_REASON
+from benchmarks.promises.checks.limits import PROPAGATION_SECONDS
 from benchmarks.promises.deployment import ROLES
 from benchmarks.promises.json_lines import Row
 from benchmarks.promises.record import Comparisons, Record
+from benchmarks.promises.wire import WITHDRAWAL_REASON
 
 SERVER_ROLES = ("store", "shard", "aggregator")
 REFERENCE_MAGIC_DIGITS = 8

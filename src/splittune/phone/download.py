@@ -1,22 +1,24 @@
 """Fetches or completes a phone package. Every file is checked against its digest, so no server is trusted."""
 
 import contextlib
-import fcntl
 import os
 import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import BinaryIO
 
 from splittune.codec.weights.package_files import FileEntry
-from splittune.errors import ConfigurationError, DownloadError
+from splittune.errors import DownloadError
 from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.transport import Link, create_client_context
+from splittune.phone.package_directory import PackageDirectory
+from splittune.phone.storage import lock_phone_directory, report_storage_errors
 from splittune.protocol.enrolment_file import EnrolmentFile, read_enrolment_file
-from splittune.protocol.manifest import FILES_DIRECTORY_NAME, write_phone_bundle
+from splittune.protocol.manifest import FILES_DIRECTORY_NAME
 from splittune.protocol.shard_url import parse_shard_url
 
 _RETRY_DELAY_RANGE_SECONDS = (0.2, 30.0)
@@ -55,21 +57,21 @@ def download_phone_package(
         if on_progress:
             on_progress(completed_bytes + file_bytes, total_bytes)
 
-    downloader = _FileDownloader(
-        sources=_create_sources(enrolment, link or Link()),
-        max_bytes=max_bytes,
-        stop_event=stop_event or threading.Event(),
-        timeout_seconds=timeout_seconds,
-        on_progress=report_progress,
-    )
-    with _open_exclusively(bundle.files.directory):
+    with lock_phone_directory(bundle.files.directory), report_storage_errors(bundle.directory):
+        downloader = _FileDownloader(
+            package=PackageDirectory(bundle),
+            sources=_create_sources(enrolment, link or Link()),
+            max_bytes=max_bytes,
+            stop_event=stop_event or threading.Event(),
+            timeout_seconds=timeout_seconds,
+            on_progress=report_progress,
+        )
         for entry in entries:
-            if not downloader.fetch_file(entry, bundle.files.directory / entry.digest):
+            if not downloader.fetch_file(entry):
                 return DownloadResult(is_complete=False, downloaded_bytes=downloader.downloaded_bytes)
             completed_bytes += entry.byte_count
             report_progress(0)
-        write_phone_bundle(bundle)
-        bundle.files.delete_unlisted_files()
+        downloader.package.finish_download()
     return DownloadResult(is_complete=True, downloaded_bytes=downloader.downloaded_bytes)
 
 
@@ -88,25 +90,9 @@ def _create_sources(enrolment: EnrolmentFile, link: Link) -> list[FileSource]:
     return [*(FileSource(url.rstrip("/"), public_context, link) for url in enrolment.package_urls), *shards]
 
 
-@contextlib.contextmanager
-def _open_exclusively(directory: Path) -> Iterator[None]:
-    """Lock the directory itself, since a lock file would remain in it."""
-    try:
-        directory.mkdir(parents=True, exist_ok=True)
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            yield
-        finally:
-            os.close(descriptor)
-    except BlockingIOError:
-        raise ConfigurationError(f"another download writes to {directory}; stop it first") from None
-    except OSError as error:
-        raise ConfigurationError(f"cannot write to {directory}: {error.strerror}") from error
-
-
 @dataclass(kw_only=True)
 class _FileDownloader:
+    package: PackageDirectory
     sources: list[FileSource]
     max_bytes: int | None
     stop_event: threading.Event
@@ -121,18 +107,20 @@ class _FileDownloader:
             self.max_bytes is not None and self.downloaded_bytes >= self.max_bytes
         )
 
-    def fetch_file(self, entry: FileEntry, path: Path) -> bool:
-        """Try each source in turn until `path` is complete. Return False if the download was stopped."""
-        if entry.matches_file(path):
+    def fetch_file(self, entry: FileEntry) -> bool:
+        """Try each source in turn until the file is complete. Return False if the download was stopped."""
+        if entry.matches_file(self.package.get_path(entry)):
             return True
         errors: dict[FileSource, DownloadError] = {}
         contact_time = time.monotonic()
         while not self._must_stop:
             previous_bytes = self._written_bytes
-            for source in list(self.sources):
+            for source in sorted(
+                self.sources, key=lambda item: self.package.count_wasted_transfers(item.url)
+            ):
                 if source not in errors or errors[source].is_retryable:
                     try:
-                        return self._fetch_from_source(source, entry, path)
+                        return self._fetch_from_source(source, entry)
                     except DownloadError as error:
                         errors[source] = error
                         if error.is_retryable and not error.retry_after_seconds:
@@ -155,27 +143,39 @@ class _FileDownloader:
             self.stop_event.wait(max(hint_seconds, backoff_seconds) * random.uniform(1, 1.5))
         return False
 
-    def _fetch_from_source(self, source: FileSource, entry: FileEntry, path: Path) -> bool:
-        partial_path = path.with_suffix(".partial")
+    def _fetch_from_source(self, source: FileSource, entry: FileEntry) -> bool:
+        if cause := self.package.find_exclusion_cause(entry, source.url):
+            raise DownloadError(cause, is_retryable=False)
+        partial_path = self.package.get_partial_path(entry)
         with partial_path.open("ab") as file:
             resumed_bytes = file.tell()
-            max_bytes = entry.byte_count if self.max_bytes is None else self.max_bytes - self.downloaded_bytes
-            with contextlib.closing(source.read_range(entry, resumed_bytes, max_bytes)) as chunks:
-                for offset, chunk in chunks:
-                    # A server that ignores `Range` repeats the bytes that are already stored.
-                    self._written_bytes += file.write(chunk[file.tell() - offset :])
-                    self.downloaded_bytes += len(chunk)
-                    self.on_progress(file.tell())
-                    if self.stop_event.is_set():
-                        break
+            initial_downloaded_bytes = self.downloaded_bytes
+            try:
+                self._append_range(source, entry, file)
+            except DownloadError as error:
+                if self.downloaded_bytes > initial_downloaded_bytes and file.tell() == resumed_bytes:
+                    self.package.record_wasted_transfer(entry, source.url, str(error))
+                raise
             if file.tell() < entry.byte_count:
                 return False
             file.flush()
             os.fsync(file.fileno())
         if entry.matches_file(partial_path):
-            partial_path.replace(path)
+            partial_path.replace(self.package.get_path(entry))
             return True
-        partial_path.unlink()
-        if resumed_bytes:
-            return self._fetch_from_source(source, entry, path)
-        raise DownloadError("the content does not match its digest", is_retryable=False)
+        cause = "the content does not match its digest"
+        self.package.discard_partial_file(entry, cause)
+        raise DownloadError(cause, is_retryable=resumed_bytes > 0)
+
+    def _append_range(self, source: FileSource, entry: FileEntry, file: BinaryIO) -> None:
+        max_bytes = entry.byte_count if self.max_bytes is None else self.max_bytes - self.downloaded_bytes
+        with contextlib.closing(source.read_range(entry, file.tell(), max_bytes)) as chunks:
+            for offset, chunk in chunks:
+                self.downloaded_bytes += len(chunk)
+                # A server that ignores `Range` repeats the bytes that are already stored.
+                if new_part := chunk[file.tell() - offset :]:
+                    self.package.record_source(entry, source.url)
+                    self._written_bytes += file.write(new_part)
+                self.on_progress(file.tell())
+                if self.stop_event.is_set():
+                    break

@@ -261,8 +261,6 @@ class LeaveReason(enum.IntEnum):
     SESSION_ENDED = 0
     FINISHED = 1
     """The shard deletes the phone's references."""
-    WITHDRAWN = 2
-    """Every shard deletes the phone's references, and its credential is revoked."""
 
 
 class LeaveRequest(Message, frozen=True):
@@ -271,6 +269,12 @@ class LeaveRequest(Message, frozen=True):
     dropped_batch_ids: BatchIds = ()
     former_shard_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_LIST_LENGTH)] = ()
     """Other shards that admitted a step since the last acknowledged `leave`. They delete its references."""
+
+
+class WithdrawRequest(Message, frozen=True):
+    """Revokes the phone and has every shard delete its references. Its token is an enrolment secret."""
+
+    enrolment_key: Bytes32
 
 
 AdminAction = Literal[

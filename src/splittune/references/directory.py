@@ -16,7 +16,8 @@ MIN_BLOCK_BYTES = 4096
 ENTRY_BYTES = 256
 """Charged for each name, to cover the growth of its parent directory."""
 
-_PHONE_NAME = re.compile(r"(?:[0-9a-f]{2})+")
+_PHONE_NAME = re.compile(r"00|[0-9a-f]{32}")
+_FILE_NAME = re.compile(r"[0-9a-f]+\.(ref|tmp)")
 _TRASH_NAME = re.compile(r"deleted-[0-9a-f]{16}")
 
 
@@ -97,10 +98,11 @@ class CacheDirectory:
         return byte_count
 
     def list_phones(self) -> Iterator[tuple[bytes, float]]:
-        """Yield each phone's ID and the time of its last write."""
+        """Yield each phone's ID and the time of its last write. Directories of other programs are skipped."""
         for entry in self._list_directories(_PHONE_NAME):
-            with contextlib.suppress(OSError):
-                yield bytes.fromhex(entry.name), entry.stat().st_mtime
+            with contextlib.suppress(OSError), os.scandir(entry) as files:
+                if all(_FILE_NAME.fullmatch(file.name) for file in files):
+                    yield bytes.fromhex(entry.name), entry.stat().st_mtime
 
     def list_trash(self) -> list[Path]:
         return [Path(entry.path) for entry in self._list_directories(_TRASH_NAME)]

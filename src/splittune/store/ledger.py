@@ -246,6 +246,15 @@ class Ledger(EvaluationLedger):
             write_plan(transaction, phone_id, 0)
             self._append_revocation(transaction, phone_id, None)
 
+    def withdraw_phone(self, phone_id: bytes) -> None:
+        """Revoke the phone at its own request, unless it is unknown or already revoked."""
+        with self._open_transaction(Access.WRITE) as transaction:
+            record = write_plan(transaction, phone_id, 0)
+            if record is not None and not record.is_revoked:
+                is_phone = phones.c.phone_id == phone_id
+                transaction.update_rows(phones, is_phone, is_revoked=True, is_withdrawn=True)
+                self._append_revocation(transaction, phone_id, None)
+
     def delete_phone_references(self, phone_id: bytes, shard_id: str | None = None) -> None:
         """Order one shard, or by default all, to delete the phone's references."""
         with self._open_transaction(Access.WRITE) as transaction:

@@ -67,9 +67,11 @@ runs = _define_table(
 phones = _define_table(
     "phones",
     {"phone_id": sa.LargeBinary},
-    nullable=["token_id"],
+    nullable=["token_id", "is_withdrawn"],
     token_id=sa.LargeBinary,
     is_revoked=sa.Boolean,
+    # True if the phone revoked itself, which does not exclude its user from later runs.
+    is_withdrawn=sa.Boolean,
     is_evaluating=sa.Boolean,
     planned_token_count=sa.BigInteger,
     acknowledged_token_count=sa.BigInteger,

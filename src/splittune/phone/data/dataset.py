@@ -91,6 +91,15 @@ def mark_repetitions(
     ]
 
 
+def list_stored_messages(
+    batches: Sequence[StoredBatch], spec: SequenceSpec, settings: SampleSettings
+) -> list[tuple[int, ...]]:
+    return [
+        tuple(token_id for _, segment in parts for token_id in segment)
+        for parts in _iterate_messages(batches, spec, settings)
+    ]
+
+
 def split_segments(
     samples: Iterable[Sample], spec: SequenceSpec, settings: SampleSettings
 ) -> list[list[int]]:

@@ -2,7 +2,7 @@
 
 import functools
 import hmac
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -13,6 +13,7 @@ from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import Sample
 from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.session.byte_limit import require_step_budget
 from splittune.protocol.evaluation import (
     EvaluationFrame,
     EvaluationGrant,
@@ -37,7 +38,9 @@ def select_evaluated_samples(samples: Iterable[Sample], max_token_count: int) ->
     return selected
 
 
-async def evaluate_candidates(context: SessionContext, all_samples: Iterable[Sample]) -> float | None:
+async def evaluate_candidates(
+    context: SessionContext, all_samples: Iterable[Sample], on_report: Callable[[], None]
+) -> float | None:
     """Return the seconds until the next candidate is expected, or None if nothing is left to evaluate."""
     runtime = context.runtime
     samples = select_evaluated_samples(all_samples, runtime.settings.evaluation_token_count)
@@ -49,17 +52,21 @@ async def evaluate_candidates(context: SessionContext, all_samples: Iterable[Sam
     request = EvaluationRequest(batch_id, batch.layout.sample_row_counts)
     compute = context.workers.run_computation
     while True:
-        grant = await context.call_shard("evaluation/admit", request, EvaluationGrant, step_count=1)
-        if grant.adapter_frame is None:
-            delay_milliseconds = grant.return_delay_milliseconds
-            return None if delay_milliseconds is None else delay_milliseconds / 1000
-        context.hooks.observe_samples(samples)
-        activation = await compute(
-            functools.partial(_compute_activation, runtime, batch, grant.adapter_frame)
-        )
-        output = await context.call_shard("evaluation/forward", activation, EvaluationOutput, step_count=1)
-        result = await compute(functools.partial(_compute_result, runtime, batch, output))
-        await context.call_shard("evaluation/report", result, Message)
+        with require_step_budget(context, samples):
+            grant = await context.call_shard("evaluation/admit", request, EvaluationGrant, step_count=1)
+            if grant.adapter_frame is None:
+                delay_milliseconds = grant.return_delay_milliseconds
+                return None if delay_milliseconds is None else delay_milliseconds / 1000
+            context.hooks.observe_samples(samples)
+            activation = await compute(
+                functools.partial(_compute_activation, runtime, batch, grant.adapter_frame)
+            )
+            output = await context.call_shard(
+                "evaluation/forward", activation, EvaluationOutput, step_count=1
+            )
+            result = await compute(functools.partial(_compute_result, runtime, batch, output))
+            await context.call_shard("evaluation/report", result, Message)
+        on_report()
 
 
 def _compute_activation(runtime: PhoneRuntime, batch: TokenBatch, adapter_frame: bytes) -> EvaluationFrame:

@@ -10,7 +10,6 @@ from typing import Protocol, TypeVar
 import torch
 
 from splittune.config.phone import PhoneSettings
-from splittune.errors import PhoneStorageError
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.shard_client import ShardClient
 from splittune.phone.client.transport import Link
@@ -21,6 +20,7 @@ from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.directory import PhoneState
 from splittune.phone.state.references import BatchReferences
 from splittune.phone.step.stop_timing import STOP_POLL_SECONDS
+from splittune.phone.storage import report_storage_errors
 from splittune.phone.workers import Workers
 
 Result = TypeVar("Result")
@@ -30,14 +30,6 @@ class StopEvent(Protocol):
     """A `threading.Event` or a `multiprocessing.Event`."""
 
     def is_set(self) -> bool: ...
-
-
-@contextlib.contextmanager
-def report_storage_errors(directory: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise PhoneStorageError(f"cannot use the state directory {directory}: {error}") from error
 
 
 @contextlib.contextmanager

@@ -144,7 +144,7 @@ class Membership:
                     raise
         request = replace(
             request,
-            enrolment_key=context.state.snapshot.derive_key(b"enrolment"),
+            enrolment_key=context.state.snapshot.enrolment_key,
             role=context.settings.role,
             enrolment_token=context.enrolment_token,
         )

@@ -8,21 +8,21 @@ from pathlib import Path
 
 from splittune.config.phone import PhoneSettings
 from splittune.errors import ConfigurationError, DataError
-from splittune.files import lock_directory
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
-from splittune.phone.data.batches import build_samples, encode_messages
+from splittune.phone.data.batches import build_samples
 from splittune.phone.data.dataset import DatasetChange, apply_messages, mark_repetitions
-from splittune.phone.data.reader import clean_message
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.session.lifecycle import StopEvent, open_session, report_storage_errors, run_event_loop
+from splittune.phone.session.lifecycle import StopEvent, open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
 from splittune.phone.state.directory import has_unmigrated_text
+from splittune.phone.state.migration import encode_as_stored
 from splittune.phone.step.plan import PlannedBatch, StepPlan
+from splittune.phone.storage import lock_phone_directory, report_storage_errors
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +45,8 @@ class PhoneResult:
     """Location of the next run's enrolment file, if the operator has announced one."""
     deleted_message_count: int = 0
     """Messages that this session erased because `messages` no longer listed them."""
+    is_byte_limit_too_low: bool = False
+    """True if `max_bytes` ended the session before its first step or evaluation was saved."""
 
 
 def train_phone(
@@ -91,7 +93,7 @@ def train_phone(
             observer.report_task("training", fraction)
 
     with (
-        lock_directory(directory),
+        lock_phone_directory(directory),
         open_session(
             runtime,
             directory,
@@ -112,6 +114,10 @@ def train_phone(
         # A phone enrols with its first message.
         if (plan.batches or progress.enrolment) and not is_stopped:
             run_event_loop(session.run_until_stopped, stop_event)
+        if max_bytes and session.byte_limit_error:
+            logger.warning(
+                "max_bytes is %d, which allows no progress: %s", max_bytes, session.byte_limit_error
+            )
         if session.is_finished:
             context.references.delete_all_references()
         context.workers.close()
@@ -127,6 +133,7 @@ def train_phone(
             is_run_closed=progress.is_run_closed and session.is_finished,
             next_run_url=progress.next_run_url,
             deleted_message_count=change.deleted_message_count,
+            is_byte_limit_too_low=session.byte_limit_error is not None,
         )
 
 
@@ -138,8 +145,7 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
     change = DatasetChange(batches=snapshot.batches, excluded_message_count=snapshot.excluded_sample_count)
     with context.hooks.enter_compute():
         if messages is not None:
-            texts = filter(None, map(clean_message, messages))
-            encoded_messages = encode_messages(texts, runtime.tokenizer, runtime.spec, settings)
+            encoded_messages = encode_as_stored(messages, snapshot.batches, runtime)
             change = apply_messages(snapshot.batches, encoded_messages, runtime.spec, settings)
         snapshot.has_deleted_messages |= change.deleted_message_count > 0
         counter = RepetitionCounter(

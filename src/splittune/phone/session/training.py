@@ -19,6 +19,7 @@ from splittune.phone.client.byte_budget import MIN_REPLY_BYTES, count_wire_bytes
 from splittune.phone.client.retry_policy import RetryPolicy, is_fatal_for_join, requires_join
 from splittune.phone.context import SessionContext
 from splittune.phone.history import JoinEvent
+from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
 from splittune.phone.session.membership import Membership
 from splittune.phone.step.plan import StepPlan
@@ -45,6 +46,9 @@ class TrainingSession:
     ) -> None:
         self.retry_after_seconds: float | None = None
         """The hint that ended the session."""
+        self.byte_limit_error: ByteLimitError | None = None
+        """Set if `max_bytes` ended the session before it made progress."""
+        self._has_made_progress = False
         self._context = context
         self._progress = context.state.progress
         self._plan = plan
@@ -61,13 +65,9 @@ class TrainingSession:
 
     @property
     def is_finished(self) -> bool:
-        if self._is_evaluating:
+        if self._progress.is_evaluating:
             return self._has_evaluated_all
         return self._progress.is_run_closed or not self._plan.remaining_token_count
-
-    @property
-    def _is_evaluating(self) -> bool:
-        return self._progress.enrolment is not None and self._progress.enrolment.is_evaluating
 
     async def run_until_stopped(self, stop_request: asyncio.Future[None]) -> None:
         training = asyncio.create_task(self._train_with_retries())
@@ -92,7 +92,7 @@ class TrainingSession:
             try:
                 if not self._membership.is_joined:
                     await self._join_run()
-                if self._is_evaluating:
+                if self._progress.is_evaluating:
                     await self._run_evaluations()
                     return
                 await self._run_steps()
@@ -101,7 +101,9 @@ class TrainingSession:
                     await self._leave_run()
                     return
                 break
-            except ByteLimitError:
+            except ByteLimitError as error:
+                if not (self._has_made_progress or self.is_finished):
+                    self.byte_limit_error = error
                 break
             except (RefusalError, ShardUnreachableError, FrameError, ReferenceMismatchError) as error:
                 if self.is_finished and (self._progress.is_run_closed or self._outbox.is_empty):
@@ -113,15 +115,24 @@ class TrainingSession:
             await self._leave_run()
 
     async def _run_steps(self) -> None:
-        while not self._progress.is_run_closed and (delay_seconds := await self._scheduler.run_steps()):
+        while not self._progress.is_run_closed and (delay_seconds := await self._run_scheduler()):
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds
                 return
             await self._sleep(delay_seconds)
 
+    async def _run_scheduler(self) -> float | None:
+        self._plan.rebuild_queue()
+        samples = [sample for step in self._plan.take_steps(1) for sample in step.batch.samples]
+        with require_step_budget(self._context, samples):
+            # It rebuilds the queue, which returns the step that was taken above.
+            return await self._scheduler.run_steps()
+
     async def _run_evaluations(self) -> None:
         samples = [sample for batch in self._plan.batches.values() for sample in batch.samples]
-        while (delay_seconds := await evaluate_candidates(self._context, samples)) is not None:
+        while (
+            delay_seconds := await evaluate_candidates(self._context, samples, self._record_progress)
+        ) is not None:
             self._retries.reset_failures()
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds
@@ -173,7 +184,7 @@ class TrainingSession:
         context.history.record_event(
             JoinEvent(
                 phone_id=self._progress.enrolment.phone_id.hex(),
-                is_evaluating=self._is_evaluating,
+                is_evaluating=self._progress.is_evaluating,
                 batch_count=len(plan.batches),
                 sample_count=sum(len(batch.samples) for batch in plan.batches.values()),
                 saved_step_count=self._progress.saved_step_count,
@@ -212,8 +223,12 @@ class TrainingSession:
 
     def _handle_receipt(self) -> None:
         self._last_receipt_time = time.monotonic()
-        self._retries.reset_failures()
+        self._record_progress()
         self._report_progress(self._plan.fraction_done)
+
+    def _record_progress(self) -> None:
+        self._has_made_progress = True
+        self._retries.reset_failures()
 
     def _compute_max_depth(self) -> int:
         settings = self._context.settings

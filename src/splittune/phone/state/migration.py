@@ -1,16 +1,22 @@
 """Conversion of a phone's state from format 1, which splittune 0.1.0 wrote."""
 
 import hmac
+import re
 import secrets
 import struct
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from splittune.config.data import SampleSettings
-from splittune.phone.data.batches import Sample, SequenceSpec
-from splittune.phone.data.dataset import StoredBatch, split_segments
+from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, Sample, SequenceSpec, encode_messages
+from splittune.phone.data.dataset import StoredBatch, list_stored_messages, split_segments
+from splittune.phone.data.reader import clean_message
+from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.records import DECODE_ERRORS, Progress, Snapshot
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
+
+_PREFIX_TOKEN_COUNT = 64
 
 
 class _Format1Snapshot(msgspec.Struct):
@@ -59,6 +65,35 @@ def convert_progress(data: bytes) -> Progress | None:
         highest_phone_version=old.highest_version,
         used_shard_ids={shard.shard_id for shard in old.shards[:1]},
     )
+
+
+def encode_as_stored(
+    messages: Iterable[str], batches: Sequence[StoredBatch], runtime: PhoneRuntime
+) -> list[list[int]]:
+    """Return the token IDs of the cleaned messages, or of format 1 for those that `batches` has in that form.
+
+    Format 1 has the tokens of the text as it was passed: with CRLF, also if blank, and not split into chunks.
+    """
+    spec = runtime.spec
+    settings = runtime.settings.samples
+    stored = set(list_stored_messages(batches, spec, settings))
+    prefixes = {tokens[:_PREFIX_TOKEN_COUNT] for tokens in stored if len(tokens) > settings.max_sample_tokens}
+    encoded_messages = []
+    for message in messages:
+        text = clean_message(message)
+        current = encode_messages([text], runtime.tokenizer, spec, settings)
+        former = []
+        if (text != message or len(text) > MAX_CHUNK_CHARACTERS) and not re.search(
+            r"[\ud800-\udfff]", message
+        ):
+            for tokens in map(tuple, encode_messages([message], runtime.tokenizer, spec, settings)):
+                if tokens not in stored and tokens[:_PREFIX_TOKEN_COUNT] in prefixes:
+                    token_ids = runtime.tokenizer.encode(message, add_special_tokens=False).ids
+                    tokens = (*token_ids, spec.eos_token_id)
+                if tokens in stored:
+                    former = [list(tokens)]
+        encoded_messages += former or current
+    return encoded_messages
 
 
 def _compute_batch_id(key: bytes, samples: list[Sample]) -> bytes:

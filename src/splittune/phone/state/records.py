@@ -22,6 +22,10 @@ class Snapshot(msgspec.Struct, kw_only=True):
     excluded_sample_count: int = 0
     has_deleted_messages: bool = False
 
+    @property
+    def enrolment_key(self) -> bytes:
+        return self.derive_key(b"enrolment")
+
     def derive_key(self, purpose: bytes) -> bytes:
         return hmac.digest(self.secret, purpose, "sha256")
 
@@ -49,6 +53,12 @@ class Progress(msgspec.Struct, kw_only=True):
     """Batches whose references the phone's shard has yet to delete."""
     is_run_closed: bool = False
     next_run_url: str | None = None
+    exceeded_budget: tuple[int, int] | None = None
+    """The bytes that did not suffice for the next step, and that step's row count."""
+
+    @property
+    def is_evaluating(self) -> bool:
+        return self.enrolment is not None and self.enrolment.is_evaluating
 
     @property
     def saved_step_count(self) -> int:
@@ -60,7 +70,15 @@ class HeldAdapters(msgspec.Struct, frozen=True, kw_only=True):
     canonical: bytes
 
 
-Record = TypeVar("Record", Snapshot, Progress, HeldAdapters)
+class PendingWithdrawal(msgspec.Struct, frozen=True, kw_only=True):
+    """It holds neither text nor a key to a reference. The fields are empty if the snapshot was lost."""
+
+    run_id: bytes = b""
+    enrolment_key: bytes = b""
+    shard_urls: tuple[str, ...] = ()
+
+
+Record = TypeVar("Record", Snapshot, Progress, HeldAdapters, PendingWithdrawal)
 
 
 class _Envelope(msgspec.Struct, kw_only=True):

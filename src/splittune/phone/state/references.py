@@ -5,7 +5,8 @@ from collections.abc import Iterable
 
 from splittune.codec.interface import Reference
 from splittune.phone.data.dataset import StoredBatch
-from splittune.phone.state.directory import REFERENCES_DIRECTORY_NAME, PhoneState
+from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.ownership import REFERENCES_DIRECTORY_NAME
 from splittune.protocol.manifest import PhoneBundle
 from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest

@@ -82,13 +82,17 @@ class MembershipService:
         reply = UpdateReply()
         if request.update is not None:
             reply = await self.updates.save_phone_update(phone_id, request.update)
-        if request.reason is LeaveReason.WITHDRAWN:
-            await self.store.call_ledger(ledger.revoke_phone, phone_id)
-            await self.gate.tracker.refresh_view()
-        elif request.former_shard_ids:
+        if request.former_shard_ids:
             for shard_id in await self.store.call_ledger(ledger.find_known_shards, request.former_shard_ids):
                 await self.store.call_ledger(ledger.delete_phone_references, phone_id, shard_id)
         return reply
+
+    async def withdraw_phone(self, phone_id: bytes) -> None:
+        """Also succeeds for a phone that is already revoked, or whose enrolment never arrived."""
+        await self.store.call_ledger(self.store.ledger.withdraw_phone, phone_id)
+        self.admission.remove_phone(phone_id)
+        await self.references.delete_phone(phone_id)
+        await self.gate.tracker.refresh_view()
 
     def _requires_fresh_view(self, request: JoinRequest) -> bool:
         """Whether a shard that has just started could be the phone's own, or fill its list of fallbacks."""

@@ -23,6 +23,7 @@ from splittune.protocol.messages import (
     Message,
     PhoneUpdate,
     StepRequest,
+    WithdrawRequest,
     decode_message,
 )
 from splittune.run.credentials import derive_phone_id
@@ -72,6 +73,7 @@ class HttpApi:
         handlers: dict[str, Handler] = {
             "ping": self._handle_ping,
             "join": self._handle_join,
+            "withdraw": self._handle_withdraw,
             "admit": self._handle_admit,
             f"forward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "forward"),
             f"backward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "backward"),
@@ -123,6 +125,13 @@ class HttpApi:
             phone_id = derive_phone_id(message.enrolment_key)
             self.authenticator.require_not_revoked(phone_id)
             return await self.membership.join_run(phone_id, message, get_token(request))
+
+    async def _handle_withdraw(self, request: web.Request) -> Message:
+        if await self.authenticator.authenticate_join(request) is not None:
+            raise RefusalError(RefusalCode.UNAUTHORIZED, "the token of `withdraw` is the enrolment secret")
+        async with self.reader.receive_message(request, WithdrawRequest) as message:
+            await self.membership.withdraw_phone(derive_phone_id(message.enrolment_key))
+        return Message()
 
     async def _handle_admit(self, request: web.Request) -> Message:
         phone_id = self.authenticator.authenticate_phone(request)

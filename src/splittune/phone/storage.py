@@ -1,0 +1,43 @@
+"""Exclusive access to a directory that a phone shares with its app."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from splittune.errors import ConfigurationError, PhoneStorageError
+
+
+@contextlib.contextmanager
+def report_storage_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except (FileExistsError, NotADirectoryError, IsADirectoryError) as error:
+        raise ConfigurationError(f"cannot use the directory {directory}: {error}") from error
+    except OSError as error:
+        raise PhoneStorageError(f"cannot use the directory {directory}: {error}") from error
+
+
+@contextlib.contextmanager
+def lock_phone_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and lock its own descriptor, since the name of a lock file could be the app's."""
+    with contextlib.ExitStack() as stack:
+        with report_storage_errors(directory):
+            directory.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(directory, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                busy_error = ConfigurationError(f"another download or session uses {directory}")
+                busy_error.is_retryable = True
+                raise busy_error from None
+        yield
+
+
+def build_foreign_path_error(path: Path) -> ConfigurationError:
+    return ConfigurationError(
+        f"{path} was not written by splittune, which needs that name; pass a new directory, such as "
+        f"{path.parent / 'splittune'}"
+    )
