@@ -1,4 +1,4 @@
-"""Write the fixture of the upgrade tests. Run it with release 0.1.0, from the root of that release's source:
+"""Write a fixture of the upgrade tests. Run it with an earlier release, from the root of its source:
 
     PYTHONPATH=$PWD python PATH/TO/create_fixture.py OUTPUT.tar.xz
 

@@ -1,0 +1,50 @@
+"""A run that release 0.2.0 began, and that was killed while it trained, opens whole and resumes."""
+
+import threading
+from pathlib import Path
+
+from splittune.aggregator.process import create_aggregator
+from splittune.audit.findings import Check
+from splittune.store.records import RunState, Stream
+from tests.upgrade.old_run import assert_simulation_resumes, verify_directory
+
+FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_2_0.tar.xz")
+
+
+def test_every_receipt_version_and_weight_survives_the_migration(run, old_tables):
+    with run.open_ledger() as ledger:
+        for row in old_tables["shard_updates"]:
+            assert ledger.find_saved_step(row["phone_id"], row["step_index"]).attempt_id == row["attempt_id"]
+        for row in old_tables["phone_updates"]:
+            assert (
+                row["step_index"] in ledger.find_phone_update(row["phone_id"], row["step_index"]).step_indices
+            )
+        for row in old_tables["rounds"]:
+            assert ledger.read_version_digest(Stream(row["stream"]), row["number"]) == row["digest"]
+        for row in old_tables["versions"]:
+            version = ledger.read_version(Stream(row["stream"]), row["number"])
+            assert (version.weights.tobytes(), version.canonical) == (row["weights"], row["canonical"])
+        for row in old_tables["optimizer_states"]:
+            optimizer = ledger.peek_head(Stream(row["stream"])).optimizer
+            assert optimizer.momentum.tobytes() == row["momentum"]
+            assert optimizer.covariances.tobytes() == row["covariances"]
+        status = ledger.read_status()
+    assert max(row["number"] for row in old_tables["versions"]) > 0
+    assert status.token_count == sum(row["token_count"] for row in old_tables["shard_updates"])
+
+
+def test_unclaimed_updates_enter_a_round_and_the_run_verifies(run, old_tables):
+    assert old_tables["unclaimed_groups"]
+    with run.open_ledger() as ledger:
+        ledger.set_run_state(RunState.DRAINING)
+        create_aggregator(run, ledger).run(threading.Event())
+        assert ledger.read_status().state is RunState.SEALED
+
+    findings = verify_directory(run)
+    assert not findings.violation_counts, findings.format_report()
+    update_count = len(old_tables["shard_updates"]) + len(old_tables["phone_updates"])
+    assert findings.item_counts[Check.SKETCHES_MATCH] == update_count
+
+
+def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(run, old_tables):
+    assert_simulation_resumes(run, old_tables["phones"], old_tables["shard_updates"])
