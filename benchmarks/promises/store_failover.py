@@ -6,31 +6,48 @@ The fault `freeze` mounts a loop device for each member, and needs root.
 
 import argparse
 import contextlib
+import functools
 import random
+import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
+from splittune.replication.processes import find_member_processes, signal_processes
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.replicated_store_fixture import find_roles, run_query
-from tests.replication.member_faults import freeze_file_system, mount_loop_device
+from tests.replication.member_faults import freeze_file_system, mount_loop_device, pause_postmaster
 
 DEFAULT_FAULTS = ("kill", "pause", "wipe", "kill-standby", "pause-standby", "kill-all")
-FAULTS = (*DEFAULT_FAULTS, "freeze", "kill-after-recycling", "random")
+FAULTS = (*DEFAULT_FAULTS, "freeze", "pause-postmaster", "kill-after-recycling", "random")
 RECYCLING_BYTES = 1_350_000_000
 """More than `wal_keep_size`."""
 
 
 def inject_random_faults(store: ReplicatedStore, generator: random.Random) -> None:
     """Overlap kills, pauses and restarts of any members with old and empty disks of one, then restore all."""
+
+    def signal_server(signal_number: signal.Signals, index: int) -> None:
+        signal_processes(find_member_processes(store.members[index].directory), signal_number)
+
     damaged = generator.randrange(3)
     store.snapshot_member(damaged)
-    faults = [(store.roll_back_member, damaged), (store.restart_member, damaged)]
+    faults: list[tuple[Callable[[int], None], int]] = [
+        (store.roll_back_member, damaged),
+        (store.restart_member, damaged),
+    ]
     faults += [(store.wipe_member, damaged)] * generator.randrange(2)
-    kinds = [store.kill_member, store.pause_member, store.resume_member, store.restart_member]
-    faults += [(kind, generator.randrange(3)) for kind in generator.choices(kinds, [1, 1, 1, 3], k=8)]
+    kinds: list[Callable[[int], None]] = [
+        store.kill_member,
+        store.pause_member,
+        store.resume_member,
+        store.restart_member,
+    ]
+    kinds += [functools.partial(signal_server, number) for number in (signal.SIGSTOP, signal.SIGKILL)]
+    faults += [(kind, generator.randrange(3)) for kind in generator.choices(kinds, [1, 1, 1, 3, 1, 1], k=8)]
     generator.shuffle(faults)
     for fault, index in faults:
         fault(index)
@@ -47,6 +64,11 @@ def inject_fault(
         store.restore_members()
     elif fault == "freeze":
         stack.enter_context(freeze_file_system(store.members[primary].directory))
+    elif fault == "pause-postmaster":
+        stack.enter_context(pause_postmaster(store, primary))
+        # Open connections keep committing until the election.
+        while store.find_primary() == primary:
+            time.sleep(0.2)
     elif fault == "kill-after-recycling":
         store.kill_member(standby)
         target_lsn = run_query(store, primary, f"SELECT pg_current_wal_lsn() + {RECYCLING_BYTES}")

@@ -40,6 +40,15 @@ def wait_for_sole_standby(store, load, primary):
     load.wait_for_commits(400)
 
 
+def find_postmaster(store, index):
+    (checkpointer,) = find_processes(store, index, "checkpointer")
+    return checkpointer.parent()
+
+
+def pause_postmaster(store, index):
+    return pause_processes([find_postmaster(store, index)])
+
+
 def flip_byte(path, offset):
     with path.open("r+b") as file:
         (value,) = os.pread(file.fileno(), 1, offset)

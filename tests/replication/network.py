@@ -26,6 +26,8 @@ class PortRelay:
     bytes_per_second: float = math.inf
     """Of each direction of each connection. Zero blocks the port."""
     accepts_connections: bool = True
+    tasks: set = dataclasses.field(default_factory=set)
+    """The event loop holds only weak references to them."""
 
     @contextlib.contextmanager
     def apply_conditions(self, **conditions):
@@ -38,6 +40,7 @@ class PortRelay:
 
     async def relay_connection(self, client_reader, client_writer):
         writers = [client_writer]
+        self.tasks.add(asyncio.current_task())
         try:
             while not self.accepts_connections:
                 await asyncio.sleep(0.05)
@@ -57,6 +60,7 @@ class PortRelay:
                     writer.get_extra_info("socket").setsockopt(*reset_option)
                 writer.transport.abort()
         finally:
+            self.tasks.remove(asyncio.current_task())
             for writer in writers:
                 writer.close()
 

@@ -1,6 +1,7 @@
 """`splittune store` as an operator uses it: one process for each member."""
 
 import contextlib
+import dataclasses
 import re
 import subprocess
 import sys
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from splittune.config.replicated_store import PORTS_PER_MEMBER
+from splittune.replication.credentials import write_tls_files
 from splittune.simulation.replicated_store import _reserve_ports
 from tests.commit_load import CommitLoad
 from tests.deploy.scraping import MONITORING_DIRECTORY, ROOT, is_healthy, scrape_samples
@@ -59,6 +61,21 @@ def test_status_names_a_directory_without_a_member(tmp_path):
     result = run_store_command("status", tmp_path)
     assert result.returncode == 2
     assert f"no store member runs in --state-dir {tmp_path}" in result.stderr
+
+
+def test_store_ignores_the_libpq_settings_of_other_services(store, tmp_path, monkeypatch):
+    settings = dataclasses.replace(store.members[0], secret="u" * 32, directory=tmp_path)
+    tls_files = write_tls_files(settings)
+    (tmp_path / ".postgresql").mkdir()
+    tls_files.authority.rename(tmp_path / ".postgresql/root.crt")
+    tls_files.certificate.rename(tmp_path / ".postgresql/postgresql.crt")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setenv("PGSERVICE", "absent")
+        store.restart_member(0)
+    store.wait_until_healthy()
+    with CommitLoad(store.url) as load:
+        assert load.find_lost_commits() == set()
 
 
 def test_members_export_the_metrics_of_the_alerts_and_stop_without_a_loss():

@@ -8,7 +8,7 @@ import pytest
 
 from splittune.replication.processes import find_postgres_directory, find_postgres_version
 from tests.polling import wait_until
-from tests.replicated_store_fixture import find_roles, run_query
+from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (
     describe_status,
     flip_byte,
@@ -103,6 +103,36 @@ def test_error_in_local_conf_is_reported_and_causes_no_clone(store, load):
         path.unlink()
     store.wait_until_healthy()
     assert get_data_path(store, index).stat().st_ino == inode
+
+
+def test_clone_that_does_not_start_is_not_repeated(store, load):
+    primary, index, _ = find_roles(store)
+    log_path = store.directory / f"member{index}.log"
+    # The setting is in the data, and has no effect until a server starts.
+    run_query(store, primary, "ALTER SYSTEM SET shared_preload_libraries = absent")
+    store.wipe_member(index)
+    log_offset = len(log_path.read_text())
+    store.restart_member(index)
+    wait_until(lambda: log_path.read_text()[log_offset:].count("restarting the server") > 5)
+    run_query(store, primary, "ALTER SYSTEM RESET ALL")
+    set_aside_paths = list_set_aside_paths(store, index)
+    store.wipe_member(index)
+    assert set_aside_paths == []
+
+
+def test_deposed_primaries_keep_their_unconfirmed_commits_in_at_most_two_copies(store, load):
+    primary = store.find_primary()
+    old_names = ["000901-unknown", "000902-unconfirmed", "000903-unconfirmed"]
+    shutil.rmtree(store.members[primary].directory / "postgres/set-aside", ignore_errors=True)
+    for name in old_names:
+        (store.members[primary].directory / "postgres/set-aside" / name).mkdir(parents=True)
+    with pause_processes(find_processes(store, primary, "walsender")):
+        run_query(store, primary, "SET synchronous_commit = local; CREATE TABLE unconfirmed ()")
+        store.kill_member(primary)
+    store.find_primary()
+    store.restore_members()
+    names = [path.name for path in list_set_aside_paths(store, primary)]
+    assert names == ["000901-unknown", "000903-unconfirmed", "000904-unconfirmed"]
 
 
 def test_member_with_another_major_version_is_reported_and_clones_nothing(store, load, monkeypatch):

@@ -45,6 +45,18 @@ def test_commits_survive_the_loss_of_the_primary(store, load, fault):
     load.wait_for_commits()
 
 
+def test_standbys_elect_a_primary_although_their_last_record_is_incomplete(store, load):
+    primary, *standbys = find_roles(store)
+    query = "SELECT pg_last_wal_receive_lsn() - pg_last_wal_replay_lsn() > 1000000"
+    with store.relays[primary].apply_conditions(bytes_per_second=2e6):
+        record = "pg_logical_emit_message(true, 'test', repeat('x', 40000000))"
+        run_query(store, primary, f"SET synchronous_commit = local; SELECT {record}")
+        wait_until(lambda: all(run_query(store, index, query) for index in standbys))
+        store.kill_member(primary)
+    assert store.find_primary() != primary
+    load.wait_for_commits()
+
+
 def test_commits_survive_killing_all_members(store, load):
     store.kill_member(0, 1, 2)
 

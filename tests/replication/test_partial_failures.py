@@ -8,7 +8,7 @@ import pytest
 
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
-from tests.replication.member_faults import describe_status, read_own_state, recycle_wal
+from tests.replication.member_faults import describe_status, pause_postmaster, read_own_state, recycle_wal
 
 pytestmark = pytest.mark.replicated_store
 
@@ -30,11 +30,6 @@ def block_new_connections(store, index):
 
 def throttle_port(store, index):
     return store.relays[index].apply_conditions(bytes_per_second=1000)
-
-
-def pause_postmaster(store, index):
-    (writer,) = find_processes(store, index, "walwriter")
-    return pause_processes([writer.parent()])
 
 
 @pytest.mark.parametrize("inject_fault", [block_port, block_new_connections, throttle_port, pause_postmaster])

@@ -1,4 +1,7 @@
+import pytest
+
 from splittune.replication import processes
+from tests.replicated_store_fixture import run_query
 
 
 def test_installing_another_major_version_does_not_change_the_server(tmp_path, monkeypatch):
@@ -10,3 +13,17 @@ def test_installing_another_major_version_does_not_change_the_server(tmp_path, m
     assert processes.find_postgres_directory(tmp_path) == tmp_path / "15/bin"
     (tmp_path / "PG_VERSION").write_text("16\n")
     assert processes.find_postgres_directory(tmp_path) == tmp_path / "16/bin"
+
+
+@pytest.mark.replicated_store
+def test_member_starts_on_a_build_without_lz4(store, monkeypatch):
+    programs = processes.find_postgres_directory()
+    directory = store.directory / "bin"
+    directory.mkdir()
+    for name in ("initdb", "pg_basebackup", "pg_controldata", "postgres"):
+        (directory / name).write_text(f'#!/bin/bash\nexec {programs / name} "${{@/=lz4/=absent}}"')
+        (directory / name).chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory), prepend=":")
+    store.restart_member(2)
+    store.wait_until_healthy()
+    assert run_query(store, 2, "SHOW default_toast_compression") == "pglz"

@@ -8,7 +8,13 @@ import pytest
 from splittune.replication.processes import find_member_processes, signal_processes
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
-from tests.replication.member_faults import flip_byte, get_data_path, read_own_state, wait_for_sole_standby
+from tests.replication.member_faults import (
+    find_postmaster,
+    flip_byte,
+    get_data_path,
+    read_own_state,
+    wait_for_sole_standby,
+)
 
 pytestmark = pytest.mark.replicated_store
 
@@ -68,7 +74,6 @@ def test_standby_that_cannot_replay_the_wal_that_it_confirmed_has_no_vote(store,
 
 def test_standby_whose_postmaster_hangs_is_restarted(store, load):
     _, index, _ = find_roles(store)
-    (startup,) = find_processes(store, index, "startup")
-    postmaster = startup.parent()
+    postmaster = find_postmaster(store, index)
     with pause_processes([postmaster]):
         wait_until(lambda: not postmaster.is_running(), 60)

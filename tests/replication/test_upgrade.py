@@ -39,3 +39,19 @@ def test_members_of_release_0_1_0_start_with_every_commit():
                 assert {row_id for (row_id,) in connection.execute("SELECT id FROM commits")} >= confirmed_ids
             store.restart_member(store.find_primary())
             store.wait_until_healthy()
+
+
+def test_members_of_release_0_2_0_start_without_a_clone(store, load):
+    """That release wrote the same files, with no checksum in the term and the origin."""
+    store.kill_member(0, 1, 2)
+    paths = [
+        member.directory / "postgres" / name
+        for member in store.members
+        for name in ("term.json", "data/splittune_origin.json")
+    ]
+    for path in paths:
+        fields = json.loads(path.read_text())
+        del fields["checksum"]
+        path.write_text(json.dumps(fields))
+    store.restore_members()
+    assert list(store.directory.glob("member*/postgres/set-aside")) == []

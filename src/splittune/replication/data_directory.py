@@ -66,6 +66,8 @@ class DataDirectory:
         self._next_clone_seconds = 0.0
         self._marker: tuple[int, int] | None = None
         self.is_damaged = is_damaged
+        self.is_new = False
+        """The data was cloned or created, and its server has not been a voter yet."""
         self.clone_error = ""
         self.term = NO_TERM
         # The rule tolerates a forgotten term, as on an old disk.
@@ -110,7 +112,7 @@ class DataDirectory:
             return
         shutil.rmtree(self._partial_path, ignore_errors=True)
         command: list[str | Path] = [
-            find_postgres_directory() / "pg_basebackup",
+            find_postgres_directory(self.path) / "pg_basebackup",
             f"--pgdata={self._partial_path}",
             f"--dbname={psycopg.conninfo.make_conninfo(**connection_options)}",
             f"--slot={slot_name}",
@@ -128,14 +130,16 @@ class DataDirectory:
         process, origin = self._clone
         if process.returncode != 0:
             log_lines = self._clone_log_path.read_text(errors="replace").splitlines()
-            self.clone_error = f"the clone failed: {summarize_errors(log_lines)}"
-            logger.warning("%s", self.clone_error)
             self.cancel_clone()
             shutil.rmtree(self._partial_path, ignore_errors=True)
-            self._next_clone_seconds = time.monotonic() + _CLONE_RETRY_SECONDS
+            self.postpone_clone(f"the clone failed: {summarize_errors(log_lines)}")
             return None
         self._clone = None
         return msgspec.structs.replace(origin, synced_term=origin.source_term)
+
+    def postpone_clone(self, error: str) -> None:
+        self.clone_error = error
+        self._next_clone_seconds = time.monotonic() + _CLONE_RETRY_SECONDS
 
     def cancel_clone(self) -> None:
         if self._clone is not None:
@@ -154,6 +158,8 @@ class DataDirectory:
         self._install_complete_data(divergence)
         self.origin = self._load_origin()
         self.is_damaged = False
+        self.is_new = True
+        self.clone_error = ""
 
     def _install_complete_data(self, divergence: Divergence) -> None:
         """Finish a replacement, which a crash may have interrupted. `divergence` is that of the old data."""

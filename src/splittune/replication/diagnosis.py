@@ -28,13 +28,18 @@ class FailureDiagnosis:
         self._record_progress = record_progress
         self._last_message = ""
         self._failure_count = 0
+        self.has_new_data_failed = False
+        """A clone has failed too, so another one would only fill the disk."""
         self.trial_postmaster: Postmaster | None = None
 
-    def clear_failures(self) -> None:
+    def record_success(self) -> None:
+        self.has_new_data_failed = False
         self._failure_count = 0
 
     def is_data_damaged(self, error: Exception) -> bool:
         """Record the `error` that ended an incarnation, and judge the data."""
+        if self.has_new_data_failed:
+            return False
         message = re.sub(r"\d+", "", str(error))
         self._failure_count = self._failure_count + 1 if message == self._last_message else 1
         self._last_message = message
@@ -45,7 +50,7 @@ class FailureDiagnosis:
             and self._can_start_with_new_data()
         )
         if is_damaged:
-            self.clear_failures()
+            self._failure_count = 0
         return is_damaged
 
     def _can_start_with_new_data(self) -> bool:

@@ -247,7 +247,7 @@ class Server:
 
     def _start_clone(self, state: MemberState, primary: MemberState) -> None:
         if primary.server_version not in (None, self.version):
-            raise OSError(
+            self.data.postpone_clone(
                 f"the primary runs PostgreSQL {primary.server_version} and this member {self.version}; "
                 "install the primary's version"
             )

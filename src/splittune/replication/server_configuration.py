@@ -114,6 +114,7 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
         "full_page_writes": "on",
         "synchronous_commit": "on",
         "hot_standby": "on",
+        "wal_retrieve_retry_interval": "200ms",
         # Only an election makes a primary.
         "restart_after_crash": "off",
     }
@@ -131,7 +132,11 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
 
 def _find_raised_limits(programs: Path, data_path: Path, configuration_path: Path) -> dict[str, int]:
     """Return the limits of the data's last primary that exceed the configured ones."""
-    control_data = run_program([programs / "pg_controldata", data_path], data_path)
+    program = programs / "pg_controldata"
+    if not program.exists():
+        # A directory of wrapper scripts may have only the common programs.
+        program = Path(run_program([programs / "pg_config", "--bindir"], data_path).strip(), program.name)
+    control_data = run_program([program, data_path], data_path)
     raised_limits = {}
     for name, label in _LIMIT_LABELS.items():
         configured = int(_read_parameter(programs, name, f"--config-file={configuration_path}"))

@@ -87,6 +87,8 @@ class _Supervisor:
                 except OSError as error:
                     logger.warning("%s; restarting the server", error)
                     self._end_incarnation(str(error))
+                    if self._server and self._server.data.is_new:
+                        self._diagnosis.has_new_data_failed = True
                     is_damaged = self._diagnosis.is_data_damaged(error)
                     self._stop.wait(_RESTART_DELAY_SECONDS)
 
@@ -135,7 +137,8 @@ class _Supervisor:
         server_status = replace(server_status, suspected_membership=self._find_suspected_membership())
         state = advance_member(previous, server_status, peer_states, final_terms)
         if state.is_voter:
-            self._diagnosis.clear_failures()
+            self._diagnosis.record_success()
+            server.data.is_new = False
         last_error = "" if state.is_voter else server.data.clone_error or state.last_error
         state = replace(state, last_error=last_error, probe_error=self._probe.get_error())
         forced_incarnations = take_recovery_request(self._settings.directory)

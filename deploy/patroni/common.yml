@@ -1,0 +1,43 @@
+# Patroni settings for a splittune store, the same on all three members. See docs/operating/store.md.
+# Install this file and member.yml in /etc/patroni/splittune/, and run `patroni /etc/patroni/splittune`.
+scope: splittune
+
+bootstrap:
+  initdb: [data-checksums, encoding: UTF8, locale: C]
+  # Patroni reads this section only when it creates the store. Later, use `patronictl edit-config`.
+  dcs:
+    # One named standby confirms every commit, and only that one is promoted. In quorum mode, a deposed
+    # primary could still get commits confirmed by the standby that lost the election.
+    synchronous_mode: true
+    synchronous_mode_strict: true
+    synchronous_node_count: 1
+    # The shortest lease that Patroni allows, with loop_wait + 2 * retry_timeout <= ttl.
+    ttl: 20
+    loop_wait: 2
+    retry_timeout: 9
+    # Unconfirmed commits of several MB each must not prevent a failover.
+    maximum_lag_on_failover: 268435456
+    postgresql:
+      use_pg_rewind: true
+      remove_data_directory_on_rewind_failure: true
+      pg_hba:
+        - hostssl all all all scram-sha-256
+        - hostssl replication replicator all scram-sha-256
+      parameters:
+        ssl: "on"
+        max_connections: 600
+        max_wal_size: 2GB
+        wal_keep_size: 1GB
+        max_slot_wal_keep_size: 4GB
+        # Commits wait for a silent synchronous standby until this expires.
+        wal_sender_timeout: 10s
+        # Rows of several MB are deleted within seconds.
+        autovacuum_naptime: 2s
+        autovacuum_vacuum_scale_factor: 0.02
+        autovacuum_vacuum_cost_delay: 0
+        # The DETAIL of an error can quote a row.
+        log_error_verbosity: terse
+
+# If Patroni may write /dev/watchdog, a primary that outlives its lease is reset.
+watchdog:
+  mode: automatic

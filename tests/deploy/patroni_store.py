@@ -1,0 +1,100 @@
+"""Three members under stock Patroni with deploy/patroni/, and the faults of `ReplicatedStore`.
+
+One etcd server stands for a separate etcd cluster, and no fault affects it.
+"""
+
+import contextlib
+import shutil
+import subprocess
+import urllib.request
+
+import psycopg
+import yaml
+
+from splittune.replication.credentials import build_superuser_options, derive_password, write_tls_files
+from splittune.replication.processes import create_service_directory, find_postgres_directory, start_program
+from splittune.simulation.replicated_store import ReplicatedStore
+from tests.deploy.scraping import ROOT
+
+
+class PatroniStore(ReplicatedStore):
+    def __enter__(self):
+        super().__enter__()
+        member = self.members[self.find_primary()]
+        with psycopg.connect(**build_superuser_options(member), autocommit=True) as connection:
+            password = derive_password(member.secret, "splittune")
+            connection.execute(f"CREATE ROLE splittune LOGIN PASSWORD '{password}'")
+            connection.execute("CREATE DATABASE splittune OWNER splittune")
+        return self
+
+    def restart_member(self, index):
+        self.kill_member(index)
+        directory = create_service_directory(self.members[index].directory)
+        shutil.copy(ROOT / "deploy/patroni/common.yml", directory)
+        (directory / "member.yml").write_text(yaml.safe_dump(self._build_member_settings(index)))
+        with self._get_log_path(index).open("ab") as log:
+            self._supervisors[index] = start_program(
+                ["patroni", directory], directory, stdout=log, stderr=log
+            )
+
+    def run_patronictl(self, index, *arguments):
+        command = ["patronictl", "-c", self.members[index].directory / "member.yml", *arguments]
+        subprocess.run(command, check=False)
+
+    def find_synchronous_standby(self):
+        return next((index for index in range(3) if self.has_role(index, "synchronous")), None)
+
+    def _build_member_settings(self, index):
+        member = self.members[index]
+        tls_files = write_tls_files(member)
+        settings = yaml.safe_load((ROOT / "deploy/patroni/member.yml").read_text())
+        settings["name"] = f"member{index}"
+        settings["etcd3"]["hosts"] = self._etcd_address
+        settings["restapi"] |= dict.fromkeys(("listen", "connect_address"), self._get_api_address(index))
+        server = settings["postgresql"]
+        server |= dict.fromkeys(("listen", "connect_address"), str(member.address))
+        server |= {"data_dir": str(member.directory / "data"), "bin_dir": str(find_postgres_directory())}
+        for role in server["authentication"].values():
+            role["password"] = derive_password(member.secret, role["username"])
+        server["parameters"] = {
+            "ssl_cert_file": str(tls_files.certificate),
+            "ssl_key_file": str(tls_files.key),
+            "unix_socket_directories": "",
+        }
+        return settings
+
+    def _load_members(self, stack):
+        members = super()._load_members(stack)
+        self._etcd_address, peer_address = (f"127.0.0.1:{member.address.port + 2}" for member in members[:2])
+        command = [
+            "etcd",
+            *(f"--{name}-client-urls=http://{self._etcd_address}" for name in ("listen", "advertise")),
+            f"--listen-peer-urls=http://{peer_address}",
+        ]
+        log = stack.enter_context((self.directory / "etcd.log").open("wb"))
+        directory = create_service_directory(self.directory / "etcd")
+        stack.callback(stack.enter_context(start_program(command, directory, stdout=log, stderr=log)).kill)
+        return members
+
+    def _get_api_address(self, index):
+        return f"127.0.0.1:{self.members[index].address.state_port}"
+
+    def has_role(self, index, role):
+        if index in self._supervisors.keys() - self._paused_indices:
+            with (
+                contextlib.suppress(OSError),
+                urllib.request.urlopen(f"http://{self._get_api_address(index)}/{role}", timeout=5),
+            ):
+                return True
+        return False
+
+    def _count_quorum_standbys(self, index):
+        if not self.has_role(index, "primary") or self.find_synchronous_standby() is None:
+            return 0
+        query = "SELECT application_name FROM pg_stat_replication WHERE state = 'streaming'"
+        try:
+            with psycopg.connect(**build_superuser_options(self.members[index])) as connection:
+                names = {name for (name,) in connection.execute(query)}
+        except psycopg.OperationalError:
+            return 0
+        return sum(f"member{standby}" in names for standby in self._supervisors.keys() - self._paused_indices)
