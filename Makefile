@@ -18,7 +18,7 @@ test: install
 	$(PYTEST) -m 'not replicated_store'
 
 test-replicated-store: install
-	PATH="$(CURDIR)/$(BIN):$$PATH" $(PYTEST) --maxprocesses 6 -m replicated_store
+	PATH="$(CURDIR)/$(BIN):$$PATH" $(PYTEST) --maxprocesses 12 -m replicated_store
 
 test-wheel: install
 	bash .ci/check-wheel

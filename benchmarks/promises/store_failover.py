@@ -18,11 +18,12 @@ from pathlib import Path
 from splittune.replication.processes import find_member_processes, signal_processes
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
+from tests.deploy.patroni_store import PatroniStore
 from tests.replicated_store_fixture import find_roles, run_query
-from tests.replication.member_faults import freeze_file_system, mount_loop_device, pause_postmaster
+from tests.replication.member_faults import freeze_file_system, mount_loop_device
 
 DEFAULT_FAULTS = ("kill", "pause", "wipe", "kill-standby", "pause-standby", "kill-all")
-FAULTS = (*DEFAULT_FAULTS, "freeze", "pause-postmaster", "kill-after-recycling", "random")
+FAULTS = (*DEFAULT_FAULTS, "freeze", "kill-after-recycling", "random")
 RECYCLING_BYTES = 1_350_000_000
 """More than `wal_keep_size`."""
 
@@ -64,11 +65,6 @@ def inject_fault(
         store.restore_members()
     elif fault == "freeze":
         stack.enter_context(freeze_file_system(store.members[primary].directory))
-    elif fault == "pause-postmaster":
-        stack.enter_context(pause_postmaster(store, primary))
-        # Open connections keep committing until the election.
-        while store.find_primary() == primary:
-            time.sleep(0.2)
     elif fault == "kill-after-recycling":
         store.kill_member(standby)
         target_lsn = run_query(store, primary, f"SELECT pg_current_wal_lsn() + {RECYCLING_BYTES}")
@@ -92,13 +88,15 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--row-bytes", type=int, default=65536)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--patroni", action="store_true", help="run the members under stock Patroni")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         if "freeze" in arguments.faults:
             for index in range(3):
                 stack.enter_context(mount_loop_device(Path(directory, f"member{index}")))
-        store = stack.enter_context(ReplicatedStore(Path(directory)))
+        store_type = PatroniStore if arguments.patroni else ReplicatedStore
+        store = stack.enter_context(store_type(Path(directory)))
         for fault in arguments.faults * arguments.repeats:
             with CommitLoad(store.url, row_bytes=arguments.row_bytes) as load:
                 load.wait_for_commits(500)
