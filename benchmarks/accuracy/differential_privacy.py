@@ -39,6 +39,7 @@ from splittune.store.ledger import Ledger, create_run
 from splittune.store.records import PhoneUpdate, ShardUpdate, Stream
 from splittune.training.round_plan import plan_rounds
 from splittune.training.stream_optimizer import create_optimizers
+from splittune.training.traffic_plan import TrafficPlan
 
 RUN_ID = bytes(16)
 
@@ -96,7 +97,7 @@ class PrivateRun:
                 StepRequest(
                     step=step,
                     references=self._references.get((step.phone_index, step.batch_index), (Reference(),) * 2),
-                    run_progress=run_progress,
+                    traffic_plan=TrafficPlan(run_progress=run_progress),
                     phone_canonical=phone_version.canonical,
                     shard_weights=shard_version.weights,
                 )

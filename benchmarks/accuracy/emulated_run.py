@@ -5,6 +5,7 @@ when the tokens behind it exceed that queue's share of the limits, so no result 
 """
 
 import collections
+import math
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
@@ -22,6 +23,7 @@ from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
+from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
 from splittune.training.update_weight import UpdateWeigher
 
 
@@ -40,7 +42,7 @@ class StepRequest:
     step: Step
     references: tuple[Reference, ...]
     """The phone's and the shard's."""
-    run_progress: float
+    traffic_plan: TrafficPlan
     phone_canonical: bytes
     shard_weights: np.ndarray
 
@@ -140,7 +142,8 @@ class EmulatedRun:
         submit_step: Callable[[StepRequest], Future[StepReply]],
     ) -> None:
         weights = np.split(initialize_adapters(spec, settings.seed).numpy(), [spec.phone_layout.value_count])
-        optimizers = create_optimizers(settings.training, spec)
+        self._plan_traffic = create_traffic_planner(settings, spec)
+        optimizers = create_optimizers(settings.training, spec, plan_traffic=self._plan_traffic)
         self.phone_stream = EmulatedStream(optimizers.phone, weights[0])
         self.shard_stream = EmulatedStream(optimizers.shard, weights[1])
         self.references: dict[tuple[int, int], tuple[Reference, ...]] = {}
@@ -156,6 +159,7 @@ class EmulatedRun:
         self._random_generator = np.random.default_rng(settings.seed)
         self._progress = RunProgress()
         self._canonical = adapter_codec.quantize(torch.from_numpy(self.phone_stream.weights), None)
+        self._canonical_version_number = 0
         self._held_canonicals: dict[int, bytes | None] = {}
         self._unsent_updates: dict[int, Update] = {}
         self._uplink: collections.deque[AdmittedStep] = collections.deque()
@@ -213,7 +217,11 @@ class EmulatedRun:
         capacity = self._capacity
         admitted_token_count = 0 if capacity.is_synchronous else capacity.admitted_token_count
         plan = plan_rounds(
-            self._settings, self._progress, capacity.computing_token_count, admitted_token_count
+            self._settings,
+            self._progress,
+            capacity.computing_token_count,
+            admitted_token_count,
+            self._plan_traffic(self._progress).phone_end_token_count,
         )
         return replace(
             plan,
@@ -239,7 +247,7 @@ class EmulatedRun:
             StepRequest(
                 step=admitted.step,
                 references=self.references.get(key, (Reference(), Reference())),
-                run_progress=self._progress.completed_fraction,
+                traffic_plan=self._plan_traffic(self._progress),
                 phone_canonical=admitted.phone_canonical,
                 shard_weights=self.shard_stream.weights,
             )
@@ -269,6 +277,12 @@ class EmulatedRun:
     def _finish_step(self, admitted: AdmittedStep) -> None:
         step = admitted.step
         gradient = admitted.reply.result().phone_gradient
+        if not gradient.size:
+            self._send_phone_update(step)
+            if not self._unsent_updates:
+                self.phone_stream.close_round(self._progress)  # As `round_timeout_seconds` would.
+                self._publish_phone_version()
+            return
         empty_update = Update(
             phone_index=step.phone_index,
             gradient=np.zeros_like(gradient),
@@ -287,13 +301,17 @@ class EmulatedRun:
         update = self._unsent_updates.pop(step.phone_index, None)
         if update is None:
             return
+        token_count = math.ceil(update.token_count / self._plan_traffic(self._progress).gradient_noise_factor)
         frame = self._adapter_codec.encode_gradient(
-            torch.from_numpy(update.gradient), self._random_generator, update.token_count
+            torch.from_numpy(update.gradient), self._random_generator, token_count
         )
         self.byte_counts["adapter_gradient"][step.epoch_index] += len(frame)
         update.gradient = self._adapter_codec.decode_gradient(frame).numpy()
-        version_number = self.phone_stream.version_number
         self.phone_stream.add_update(update, self._plan_rounds().phone_round_token_count, self._progress)
-        if self.phone_stream.version_number > version_number:
+        self._publish_phone_version()
+
+    def _publish_phone_version(self) -> None:
+        if self.phone_stream.version_number > self._canonical_version_number:
+            self._canonical_version_number = self.phone_stream.version_number
             weights = torch.from_numpy(self.phone_stream.weights)
             self._canonical = self._adapter_codec.quantize(weights, self._canonical)

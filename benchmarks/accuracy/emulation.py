@@ -71,7 +71,9 @@ class StepWorker:
                     layout=batch.layout,
                     reference=reference,
                     epoch_index=step.epoch_index,
-                    run_progress=request.run_progress,
+                    run_progress=request.traffic_plan.run_progress,
+                    gradient_noise_factor=request.traffic_plan.gradient_noise_factor,
+                    sends_cut_gradient=request.traffic_plan.trains_phone_adapters,
                     random_generator=np.random.default_rng([*step_seed, side_index]),
                 )
             )

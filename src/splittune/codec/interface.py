@@ -52,7 +52,11 @@ class StepContext:
     epoch_index: int
     random_generator: np.random.Generator
     run_progress: float = 0.0
-    """The completed fraction of the run, from 0 to 1. Only encoders read it."""
+    """The completed fraction of the schedule of the phone's adapters, from 0 to 1. Only encoders read it."""
+    gradient_noise_factor: float = 1.0
+    """The factor on the gradients' noise energy that the run's size allows. Only encoders read it."""
+    sends_cut_gradient: bool = True
+    """False once the phone's adapters have completed their schedule. Only the shard reads it."""
 
 
 class StepCoder(Protocol):
@@ -100,7 +104,7 @@ class AdapterCodec(Protocol):
         random_generator: np.random.Generator,
         token_count: int = NOMINAL_STEP_TOKEN_COUNT,
     ) -> bytes:
-        """Return the frame of a gradient that is a sum over `token_count` tokens."""
+        """Return a gradient's frame. `token_count` is its tokens over `StepContext.gradient_noise_factor`."""
 
     def decode_gradient(self, frame: bytes) -> torch.Tensor: ...
 

@@ -36,6 +36,15 @@ class CalibratedSettings:
     """Relative noise of a phone's adapter gradient over 1,024 tokens. Smaller updates get more."""
     adapter_weight_error: float = 0.04
     """Relative error of each adapter matrix that phones receive."""
+    data_rich_noise_factor: float = 1.0
+    """Factor on the gradients' noise energy in a data-rich run. 1 turns it off."""
+    data_rich_phone_fraction: float = 1.0
+    """The part of a data-rich run in which the phone's adapters train. 1 trains them in every step."""
+    assumed_tokens_per_weight: float | None = None
+    """Replaces the run's own size in these two rules, to measure a large run's traffic in a small one.
+
+    A value above the true size costs accuracy.
+    """
     calibration_file: str | None = None
     """Public UTF-8 text, one message a line. By default the base model generates the calibration text."""
 
@@ -44,6 +53,9 @@ class CalibratedSettings:
         require_range(self, "final_hidden_noise", minimum=0.001, maximum=0.7)
         require_range(self, "head_gradient_noise", "cut_gradient_noise", minimum=0.01, maximum=10)
         require_range(self, "adapter_gradient_noise", "adapter_weight_error", minimum=0.002, maximum=1)
+        require_range(self, "data_rich_noise_factor", minimum=1, maximum=100)
+        require_range(self, "data_rich_phone_fraction", minimum=0.01, maximum=1)
+        require_range(self, "assumed_tokens_per_weight", minimum=0)
 
     def compute_activation_noise_nats(self, run_progress: float) -> float:
         """Early steps are coarser, because later training corrects their effect on the adapters."""

@@ -205,13 +205,15 @@ class AdmitReply(Message, frozen=True):
     max_update_token_count: Count = 0
     """The phone sends its summed adapter gradient once it covers at least this many tokens."""
     run_progress_percent: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
-    """Acknowledged tokens over the phones' planned tokens. Encoders derive their noise targets from it."""
+    """The completed part of the schedule of the phone's adapters. It sets the activation's noise target."""
     sync: AdapterSync | None = None
     """The phone's adapters for all of `grants`. None if they are those of `held_version_number`."""
     refusal: Refusal | None = None
     """Of the first offer without a grant."""
     next_step_delay_milliseconds: Count | None = None
     """If set, the phone offers no step until this time has passed, and then sends `admit`."""
+    gradient_noise_percent: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 100
+    """Encoders multiply the noise energy of gradients by this over 100."""
 
 
 class PhoneUpdate(Message, frozen=True):

@@ -41,6 +41,7 @@ def plan_rounds(
     progress: RunProgress,
     computing_token_count: float = 0,
     admitted_token_count: float = 0,
+    phone_end_token_count: int | None = None,
 ) -> RoundPlan:
     """The two token counts are the fleet's measured means. They determine the round sizes, not the limits."""
     run_token_count = estimate_run_length(settings, progress)
@@ -51,6 +52,8 @@ def plan_rounds(
         math.ceil(run_token_count / MIN_SERIAL_PASS_COUNT),
     )
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
+    if phone_end_token_count and progress.acknowledged_token_count <= phone_end_token_count:
+        run_token_count = phone_end_token_count
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
         settings.in_flight_token_count, settings.phone_round_token_count, max(default_limit, computing_limit)

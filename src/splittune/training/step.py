@@ -21,7 +21,7 @@ class StepResult:
     head_gradient: torch.Tensor
     """As the shard backpropagated it."""
     phone_gradient: torch.Tensor
-    """Of the phone's adapters, before the adapter codec."""
+    """Of the phone's adapters, before the adapter codec. It is empty if the step has no cut gradient."""
     shard_gradient: torch.Tensor
 
 
@@ -59,12 +59,15 @@ def run_step(
         exact_head=shard_model.head,
     ).gradient
     cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
-    cut_gradient = transfer_tensor(TensorKind.CUT_GRADIENT, cut_gradient, shard_coder, phone_coder)
+    phone_gradient = torch.empty(0)
+    if shard_coder.context.sends_cut_gradient:
+        cut_gradient = transfer_tensor(TensorKind.CUT_GRADIENT, cut_gradient, shard_coder, phone_coder)
+        phone_gradient = phone_pass.backward(cut_gradient)
     return StepResult(
         frames=frames,
         cut_activation=cut_activation,
         final_hidden=shard_pass.output,
         head_gradient=head_gradient,
-        phone_gradient=phone_pass.backward(cut_gradient),
+        phone_gradient=phone_gradient,
         shard_gradient=shard_gradient,
     )

@@ -14,6 +14,7 @@ from splittune.training.optimizer_state import OptimizerState
 from splittune.training.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.training.progress import RunProgress
 from splittune.training.schedule import RoundCounts, ScheduleState, create_schedule_state, schedule_round
+from splittune.training.traffic_plan import TrafficPlanner
 from splittune.training.update_weight import compute_norm
 
 MOMENTUM_DECAY = 0.6
@@ -52,6 +53,9 @@ class StreamOptimizer:
 
     `shapes` are those of the matrices in the flat weights, A and B in turn. The learning rate is the RMS of
     a step of each A. That of each B is `up_matrix_gain` times as large.
+
+    The phone stream has `plan_traffic`, which may end its schedule early. Its later versions are the running
+    average, so the shard's adapters train against the weights that are exported.
     """
 
     def __init__(
@@ -60,9 +64,11 @@ class StreamOptimizer:
         shapes: Shapes,
         project: Project = np.asarray,
         up_matrix_gain: float = 1.0,
+        plan_traffic: TrafficPlanner | None = None,
     ) -> None:
         self.settings = settings
         self.project = project
+        self._plan_traffic = plan_traffic
         self._shapes = shapes
         sizes = [math.prod(shape) for shape in shapes]
         self._gains = np.resize(np.array([1, up_matrix_gain], np.float32), len(shapes)).repeat(sizes)
@@ -73,6 +79,9 @@ class StreamOptimizer:
         self, weights: np.ndarray, state: OptimizerState, round_sum: RoundSum, progress: RunProgress
     ) -> OptimizerStep:
         """The arguments are not modified. Any vector of `state` may be empty."""
+        end_token_count = self._plan_traffic(progress).phone_end_token_count if self._plan_traffic else None
+        if end_token_count:
+            progress = replace(progress, reported_token_count=end_token_count)
         previous = ScheduleState(**state.scalars) if state.scalars else create_schedule_state(progress)
         schedule = schedule_round(self.settings, previous, round_sum, progress)
         mean_gradient = (round_sum.gradient_sum / round_sum.token_count).astype(np.float32)
@@ -92,12 +101,13 @@ class StreamOptimizer:
         change = schedule.learning_rate * self.project(self._gains * direction)
         weights = schedule.weight_decay_factor * weights - change
         average = state.average if state.average.size else weights
+        average = average + schedule.average_weight * (weights - average)
         return OptimizerStep(
-            weights=weights,
+            weights=average if end_token_count and not progress.remaining_token_count else weights,
             state=OptimizerState(
                 momentum=momentum,
                 covariances=np.concatenate([covariance.to_values() for covariance in covariances]),
-                average=average + schedule.average_weight * (weights - average),
+                average=average,
                 scalars=asdict(schedule.state),
             ),
             learning_rate=schedule.learning_rate,
@@ -155,7 +165,10 @@ def compute_up_matrix_gain(spec: ModelSpec) -> float:
 
 
 def create_optimizers(
-    settings: TrainingSettings, spec: ModelSpec, has_initial_adapter: bool = False
+    settings: TrainingSettings,
+    spec: ModelSpec,
+    has_initial_adapter: bool = False,
+    plan_traffic: TrafficPlanner | None = None,
 ) -> StreamOptimizers:
     default_rate = compute_default_learning_rate(spec)
     rate = settings.learning_rate or default_rate
@@ -164,16 +177,18 @@ def create_optimizers(
     settings = replace(settings, learning_rate=rate, weight_decay=decay)
     constraint = BosConstraint(spec)
 
-    def create_stream_optimizer(shapes: Shapes, part: slice) -> StreamOptimizer:
+    def create_stream_optimizer(
+        shapes: Shapes, part: slice, planner: TrafficPlanner | None = None
+    ) -> StreamOptimizer:
         def project_vector(vector: np.ndarray) -> np.ndarray:
             full_vector = np.zeros(spec.full_layout.value_count, np.float32)
             full_vector[part] = vector
             return constraint.project_vector(full_vector)[part]
 
-        return StreamOptimizer(settings, shapes, project_vector, compute_up_matrix_gain(spec))
+        return StreamOptimizer(settings, shapes, project_vector, compute_up_matrix_gain(spec), planner)
 
     phone_value_count = spec.phone_layout.value_count
     return StreamOptimizers(
-        phone=create_stream_optimizer(spec.phone_layout.shapes, slice(phone_value_count)),
+        phone=create_stream_optimizer(spec.phone_layout.shapes, slice(phone_value_count), plan_traffic),
         shard=create_stream_optimizer(spec.shard_layout.shapes, slice(phone_value_count, None)),
     )

@@ -96,7 +96,8 @@ class CalibratedStepCoder(FramingCoder):
         return unpack_derived_rows(self._coders[TensorKind.HEAD_GRADIENT], self._derived)
 
     def build_link(self) -> tuple[bytes, bytes]:
-        return pack_link([self.frames[kind] for kind in sorted(self.frames)]), self._derived
+        frames = {TensorKind.CUT_GRADIENT: b""} | self.frames
+        return pack_link([frames[kind] for kind in sorted(frames)]), self._derived
 
     def _encode_activation(self, tensor: np.ndarray) -> tuple[Payload, float, bool]:
         coder = self._coders[TensorKind.CUT_ACTIVATION]
@@ -119,7 +120,7 @@ class CalibratedStepCoder(FramingCoder):
             if kind == TensorKind.HEAD_GRADIENT
             else targets.compute_cut_gradient_noise(self._epoch_count)
         )
-        return noise * math.sqrt(self._width_factor)
+        return noise * math.sqrt(max(self._width_factor, self.context.gradient_noise_factor))
 
     def _encode_unbounded(self, kind: TensorKind, tensor: np.ndarray) -> Payload:
         coder = self._coders[kind]
@@ -131,6 +132,7 @@ class CalibratedStepCoder(FramingCoder):
         if (
             kind == TensorKind.CUT_GRADIENT
             and self.context.reference.version % _CUT_GRADIENT_KEYFRAME_INTERVAL
+            and unpack_link(self.context.reference.links[-1])[_LINK_INDEXES[kind]]
         ):
             prediction = coder.sum_layers(self._parse_chain(kind)).coefficients
             gains = fit_gains(prediction, coefficients)

@@ -130,6 +130,7 @@ class AdmissionClient:
                 epoch_index=offered.step.epoch_index,
                 random_generator=np.random.default_rng(),
                 run_progress=reply.run_progress_percent / 100,
+                gradient_noise_factor=reply.gradient_noise_percent / 100,
             )
             attempts.append(
                 AdmittedStep(

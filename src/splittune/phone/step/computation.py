@@ -19,7 +19,8 @@ Result = TypeVar("Result")
 
 @dataclass(frozen=True, kw_only=True)
 class BackwardResult:
-    adapter_gradient: torch.Tensor
+    adapter_gradient: torch.Tensor | None
+    """None if the step has no cut gradient."""
     link: tuple[bytes, bytes] | None
     """What this attempt adds to the batch's reference."""
 
@@ -72,14 +73,14 @@ class PhoneComputation:
 
     def run_backward(self, cut_gradient_frame: bytes, builds_link: bool) -> BackwardResult:
         with self._measure_time():
-            cut_gradient = self._call_codec(self._coder.decode, TensorKind.CUT_GRADIENT, cut_gradient_frame)
-            if cut_gradient.any():
-                gradient = self._pass.backward(cut_gradient)
-            else:
-                gradient = torch.zeros_like(self._adapters)
+            gradient = self._compute_adapter_gradient(cut_gradient_frame) if cut_gradient_frame else None
             link = self._call_codec(self._coder.build_link) if builds_link else None
             del self._pass, self._coder
             return BackwardResult(adapter_gradient=gradient, link=link)
+
+    def _compute_adapter_gradient(self, cut_gradient_frame: bytes) -> torch.Tensor:
+        cut_gradient = self._call_codec(self._coder.decode, TensorKind.CUT_GRADIENT, cut_gradient_frame)
+        return self._pass.backward(cut_gradient) if cut_gradient.any() else torch.zeros_like(self._adapters)
 
     @contextlib.contextmanager
     def _measure_time(self) -> Iterator[None]:

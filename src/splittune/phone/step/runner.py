@@ -19,7 +19,7 @@ from splittune.references.chain import extend_reference
 
 @dataclass(frozen=True, kw_only=True)
 class AttemptResult:
-    adapter_gradient: torch.Tensor
+    adapter_gradient: torch.Tensor | None
     compute_seconds: float
 
 

@@ -6,6 +6,7 @@ They are held in memory only. A crash loses them, which is safe, since none was 
 import asyncio
 import contextlib
 import functools
+import math
 import secrets
 from collections import deque
 from collections.abc import Iterator
@@ -15,20 +16,13 @@ import numpy as np
 import torch
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
-from splittune.errors import RefusalCode, RefusalError
+from splittune.errors import RefusalError
 from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import PhoneReceiptEvent, PhoneUpdateEvent, build_refusal_event
 from splittune.phone.step.admission import AdmittedStep
 from splittune.protocol.messages import ATTEMPT_ID_BYTES, MAX_LIST_LENGTH, PhoneUpdate, StepStage, UpdateReply
-
-RESEND_CODES = (
-    RefusalCode.STORE_UNAVAILABLE,
-    RefusalCode.OVERLOADED,
-    RefusalCode.AGGREGATION_BACKLOG,
-    RefusalCode.RUN_PAUSED,
-    RefusalCode.SHARD_DRAINING,
-)
+from splittune.protocol.refusals import REFUSAL_RULES
 
 
 @dataclass(kw_only=True)
@@ -39,6 +33,7 @@ class _GradientSum:
     step_indexes: list[int] = field(default_factory=list)
     token_count: int = 0
     epoch_index: int = 0
+    noise_factor: float = 1.0
 
 
 class UpdateOutbox:
@@ -56,8 +51,14 @@ class UpdateOutbox:
     def unsent_update_count(self) -> int:
         return len(self._unsent_updates)
 
-    async def add_gradient(self, attempt: AdmittedStep, gradient: torch.Tensor) -> None:
-        """Add a saved step's gradient to the open sum. It closes when it is full or spans two versions."""
+    async def add_gradient(self, attempt: AdmittedStep, gradient: torch.Tensor | None) -> None:
+        """Add a saved step's gradient to the open sum.
+
+        The sum closes when it is full or spans two versions, and at a step without a gradient.
+        """
+        if gradient is None:
+            await self.close_sum()
+            return
         total = self._open_sum
         if total is None:
             total = self._open_sum = _GradientSum(gradient=gradient, version_number=attempt.version_number)
@@ -67,6 +68,7 @@ class UpdateOutbox:
         total.step_indexes.append(attempt.step.index)
         total.token_count += attempt.batch.layout.token_count
         total.epoch_index = attempt.step.epoch_index
+        total.noise_factor = attempt.coder_context.gradient_noise_factor
         is_full = total.token_count >= attempt.max_update_token_count
         is_stale = attempt.version_number > total.version_number
         if is_full or is_stale or len(total.step_indexes) == MAX_LIST_LENGTH:
@@ -81,7 +83,9 @@ class UpdateOutbox:
             total = self._closed_sums.popleft()
             try:
                 gradient = self._context.hooks.transform_gradient(total.gradient)
-                frame = await self._encode_gradient(gradient, total.token_count)
+                frame = await self._encode_gradient(
+                    gradient, math.ceil(total.token_count / total.noise_factor)
+                )
             except asyncio.CancelledError:
                 self._closed_sums.append(total)
                 raise
@@ -119,7 +123,7 @@ class UpdateOutbox:
         elif reply.refusal is not None:
             refusal = convert_refusal(reply.refusal)
             context.history.record_event(build_refusal_event("update", refusal, len(update.gradient_frame)))
-            if refusal.code in RESEND_CODES:
+            if REFUSAL_RULES[refusal.code].is_temporary:
                 self._unsent_updates.appendleft(update)
                 return refusal
         return None

@@ -134,11 +134,14 @@ class ShardComputation:
                 cancelled_rows=self._cancelled_rows,
             )
             cut_gradient, adapter_gradient = forward_pass.backward(head_gradient)
+        cut_gradient_frame = b""
+        if self._coder.context.sends_cut_gradient:
+            cut_gradient_frame = self._coder.encode(TensorKind.CUT_GRADIENT, cut_gradient)
         return GradientResult(
             version=version,
             adapter_gradient=adapter_gradient,
             loss_sum=loss_sum,
-            cut_gradient_frame=self._coder.encode(TensorKind.CUT_GRADIENT, cut_gradient),
+            cut_gradient_frame=cut_gradient_frame,
             link=self._coder.build_link(),
         )
 

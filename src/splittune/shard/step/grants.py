@@ -28,6 +28,7 @@ from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
 from splittune.store.records import Stream
 from splittune.training.repetition_limit import compute_copy_limit
+from splittune.training.traffic_plan import plan_traffic
 
 RECENT_VERSION_COUNT = 32
 """Of the phone stream, which has about two rounds in the duration of a step."""
@@ -115,6 +116,7 @@ class GrantService:
             turn_timeout_milliseconds=round(1000 * min(map(self.attempts.get_turn_timeout, admitted))),
             max_update_token_count=self.gate.compute_round_plan().max_summed_token_count,
             run_progress_percent=round(100 * admitted[0].context.run_progress),
+            gradient_noise_percent=round(100 * admitted[0].context.gradient_noise_factor),
             sync=sync,
             refusal=refusal,
             next_step_delay_milliseconds=None if delay_seconds is None else math.ceil(1000 * delay_seconds),
@@ -129,12 +131,15 @@ class GrantService:
         layout = parse_layout(offer, self.settings)
         self.gate.require_open_run()
         progress = self.gate.tracker.view.progress
+        plan = plan_traffic(self.settings, self.adapter_value_count, progress)
         return StepContext(
             layout=layout.allow_copies(compute_copy_limit(self.settings, progress, self.adapter_value_count)),
             reference=await self.references.select_reference(phone_id, offer),
             epoch_index=offer.epoch_index,
             random_generator=np.random.default_rng(),
-            run_progress=self.gate.estimate_run_progress(),
+            run_progress=plan.run_progress,
+            gradient_noise_factor=plan.gradient_noise_factor,
+            sends_cut_gradient=plan.trains_phone_adapters,
         )
 
     async def _admit_attempt(self, attempt: Attempt, *, may_wait: bool) -> None:

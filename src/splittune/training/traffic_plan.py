@@ -1,0 +1,53 @@
+"""What a step sends, by the run's tokens for each adapter weight (journal/traffic-by-run-size.md)."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+from splittune.config.run import RunSettings
+from splittune.model.spec import ModelSpec
+from splittune.training.progress import RunProgress
+
+DATA_RICH_TOKENS_PER_WEIGHT = 280
+"""Tokens of an epoch. The plan does not change above this size, since no larger one was measured."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class TrafficPlan:
+    run_progress: float
+    """The completed fraction of the schedule of the phone's adapters, which alone change the activation."""
+    gradient_noise_factor: float = 1.0
+    """On the noise energy of the head gradient, the cut gradient and the adapter gradient."""
+    phone_end_token_count: int | None = None
+    """Acknowledged tokens at which the phone's adapters complete their schedule, if before the run's end."""
+    trains_phone_adapters: bool = True
+    """If not, a step has no cut gradient, and so no backward pass on the phone and no phone update."""
+
+
+TrafficPlanner = Callable[[RunProgress], TrafficPlan]
+
+
+def create_traffic_planner(settings: RunSettings, spec: ModelSpec) -> TrafficPlanner:
+    return partial(plan_traffic, settings, spec.full_layout.value_count)
+
+
+def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunProgress) -> TrafficPlan:
+    """Unbiased noise averages out as a run grows, and the phone's adapters need only a part of its text."""
+    # With differential privacy, its own noise limits what the text can teach, and both streams share rounds.
+    if settings.codec.name != "calibrated" or settings.training.differential_privacy.is_enabled:
+        return TrafficPlan(run_progress=progress.completed_fraction)
+    targets = settings.codec.calibrated
+    tokens_per_weight = targets.assumed_tokens_per_weight
+    if tokens_per_weight is None:
+        tokens_per_weight = progress.reported_token_count / settings.training.epochs / adapter_value_count
+    relative_size = min(tokens_per_weight / DATA_RICH_TOKENS_PER_WEIGHT, 1.0)
+    noise_factor = max(relative_size * targets.data_rich_noise_factor, 1.0)
+    if relative_size <= targets.data_rich_phone_fraction:
+        return TrafficPlan(run_progress=progress.completed_fraction, gradient_noise_factor=noise_factor)
+    end_token_count = round(targets.data_rich_phone_fraction / relative_size * progress.reported_token_count)
+    return TrafficPlan(
+        run_progress=replace(progress, reported_token_count=end_token_count).completed_fraction,
+        gradient_noise_factor=noise_factor,
+        phone_end_token_count=end_token_count,
+        trains_phone_adapters=progress.acknowledged_token_count <= end_token_count,
+    )
