@@ -46,12 +46,12 @@ class ShardUnreachableError(SplittuneError):
     """A request got no reply. Its outcome is unknown."""
 
     is_retryable = True
+    is_timeout = False
+    """Whether the server was silent, as opposed to refusing or resetting the connection."""
 
 
 class CertificateError(ShardUnreachableError):
     """The certificate at a shard's address is not valid for this run, or not at this device's time."""
-
-    is_retryable = False
 
 
 class PhoneStorageError(SplittuneError):
@@ -67,8 +67,16 @@ class ByteLimitError(SplittuneError):
 class DownloadError(SplittuneError):
     """No server delivered a file of the phone package."""
 
-    def __init__(self, message: str, *, is_retryable: bool = True, retry_after_seconds: float = 0.0) -> None:
+    def __init__(
+        self,
+        message: str,
+        *,
+        is_retryable: bool = True,
+        retry_after_seconds: float = 0.0,
+        status: int | None = None,
+    ) -> None:
         super().__init__(message)
+        self.status = status
         self.is_retryable = is_retryable
         self.retry_after_seconds = retry_after_seconds
 

@@ -37,16 +37,25 @@ class FileHandler(http.server.BaseHTTPRequestHandler):
             self.send_header("Retry-After", "86400")
             self.end_headers()
             return
-        start, last = map(int, re.findall(r"\d+", self.headers["Range"]))
+        start, last = map(int, re.findall(r"\d+", self.headers.get("Range", f"0-{len(content) - 1}")))
+        if callable(fault):
+            start, last = fault(start, last)
         body = {"ignore_range": content, "corrupt": bytes(last + 1 - start), "login_page": b"<html>"}.get(
             fault, content[start : last + 1]
         )
-        self.send_response(200 if fault in ("ignore_range", "login_page") else 206)
+        self.send_response(
+            200 if fault in ("ignore_range", "login_page") or "Range" not in self.headers else 206
+        )
+        self.send_header("Content-Range", f"bytes {start}-{last}/{len(content)}")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body[: len(body) // 2] if fault in ("disconnect", "stall") else body)
         if fault == "stall":
             self.rfile.read(1)
+
+    def flush_headers(self):
+        self.server.head_bytes += sum(map(len, self._headers_buffer))
+        super().flush_headers()
 
     def log_message(self, *arguments):
         pass
@@ -59,6 +68,7 @@ def server():
         shard.bind(("127.0.0.1", 0))
         server.shard_url = f"https://127.0.0.1:{shard.getsockname()[1]}"
         server.faults = []
+        server.head_bytes = 0
         server.header_names = set()
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server
@@ -102,7 +112,7 @@ def test_download_copies_the_directory_and_transfers_each_byte_once(tmp_path, se
     )
     assert result.is_complete and not server.faults
     assert read_tree(tmp_path / "phone") == read_tree(run.phone_path)
-    assert result.downloaded_bytes == link.downlink_bytes == count_package_bytes(run)
+    assert result.downloaded_bytes == link.downlink_bytes - server.head_bytes == count_package_bytes(run)
     assert progress == sorted(progress) and progress[-1] == (result.downloaded_bytes,) * 2
     assert "Authorization" not in server.header_names
 
@@ -211,7 +221,7 @@ def test_shard_url_that_init_accepts_is_requested_in_ascii(tmp_path, run, monkey
     def refuse_request(*arguments, **options):
         raise ConnectionRefusedError
 
-    monkeypatch.setattr("urllib.request.OpenerDirector.open", refuse_request)
+    monkeypatch.setattr("splittune.phone.client.transport.open_socket", refuse_request)
     run.replace_shard_urls([url])
     with pytest.raises(DownloadError, match=re.escape(f"{expected}/files")):
         download_phone_package(run.enrolment_path, tmp_path / "phone", timeout_seconds=0)
@@ -285,3 +295,69 @@ def test_only_copy_that_is_corrupt_is_fetched_twice_and_again_after_a_day(tmp_pa
     later_time = time.time() + 86_400
     monkeypatch.setattr(time, "time", lambda: later_time)
     assert download_phone_package(run.enrolment_path, tmp_path / "phone").is_complete
+
+
+@pytest.mark.parametrize(
+    "select_range",
+    [lambda start, last: (start, min(last, start + 9_999)), lambda start, last: (start - start % 4096, last)],
+    ids=["shorter", "aligned"],
+)
+def test_reply_may_cover_another_range_than_the_requested_one(tmp_path, server, run, select_range):
+    server.faults = [select_range] * 1000
+    for _ in range(4):
+        download_phone_package(run.enrolment_path, tmp_path / "phone", max_bytes=50_000, timeout_seconds=0)
+    assert read_tree(tmp_path / "phone") == read_tree(run.phone_path)
+
+
+def test_range_that_leaves_a_gap_is_not_stored(tmp_path, server, run):
+    server.faults = [lambda start, last: (start + 1, last)]
+    with pytest.raises(DownloadError, match="Content-Range is 'bytes 1-"):
+        download_phone_package(run.enrolment_path, tmp_path / "phone", timeout_seconds=0)
+
+
+def test_login_page_of_a_captive_portal_is_temporary(tmp_path, server, run):
+    server.faults = ["login_page", 302, 404, 511]
+    assert download_phone_package(
+        run.enrolment_path, tmp_path / "phone"
+    ).downloaded_bytes == count_package_bytes(run)
+
+
+def test_stop_does_not_wait_for_name_resolution(tmp_path, run, monkeypatch):
+    stop_event = threading.Event()
+    has_returned = threading.Event()
+
+    def block_resolution(*arguments, **options):
+        stop_event.set()
+        has_returned.wait()
+        raise socket.gaierror
+
+    monkeypatch.setattr(socket, "getaddrinfo", block_resolution)
+    result = download_phone_package(run.enrolment_path, tmp_path / "phone", stop_event=stop_event)
+    has_returned.set()
+    assert not result.is_complete
+
+
+def test_plain_http_goes_through_http_proxy(tmp_path, server, run, monkeypatch):
+    fields = json.loads(run.enrolment_path.read_text()) | {"package_urls": ["http://files.test/package"]}
+    run.enrolment_path.write_text(json.dumps(fields))
+    monkeypatch.setenv("http_proxy", f"http://user:password@127.0.0.1:{server.server_port}")
+    monkeypatch.setenv("no_proxy", "")
+    assert download_phone_package(run.enrolment_path, tmp_path / "phone", timeout_seconds=0).is_complete
+    assert "Proxy-Authorization" in server.header_names
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("max_bytes", 5e6), ("max_bytes", -1), ("timeout_seconds", None)]
+)
+def test_invalid_limit_is_refused(tmp_path, name, value):
+    with pytest.raises(ConfigurationError, match=f"{name} is {value}"):
+        download_phone_package(tmp_path / "enrolment.json", tmp_path, **{name: value})
+
+
+def test_enrolment_file_is_fetched_from_a_url_but_not_over_a_remote_cleartext_link(tmp_path, server, run):
+    (server.directory / "next.json").write_bytes(b"\xef\xbb\xbf" + run.enrolment_path.read_bytes())
+    assert download_phone_package(
+        f"http://127.0.0.1:{server.server_port}/next.json", tmp_path / "a"
+    ).is_complete
+    with pytest.raises(ConfigurationError, match="must start with https://"):
+        download_phone_package("http://runs.test/next.json", tmp_path / "b")

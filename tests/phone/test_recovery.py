@@ -145,12 +145,12 @@ def test_revoked_phone_gets_an_error_that_is_not_retryable(phone):
     assert not error.value.is_retryable
 
 
-def test_replaced_run_is_reported_after_one_request(phone):
+def test_foreign_certificate_is_reported_after_one_request_as_temporary(phone):
     runtime = copy.copy(phone.harness.runtime)
     runtime.ssl_context = create_client_context(create_authority()[0])
     with pytest.raises(CertificateError, match="the run was replaced") as error:
         train_phone(runtime, ["hello"], phone.directory)
-    assert not error.value.is_retryable
+    assert error.value.is_retryable
     assert len(phone.read_events(FailureEvent)) == 1
 
 

@@ -36,7 +36,9 @@ FORMAT_1_BATCH_IDS = ["b675b23d495a2812d5bbfb8cdb1f2de5", "75ffa6ce2f7a745094887
 
 def create_runtime(run_id=RUN_ID):
     return SimpleNamespace(
-        bundle=SimpleNamespace(run_id=run_id), spec=SimpleNamespace(eos_token_id=1), settings=RunSettings()
+        bundle=SimpleNamespace(run_id=run_id),
+        spec=SimpleNamespace(eos_token_id=1, vocabulary_size=4),
+        settings=RunSettings(),
     )
 
 
@@ -95,3 +97,12 @@ def test_format_1_keeps_its_identity_batch_ids_and_receipt(tmp_path, is_interrup
     assert [batch.segments for batch in state.snapshot.batches] == [[[2, 1], [3, 2, 1]], [[3, 1]]]
     assert (state.progress.enrolment, state.progress.last_receipt) == (ENROLMENT, RECEIPT)
     assert state.progress.highest_phone_version.number == 7
+
+
+@pytest.mark.parametrize("sample", [[], [0, -1, 1], [0, 4, 1], [0, 2**40, 1]])
+def test_damaged_sample_of_format_1_is_reported_as_corruption(tmp_path, sample):
+    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(
+        msgspec.msgpack.encode(FORMAT_1_SNAPSHOT | {"batches": [[sample]]})
+    )
+    with pytest.raises(ConfigurationError, match="is corrupt"):
+        open_state(tmp_path)

@@ -3,6 +3,7 @@
 One JSON object per line. Identifiers and digests are hexadecimal. Times are Unix seconds.
 """
 
+import contextlib
 import threading
 import time
 from collections.abc import Iterator
@@ -10,10 +11,10 @@ from pathlib import Path
 
 import msgspec
 
-from splittune.errors import RefusalError
+from splittune.errors import DataError, RefusalError
 from splittune.phone.client.transport import Link
 
-HISTORY_FORMAT_VERSION = 2
+HISTORY_FORMAT_VERSION = 3
 HISTORY_FILE_NAME = "history.jsonl"
 FORMER_HISTORIES_DIRECTORY_NAME = "former-histories"
 """Holds the histories of a phone's earlier identities, each of which ended with the loss of its snapshot."""
@@ -42,6 +43,8 @@ class DatasetEvent(Event, tag="dataset"):
     added_message_count: int
     deleted_message_count: int
     repeated_token_count: int = 0
+    removed_batch_ids: list[str] | None = None
+    """If set, `batch_sizes` holds only the changes since the previous event. `read_history` applies them."""
 
 
 class JoinEvent(Event, tag="join"):
@@ -209,6 +212,7 @@ class HistoryWriter:
 
     def __init__(self, path: Path, link: Link) -> None:
         self._file = path.open("ab", buffering=0)
+        self._path = path
         self._is_line_complete = False
         self._link = link
         self._recorded_bytes = (link.uplink_bytes, link.downlink_bytes)
@@ -230,6 +234,19 @@ class HistoryWriter:
                 # Full storage must not stop training. The event is lost.
                 self._is_line_complete = False
 
+    def record_dataset(self, event: DatasetEvent) -> None:
+        """Record the changes from what the file already says, so that a lost event affects no later one."""
+        recorded: dict[str, tuple[int, int]] = {}
+        with contextlib.suppress(OSError, DataError):
+            for previous in _iterate_events(self._path, b'{"event":"dataset"'):
+                assert isinstance(previous, DatasetEvent)
+                _apply_dataset_event(recorded, previous)
+            event.removed_batch_ids = sorted(recorded.keys() - event.batch_sizes.keys())
+            event.batch_sizes = {
+                key: size for key, size in event.batch_sizes.items() if recorded.get(key) != size
+            }
+        self.record_event(event)
+
     def close(self) -> None:
         self._file.close()
 
@@ -244,13 +261,30 @@ def _decode_event(line: bytes) -> AnyEvent:
     return event
 
 
-def read_history(path: Path) -> Iterator[AnyEvent]:
-    """Yield the events of a history of format 1 or 2. A line that a crash left incomplete is skipped."""
+def _iterate_events(path: Path, line_prefix: bytes = b"") -> Iterator[AnyEvent]:
     with path.open("rb") as file:
-        for line in file:
+        for line_number, line in enumerate(file, start=1):
             try:
-                yield _decode_event(line)
-            except msgspec.ValidationError:
-                raise
-            except msgspec.DecodeError:
+                if line.startswith(line_prefix):
+                    yield _decode_event(line)
+            except (msgspec.ValidationError, RecursionError) as error:
+                raise DataError(f"line {line_number} of {path} is not a phone's event: {error}") from None
+            except (msgspec.DecodeError, UnicodeDecodeError):
                 continue
+
+
+def _apply_dataset_event(batch_sizes: dict[str, tuple[int, int]], event: DatasetEvent) -> None:
+    for batch_id in list(batch_sizes) if event.removed_batch_ids is None else event.removed_batch_ids:
+        batch_sizes.pop(batch_id, None)
+    batch_sizes.update(event.batch_sizes)
+
+
+def read_history(path: Path) -> Iterator[AnyEvent]:
+    """Yield the events of a history of any format. A line that a crash left incomplete is skipped."""
+    batch_sizes: dict[str, tuple[int, int]] = {}
+    for event in _iterate_events(path):
+        if isinstance(event, DatasetEvent):
+            _apply_dataset_event(batch_sizes, event)
+            event.batch_sizes = dict(batch_sizes)
+            event.removed_batch_ids = None
+        yield event

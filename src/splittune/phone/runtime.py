@@ -4,7 +4,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.codec.weights.package import PackageWeights, read_model_spec, read_tokenizer
+from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
+from splittune.errors import ConfigurationError
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import load_tokenizer
 from splittune.phone.client.transport import create_client_context
@@ -44,7 +46,7 @@ class PhoneRuntime:
 
 def load_phone_runtime(
     bundle_directory: str | Path,
-    compute: ComputeSettings | None = None,
+    compute: Settings | ComputeSettings | None = None,
     model_name: str | None = None,
     *,
     expands_weights: bool = False,
@@ -56,5 +58,8 @@ def load_phone_runtime(
     `expands_weights` holds the weights as floating point, for faster steps. It is off because that takes
     several times the memory. Set it where many phones share one runtime. See journal/phone-memory.md.
     """
+    compute = compute.compute if isinstance(compute, Settings) else compute
+    if not isinstance(compute, ComputeSettings | None):
+        raise ConfigurationError(f"compute has type {type(compute).__name__}; pass build_settings(...)")
     bundle = read_phone_bundle(Path(bundle_directory))
     return PhoneRuntime(bundle, compute, model_name, expands_weights=expands_weights)

@@ -10,7 +10,9 @@ import msgspec
 from splittune.errors import ConfigurationError
 from splittune.files import read_text_file, replace_file
 from splittune.protocol.manifest import PhoneBundle, decode_manifest
-from splittune.protocol.shard_url import parse_shard_url
+from splittune.protocol.shard_url import LOCAL_HOSTS, parse_shard_url
+
+ENROLMENT_FILE_NAME = "enrolment.json"
 
 
 class EnrolmentFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -36,12 +38,22 @@ class EnrolmentFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 def require_http_url(url: str) -> None:
     try:
         parts = urlsplit(url)
-        has_address = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        has_address = (
+            parts.scheme in ("http", "https") and (parts.hostname or "").encode("idna") and parts.port != 0
+        )
         is_valid = has_address and url.isascii() and url.isprintable() and not set(url) & set(" ?#")
     except ValueError:
         is_valid = False
     if not is_valid:
         raise ConfigurationError(f"the URL is {url!r}; it must have the form http[s]://HOST[:PORT][/PATH]")
+
+
+def require_enrolment_url(url: str) -> None:
+    """The file names the servers that phones trust, so only a loopback address may serve it without TLS."""
+    require_http_url(url.partition("?")[0])
+    parts = urlsplit(url)
+    if parts.scheme != "https" and parts.hostname not in LOCAL_HOSTS:
+        raise ConfigurationError(f"the enrolment file's URL is {url!r}; it must start with https://")
 
 
 def write_enrolment_file(path: Path, bundle: PhoneBundle, package_urls: Sequence[str]) -> None:
@@ -56,7 +68,10 @@ def write_enrolment_file(path: Path, bundle: PhoneBundle, package_urls: Sequence
 
 
 def read_enrolment_file(path: Path) -> EnrolmentFile:
-    text = read_text_file(path)
+    return decode_enrolment_file(read_text_file(path), str(path))
+
+
+def decode_enrolment_file(text: str, location: str) -> EnrolmentFile:
     try:
         enrolment = msgspec.json.decode(text, type=EnrolmentFile)
         decode_manifest(enrolment.manifest.encode())
@@ -70,6 +85,6 @@ def read_enrolment_file(path: Path) -> EnrolmentFile:
             require_http_url(url)
     except (ValueError, msgspec.DecodeError) as error:
         raise ConfigurationError(
-            f"{path} is not an enrolment file written by `splittune init`: {error}"
+            f"{location} is not an enrolment file written by `splittune init`: {error}"
         ) from None
     return enrolment

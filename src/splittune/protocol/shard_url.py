@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 from splittune.errors import ConfigurationError
 
 HTTPS_PORT = 443
+LOCAL_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
 class ShardUrl(NamedTuple):

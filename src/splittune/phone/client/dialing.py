@@ -13,12 +13,11 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from splittune.errors import ConfigurationError
+from splittune.protocol.shard_url import LOCAL_HOSTS
 
 ATTEMPT_DELAY_SECONDS = 0.25
 """Time after which the next address is tried beside the earlier ones. RFC 8305 recommends this value."""
 MAX_PROXY_REPLY_BYTES = 2048
-LOCAL_HOSTS = ("localhost", "127.0.0.1", "::1")
-"""Never reached through a proxy, for which they would name the proxy's own machine."""
 
 Address = tuple[socket.AddressFamily, Any]
 """An address family and a socket address."""
@@ -31,31 +30,34 @@ def open_socket(
     port: int,
     timeout_seconds: float,
     *,
+    scheme: str = "https",
     address_cache: AddressCache | None = None,
     add_bytes: Callable[[int, int], None] = lambda uplink_bytes, downlink_bytes: None,
 ) -> socket.socket:
-    """Connect to `host`, through `HTTPS_PROXY` unless `NO_PROXY` excludes it. Raises OSError.
+    """Connect to `host`, through the proxy of `scheme` unless `NO_PROXY` excludes it. Raises OSError.
 
     `timeout_seconds` applies to each address, and not to name resolution, which has the system's timeouts.
-    `add_bytes` receives the bytes exchanged with a proxy.
+    `add_bytes` receives the bytes exchanged with a proxy. Only HTTPS is tunnelled.
     """
     address_cache = {} if address_cache is None else address_cache
-    proxy = _find_proxy(host, port)
+    proxy = find_proxy(scheme, host, port)
     if proxy is None:
         return _connect_host(host, port, timeout_seconds, address_cache)
     connected = _connect_host(proxy.hostname or "", proxy.port or 80, timeout_seconds, address_cache)
     try:
-        _open_tunnel(connected, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}", add_bytes)
+        if scheme == "https":
+            _open_tunnel(connected, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}", add_bytes)
     except BaseException:
         connected.close()
         raise
     return connected
 
 
-def _find_proxy(host: str, port: int) -> urllib.parse.SplitResult | None:
+def find_proxy(scheme: str, host: str, port: int) -> urllib.parse.SplitResult | None:
     if host in LOCAL_HOSTS:
+        # To a proxy, they would name its own machine.
         return None
-    url = urllib.request.getproxies().get("https")
+    url = urllib.request.getproxies().get(scheme)
     if not url or urllib.request.proxy_bypass(f"{host}:{port}"):
         return None
     try:
@@ -65,8 +67,15 @@ def _find_proxy(host: str, port: int) -> urllib.parse.SplitResult | None:
         is_valid = False
     if not is_valid:
         # The value is not quoted, since it may hold a password.
-        raise ConfigurationError("HTTPS_PROXY must have the form http://[USER:PASSWORD@]HOST:PORT")
+        raise ConfigurationError(
+            f"{scheme.upper()}_PROXY must have the form http://[USER:PASSWORD@]HOST:PORT"
+        )
     return proxy
+
+
+def format_proxy_authorization(proxy: urllib.parse.SplitResult) -> str:
+    credential = urllib.parse.unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
+    return f"Basic {base64.b64encode(credential).decode()}" if proxy.username else ""
 
 
 def _open_tunnel(
@@ -76,9 +85,8 @@ def _open_tunnel(
     add_bytes: Callable[[int, int], None],
 ) -> None:
     lines = [f"CONNECT {target} HTTP/1.1", f"Host: {target}"]
-    if proxy.username:
-        credential = urllib.parse.unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
-        lines.append(f"Proxy-Authorization: Basic {base64.b64encode(credential).decode()}")
+    if authorization := format_proxy_authorization(proxy):
+        lines.append(f"Proxy-Authorization: {authorization}")
     request = "\r\n".join([*lines, "", ""]).encode()
     connected.sendall(request)
     add_bytes(len(request), 0)

@@ -1,88 +1,152 @@
-"""Reads ranges of package files from one HTTP server: a shard, a static server or a CDN."""
+"""Reads files from one HTTP server: a shard, a static server or a CDN."""
 
-import functools
-import http.client
+import contextlib
+import re
 import ssl
-import urllib.error
-import urllib.request
-from collections.abc import Generator
+import threading
+from collections.abc import Generator, Iterator
 from http import HTTPStatus
+from http.client import HTTPResponse
+from urllib.parse import urljoin, urlsplit
 
 from splittune.codec.weights.package_files import FileEntry
-from splittune.errors import DownloadError
-from splittune.phone.client.transport import Link
+from splittune.errors import DownloadError, ShardUnreachableError
+from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, HttpConnection, Link
+from splittune.protocol.enrolment_file import require_enrolment_url, require_http_url
 
 _CHUNK_BYTES = 65536
-_SOCKET_TIMEOUT_SECONDS = 20.0
 _MAX_HINT_SECONDS = 60
 """Above a shard's own hints. A proxy in front of it may send any value."""
+_MAX_REDIRECT_COUNT = 5
+_REDIRECT_STATUSES = (301, 302, 303, 307, 308)
 _TRANSIENT_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+_CONTENT_RANGE = re.compile(r"bytes (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)\s*", re.IGNORECASE)
 
 
 class FileSource:
-    def __init__(self, url: str, ssl_context: ssl.SSLContext, link: Link, authorization: str = "") -> None:
-        """`url` is that of the directory. Only a shard has `authorization`, which a redirect drops."""
+    """For one thread at a time, except that any thread may call `abort`. Reads raise DownloadError."""
+
+    def __init__(
+        self, url: str, ssl_context: ssl.SSLContext, link: Link, timeout_seconds: float, secret: str = ""
+    ) -> None:
+        """`timeout_seconds` limits the server's silence. A redirect drops the bearer token `secret`."""
         self.url = url
         self._ssl_context = ssl_context
         self._link = link
-        self._authorization = authorization
-
-    @functools.cached_property
-    def _opener(self) -> urllib.request.OpenerDirector:
-        return urllib.request.build_opener(urllib.request.HTTPSHandler(context=self._ssl_context))
+        self._timeout_seconds = timeout_seconds
+        self._secret = secret
+        self._is_cleartext = urlsplit(url).scheme == "http"
+        """If so, any reply may be from a captive portal."""
+        self._connections: dict[str, HttpConnection] = {}
+        self._is_aborted = False
+        self._lock = threading.Lock()
 
     def read_range(
         self, entry: FileEntry, start: int, max_bytes: int
     ) -> Generator[tuple[int, bytes], None, None]:
-        """Yield (offset, chunk) for at most `max_bytes`, from 0 if the server ignores `Range`.
-
-        Raises DownloadError.
-        """
+        """Yield (offset, chunk) of a file under `url`. The server may start before `start`, and end early."""
         end = min(start + max_bytes, entry.byte_count)
-        if start >= end:
+        with self._open_url(f"{self.url}/{entry.digest}", f"bytes={start}-{end - 1}") as response:
+            offsets = self._read_offsets(response, entry.byte_count, range(start, end))[:max_bytes]
+            if start not in offsets:
+                message = f"the server ignores Range, and does not reach byte {start} within max_bytes"
+                raise DownloadError(message, is_retryable=False)
+            offset = offsets.start
+            while offset < offsets.stop:
+                chunk = response.read1(min(_CHUNK_BYTES, offsets.stop - offset))
+                if not chunk:
+                    raise DownloadError("the server closed the connection")
+                yield offset, chunk
+                offset += len(chunk)
+
+    def read_document(self, max_bytes: int) -> bytes:
+        """Return the content of `url` itself."""
+        with self._open_url(self.url, "") as response:
+            content = response.read(max_bytes + 1)
+            if len(content) > max_bytes:
+                raise DownloadError(f"the reply exceeds {max_bytes} bytes", is_retryable=False)
+            if response.length:
+                raise DownloadError("the server closed the connection")
+        return content
+
+    def abort(self) -> None:
+        with self._lock:
+            self._is_aborted = True
+            for connection in self._connections.values():
+                connection.abort()
+
+    @contextlib.contextmanager
+    def _open_url(self, url: str, byte_range: str) -> Iterator[HTTPResponse]:
+        headers = {"Range": byte_range, "Accept-Encoding": "identity", "User-Agent": "splittune"}
+        for redirect_count in range(_MAX_REDIRECT_COUNT + 1):
+            headers["Authorization"] = f"Bearer {self._secret}" if self._secret and not redirect_count else ""
+            parts = urlsplit(url)
+            target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
+            connection = self._get_connection(f"{parts.scheme}://{parts.netloc}")
+            try:
+                with connection.stream_reply(target, headers, self._timeout_seconds) as response:
+                    if response.status not in _REDIRECT_STATUSES:
+                        self._require_success(response, redirect_count)
+                        yield response
+                        return
+                    url = self._resolve_redirect(url, response.headers.get("Location", ""), bool(byte_range))
+            except ShardUnreachableError as error:
+                raise DownloadError(str(error), is_retryable=error.is_retryable) from error
+        raise DownloadError(f"more than {_MAX_REDIRECT_COUNT} redirects", is_retryable=self._is_cleartext)
+
+    def _get_connection(self, origin: str) -> HttpConnection:
+        with self._lock:
+            if self._is_aborted:
+                raise DownloadError("the request was cancelled")
+            timeout_seconds = min(CONNECT_TIMEOUT_SECONDS, self._timeout_seconds)
+            connection = HttpConnection(origin, self._ssl_context, self._link, timeout_seconds)
+            return self._connections.setdefault(origin, connection)
+
+    def _resolve_redirect(self, url: str, location: str, has_digest: bool) -> str:
+        """Only a package file, which has a digest, may be redirected from HTTPS to HTTP."""
+        with contextlib.suppress(ValueError):
+            parts = urlsplit(urljoin(url, location))
+            require_url = require_http_url if has_digest else require_enrolment_url
+            require_url(f"{parts.scheme}://{parts.netloc}")
+            if re.fullmatch(r"[!-~]+", location):
+                return parts.geturl()
+        raise DownloadError(f"invalid redirect to {location[:80]!r}", is_retryable=self._is_cleartext)
+
+    def _require_success(self, response: HTTPResponse, redirect_count: int) -> None:
+        if response.status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
             return
-        request = urllib.request.Request(
-            f"{self.url}/{entry.digest}",
-            headers={"Range": f"bytes={start}-{end - 1}", "User-Agent": "splittune"},
+        is_transient = response.status >= 500 or response.status in _TRANSIENT_CLIENT_STATUSES
+        # A shard's hint means that the phone is queued. A static server's may announce a long outage.
+        hint = response.headers.get("Retry-After", "") if self._secret and is_transient else ""
+        raise DownloadError(
+            f"HTTP {response.status} {response.reason}",
+            is_retryable=is_transient or (self._is_cleartext and redirect_count > 0),
+            retry_after_seconds=min(float(hint), _MAX_HINT_SECONDS) if hint.isdecimal() else 0,
+            status=response.status,
         )
-        if self._authorization:
-            request.add_unredirected_header("Authorization", self._authorization)
-        try:
-            with self._opener.open(request, timeout=_SOCKET_TIMEOUT_SECONDS) as response:
-                # The TCP handshake, the TLS handshake if any, and the request.
-                for _ in range(3 if request.type == "https" else 2):
-                    self._link.wait_for_round_trip()
-                is_partial = response.status == HTTPStatus.PARTIAL_CONTENT
-                expected_bytes = end - start if is_partial else entry.byte_count
-                if response.length not in (None, expected_bytes):
-                    message = f"the reply has {response.length} bytes; expected {expected_bytes}"
-                    raise DownloadError(message, is_retryable=False)
-                offset = start if is_partial else 0
-                end = min(end, offset + max_bytes)
-                if end <= start:
-                    message = f"the server ignores Range, and max_bytes ends within the {start} stored bytes"
-                    raise DownloadError(message, is_retryable=False)
-                while offset < end:
-                    chunk = response.read1(min(_CHUNK_BYTES, end - offset))
-                    if not chunk:
-                        raise DownloadError("the server closed the connection")
-                    self._link.add_bytes(0, len(chunk))
-                    self._link.wait_for_download(len(chunk))
-                    yield offset, chunk
-                    offset += len(chunk)
-        except urllib.error.HTTPError as error:
-            error.close()
-            is_retryable = error.code >= 500 or error.code in _TRANSIENT_CLIENT_STATUSES
-            # A shard's hint means that the phone is queued. A static server's may announce a long outage.
-            hint = error.headers.get("Retry-After", "") if self._authorization and is_retryable else ""
-            raise DownloadError(
-                f"HTTP {error.code} {error.reason}",
-                is_retryable=is_retryable,
-                retry_after_seconds=min(int(hint), _MAX_HINT_SECONDS) if hint.isdecimal() else 0,
-            ) from None
-        except (OSError, http.client.HTTPException) as error:
-            cause = error.reason if isinstance(error, urllib.error.URLError) else error
-            raise DownloadError(
-                str(cause) or type(cause).__name__,
-                is_retryable=not isinstance(cause, ssl.SSLCertVerificationError),
-            ) from error
+
+    def _read_offsets(self, response: HTTPResponse, file_bytes: int, requested: range) -> range:
+        """Return the part of the file that the reply holds (RFC 9110, sections 14.4 and 15.3.7)."""
+        offsets = range(file_bytes)
+        if response.status == HTTPStatus.PARTIAL_CONTENT:
+            default = f"bytes {requested.start}-{requested[-1]}/*"
+            content_range = response.headers.get("Content-Range", default)
+            match = _CONTENT_RANGE.fullmatch(content_range)
+            if match and match[3] in ("*", str(file_bytes)) and int(match[2]) < file_bytes:
+                offsets = range(int(match[1]), int(match[2]) + 1)
+            else:
+                offsets = range(0)
+            if requested.start not in offsets:
+                message = (
+                    f"Content-Range is {content_range!r}; expected byte {requested.start} of {file_bytes}"
+                )
+                raise DownloadError(message, is_retryable=self._is_cleartext)
+        if response.length not in (None, len(offsets)):
+            message = f"the reply has {response.length} bytes; expected {len(offsets)}"
+        elif response.length is None and response.headers.get_content_type() == "text/html":
+            message = "the reply is a web page"
+        elif response.headers.get("Content-Encoding", "identity") != "identity":
+            message = "the reply has a Content-Encoding"
+        else:
+            return offsets
+        raise DownloadError(message, is_retryable=self._is_cleartext)

@@ -12,7 +12,7 @@ from typing import Any
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.errors import ByteLimitError, RefusalError, ShardUnreachableError
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES, ByteBudget
-from splittune.phone.client.transport import Connection, Link
+from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
 from splittune.phone.history import FailureEvent, HistoryWriter, build_refusal_event
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.workers import Workers
@@ -28,7 +28,6 @@ from splittune.protocol.messages import (
 )
 from splittune.protocol.replies import decode_reply
 
-CONNECT_TIMEOUT_SECONDS = 3.0
 LIVENESS_INTERVAL_SECONDS = 2.0
 """Silence of a shard after which a pending request probes it."""
 QUEUED_LIVENESS_FACTOR = 1.5

@@ -1,4 +1,4 @@
-"""The phone's blocking HTTPS client. TLS runs in memory, so that ciphertext is counted at the socket."""
+"""The phone's blocking HTTP client. TLS runs in memory, so that ciphertext is counted at the socket."""
 
 import contextlib
 import http.client
@@ -8,15 +8,16 @@ import sys
 import threading
 import time
 import urllib.parse
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
 
 from urllib3.util.ssltransport import SSLTransport
 
 from splittune.errors import ByteLimitError, CertificateError, ConfigurationError, ShardUnreachableError
-from splittune.phone.client.dialing import AddressCache, open_socket
+from splittune.phone.client.dialing import AddressCache, find_proxy, format_proxy_authorization, open_socket
 from splittune.protocol.shard_url import parse_shard_url
 
+CONNECT_TIMEOUT_SECONDS = 3.0
 # A peer that acknowledges neither data nor keep-alive probes for 5 s is dead (journal/transport.md).
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
@@ -63,27 +64,47 @@ class Link:
 
 def create_client_context(ca_pem: str) -> ssl.SSLContext:
     """Return a TLS 1.3 context that trusts the certificates in `ca_pem` and no others."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _create_context()
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # The run's authority may be an intermediate one.
     context.options &= ~_OP_TLSEXT_PADDING
+    _load_authority(context, ca_pem)
+    return context
+
+
+def create_public_context(ca_pem: str | None) -> ssl.SSLContext:
+    """Return a context for static servers, which also accepts TLS 1.2 and the system's authorities."""
+    context = _create_context()
+    context.load_default_certs()
+    if ca_pem is not None:
+        _load_authority(context, ca_pem)
+    return context
+
+
+def _create_context() -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # The run's authority may be an intermediate one.
+    return context
+
+
+def _load_authority(context: ssl.SSLContext, ca_pem: str) -> None:
     try:
         context.load_verify_locations(cadata=ca_pem.removeprefix("\ufeff"))
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise ConfigurationError(f"the CA certificate is not a PEM certificate: {error}") from error
-    return context
 
 
-def _build_certificate_error(url: str, error: ssl.SSLCertVerificationError) -> CertificateError:
-    if error.verify_code in _VALIDITY_PERIOD_CODES:
+def _build_certificate_error(url: str, cause: ssl.SSLCertVerificationError) -> CertificateError:
+    if cause.verify_code in _VALIDITY_PERIOD_CODES:
         clock = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime())
         fix = f"this device's clock shows {clock}; if that is right, the operator must renew the certificate"
     else:
         fix = (
-            "either the run was replaced, and this phone needs the new run's package, "
-            "or the address does not lead to a shard"
+            "either the network intercepts connections, as a captive portal does before sign-in, "
+            "or the run was replaced, and this phone needs the new run's package"
         )
-    return CertificateError(f"the certificate of {url} is invalid ({error.verify_message}): {fix}")
+    error = CertificateError(f"the certificate of {url} is invalid ({cause.verify_message}): {fix}")
+    error.is_retryable = cause.verify_code not in _VALIDITY_PERIOD_CODES
+    return error
 
 
 class _MeteredSocket(socket.socket):
@@ -95,6 +116,8 @@ class _MeteredSocket(socket.socket):
         self._add_bytes = add_bytes
         self._is_awaiting_reply = False
         self.deadline = 0.0
+        self.renewal_seconds: float | None = None
+        """If set, each read has this much time, whatever the deadline."""
         self.remaining_bytes = sys.maxsize
         self.wait_start_time: float | None = None
         """Of the read or write that is blocked now."""
@@ -113,6 +136,8 @@ class _MeteredSocket(socket.socket):
 
     def recv(self, size: int, flags: int = 0) -> bytes:
         self._require_bytes(1)
+        if self.renewal_seconds is not None:
+            self.deadline = time.monotonic() + self.renewal_seconds
         data = self._call_before_deadline(super().recv, min(size, self.remaining_bytes))
         self.remaining_bytes -= len(data)
         self._add_bytes(0, len(data))
@@ -122,6 +147,12 @@ class _MeteredSocket(socket.socket):
             self._link.wait_for_round_trip()
         self._link.wait_for_download(len(data))
         return data
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        """`http.client` reads with this method if there is no TLS."""
+        data = self.recv(nbytes or len(buffer))
+        buffer[: len(data)] = data
+        return len(data)
 
     def is_reusable(self) -> bool:
         """Between requests, anything readable is an end of stream, a reset or a TLS alert."""
@@ -148,8 +179,8 @@ class _MeteredSocket(socket.socket):
             self.wait_start_time = None
 
 
-class Connection:
-    """One keep-alive connection to a shard, opened on first use.
+class HttpConnection:
+    """One keep-alive connection, opened on first use. A failure closes it, and raises ShardUnreachableError.
 
     For one thread at a time, except that any thread may call `abort` and read `silent_seconds`.
     """
@@ -157,16 +188,21 @@ class Connection:
     def __init__(
         self, url: str, ssl_context: ssl.SSLContext, link: Link, connect_timeout_seconds: float
     ) -> None:
-        self._address = parse_shard_url(url)
+        parts = urllib.parse.urlsplit(url)
+        self._scheme = parts.scheme
+        self._host = (parts.hostname or "").encode("idna").decode()
+        self._port = parts.port or (
+            http.client.HTTP_PORT if parts.scheme == "http" else http.client.HTTPS_PORT
+        )
         self.url = url
         self.uplink_bytes = 0
         self.downlink_bytes = 0
-        self._host_header = urllib.parse.urlsplit(url).netloc.encode("idna").decode()
+        self._host_header = parts.netloc.encode("idna").decode()
         self._ssl_context = ssl_context
         self._link = link
         self._connect_timeout_seconds = connect_timeout_seconds
         self._socket: _MeteredSocket | None = None
-        self._stream: SSLTransport | None = None
+        self._stream: SSLTransport | _MeteredSocket | None = None
         self._is_aborted = False
         self._is_in_request = False
         self._close_lock = threading.RLock()
@@ -188,30 +224,28 @@ class Connection:
         start_time = metered.wait_start_time if metered else None
         return 0.0 if start_time is None else time.monotonic() - start_time
 
-    def post(
+    @contextlib.contextmanager
+    def stream_reply(
+        self, target: str, headers: Mapping[str, str], timeout_seconds: float
+    ) -> Iterator[http.client.HTTPResponse]:
+        """Send a GET request. `timeout_seconds` covers the reply's head, and then each read of its body."""
+        with self._open_reply("GET", target, headers, b"", timeout_seconds, sys.maxsize, None) as response:
+            assert self._socket is not None
+            self._socket.renewal_seconds = timeout_seconds
+            yield response
+
+    @contextlib.contextmanager
+    def _open_reply(
         self,
-        path: str,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
         body: bytes,
-        *,
-        authorization: str,
         timeout_seconds: float,
-        max_reply_bytes: int,
-        max_total_bytes: int = sys.maxsize,
-        headers: Mapping[str, str] | None = None,
-        on_progress: Callable[[int], None] | None = None,
-    ) -> tuple[int, bytes]:
-        """Send one request, at most once, and return the status and body of the reply.
-
-        `authorization` is the whole header value; an empty one omits the header. `timeout_seconds` covers the
-        TLS handshake, uploading and downloading. Any failure closes the connection. It raises ByteLimitError
-        if the ciphertext would exceed `max_total_bytes`, and ShardUnreachableError otherwise.
-
-        `on_progress` receives the count of unsent bytes, and marks a bulk upload. A link sends those one
-        after the other, because interleaved ones would all arrive as late as the last.
-        """
-        head = self._format_head(
-            path, {"Content-Length": str(len(body)), "Authorization": authorization, **(headers or {})}
-        )
+        max_total_bytes: int,
+        on_progress: Callable[[int], None] | None,
+    ) -> Iterator[http.client.HTTPResponse]:
+        head = self._format_head(method, target, headers)
         end_bytes = self.total_bytes + max_total_bytes
         try:
             self._set_in_request(True)
@@ -219,17 +253,24 @@ class Connection:
                 self._connect_socket()
             assert self._socket is not None
             deadline = time.monotonic() + timeout_seconds
+            self._socket.renewal_seconds = None
             self._socket.remaining_bytes = end_bytes - self.total_bytes
             if self._stream is None:
                 self._socket.deadline = min(deadline, time.monotonic() + self._connect_timeout_seconds)
                 self._stream = SSLTransport(
-                    self._socket, self._ssl_context, self._address.host, suppress_ragged_eofs=False
+                    self._socket, self._ssl_context, self._host, suppress_ragged_eofs=False
                 )
             self._socket.deadline = deadline
             # Probes on an idle connection would cost bytes and keep the radio on.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._send_request(head, body, on_progress)
-            return self._read_reply(max_reply_bytes)
+            with http.client.HTTPResponse(self._stream, method=method) as response:  # type: ignore[arg-type]
+                response.begin()
+                yield response
+                is_complete = response.isclosed() or response.length == 0
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+            if response.will_close or not is_complete:
+                self.close()
         except BaseException as error:
             # Also after an interrupt: the next request must never read this request's reply.
             self.close()
@@ -237,13 +278,17 @@ class Connection:
                 raise _build_certificate_error(self.url, error) from error
             if isinstance(error, OSError | http.client.HTTPException):
                 reason = str(error) or type(error).__name__
-                raise ShardUnreachableError(f"POST {self.url}{path} failed: {reason}") from error
+                failure = ShardUnreachableError(
+                    f"{method} {self._scheme}://{self._host_header}{target} failed: {reason}"
+                )
+                failure.is_timeout = isinstance(error, TimeoutError)
+                raise failure from error
             raise
         finally:
             self._set_in_request(False)
 
     def close(self) -> None:
-        """Close the socket. A later `post` connects again."""
+        """Close the socket. A later request connects again."""
         with self._close_lock:
             if self._socket is not None:
                 self._socket.close()
@@ -271,8 +316,11 @@ class Connection:
         self.downlink_bytes += downlink_bytes
         self._link.add_bytes(uplink_bytes, downlink_bytes)
 
-    def _format_head(self, path: str, headers: Mapping[str, str]) -> bytes:
-        lines = [f"POST {self._address.path}{path} HTTP/1.1", f"Host:{self._host_header}"]
+    def _format_head(self, method: str, target: str, headers: Mapping[str, str]) -> bytes:
+        if self._scheme == "http" and (proxy := find_proxy(self._scheme, self._host, self._port)):
+            target = f"http://{self._host_header}{target}"
+            headers = {**headers, "Proxy-Authorization": format_proxy_authorization(proxy)}
+        lines = [f"{method} {target} HTTP/1.1", f"Host:{self._host_header}"]
         lines += [f"{name}:{value}" for name, value in headers.items() if value]
         if not all(line.isascii() and line.isprintable() for line in lines):
             raise ConfigurationError("the request path and the credential must be printable ASCII")
@@ -281,14 +329,16 @@ class Connection:
     def _connect_socket(self) -> None:
         self.close()
         connected = open_socket(
-            self._address.host,
-            self._address.port,
+            self._host,
+            self._port,
             self._connect_timeout_seconds,
+            scheme=self._scheme,
             address_cache=self._link.address_cache,
             add_bytes=self._add_bytes,
         )
         with self._close_lock:
             self._socket = _MeteredSocket(connected, self._link, self._add_bytes)
+            self._stream = self._socket if self._scheme == "http" else None
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was cancelled")
         for name, value in _TCP_OPTIONS.items():
@@ -310,10 +360,41 @@ class Connection:
                 self._stream.sendall(body[start : start + _CHUNK_BYTES])
         on_progress(0)
 
-    def _read_reply(self, max_reply_bytes: int) -> tuple[int, bytes]:
-        assert self._socket is not None
-        with http.client.HTTPResponse(self._stream, method="POST") as response:  # type: ignore[arg-type]
-            response.begin()
+
+class Connection(HttpConnection):
+    """A connection for the requests of the wire protocol."""
+
+    def __init__(
+        self, url: str, ssl_context: ssl.SSLContext, link: Link, connect_timeout_seconds: float
+    ) -> None:
+        self._path_prefix = parse_shard_url(url).path
+        super().__init__(url, ssl_context, link, connect_timeout_seconds)
+
+    def post(
+        self,
+        path: str,
+        body: bytes,
+        *,
+        authorization: str,
+        timeout_seconds: float,
+        max_reply_bytes: int,
+        max_total_bytes: int = sys.maxsize,
+        headers: Mapping[str, str] | None = None,
+        on_progress: Callable[[int], None] | None = None,
+    ) -> tuple[int, bytes]:
+        """Send one request, at most once, and return the status and body of the reply.
+
+        `authorization` is the whole header value; an empty one omits the header. `timeout_seconds` covers the
+        TLS handshake, uploading and downloading. Any failure closes the connection. It raises ByteLimitError
+        if the ciphertext would exceed `max_total_bytes`, and ShardUnreachableError otherwise.
+
+        `on_progress` receives the count of unsent bytes, and marks a bulk upload. A link sends those one
+        after the other, because interleaved ones would all arrive as late as the last.
+        """
+        headers = {"Content-Length": str(len(body)), "Authorization": authorization, **(headers or {})}
+        with self._open_reply(
+            "POST", self._path_prefix + path, headers, body, timeout_seconds, max_total_bytes, on_progress
+        ) as response:
             reply_bytes = response.length
             if reply_bytes is None:
                 reply = response.read(max_reply_bytes + 1)
@@ -322,7 +403,4 @@ class Connection:
                 reply = response.read()
             if reply_bytes > max_reply_bytes:
                 raise http.client.HTTPException(f"the reply exceeds max_reply_bytes={max_reply_bytes}")
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-        if response.will_close:
-            self.close()
         return response.status, reply

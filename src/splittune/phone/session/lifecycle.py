@@ -5,13 +5,14 @@ import concurrent.futures
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import TypeVar
 
 import torch
 
 from splittune.config.phone import PhoneSettings
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.shard_client import ShardClient
+from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.history import HISTORY_FILE_NAME, HistoryWriter
@@ -19,17 +20,10 @@ from splittune.phone.hooks import PhoneHooks
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.directory import PhoneState
 from splittune.phone.state.references import BatchReferences
-from splittune.phone.step.stop_timing import STOP_POLL_SECONDS
 from splittune.phone.storage import report_storage_errors
 from splittune.phone.workers import Workers
 
 Result = TypeVar("Result")
-
-
-class StopEvent(Protocol):
-    """A `threading.Event` or a `multiprocessing.Event`."""
-
-    def is_set(self) -> bool: ...
 
 
 @contextlib.contextmanager
@@ -83,8 +77,7 @@ def run_event_loop(
     with concurrent.futures.ThreadPoolExecutor(1, "phone-session") as executor:
         outcome = executor.submit(asyncio.run, run_main())
         try:
-            while not outcome.done() and not (stop_event and stop_event.is_set()):
-                concurrent.futures.wait([outcome], timeout=STOP_POLL_SECONDS if stop_event else None)
+            wait_for_future(outcome, stop_event)
         finally:
             if not outcome.done():
                 stop_request.set_result(None)

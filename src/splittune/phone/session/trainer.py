@@ -1,13 +1,14 @@
 """`train_phone`: one session with a phone's current messages."""
 
 import logging
-import numbers
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from splittune.config.loading import Settings
 from splittune.config.phone import PhoneSettings
 from splittune.errors import ConfigurationError, DataError
+from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples
@@ -17,7 +18,7 @@ from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.session.lifecycle import StopEvent, open_session, run_event_loop
+from splittune.phone.session.lifecycle import open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
 from splittune.phone.state.directory import has_unmigrated_text
 from splittune.phone.state.migration import encode_as_stored
@@ -53,7 +54,7 @@ def train_phone(
     runtime: PhoneRuntime,
     messages: Sequence[str] | None,
     directory: str | Path,
-    settings: PhoneSettings | None = None,
+    settings: Settings | PhoneSettings | None = None,
     *,
     max_epochs: int | None = None,
     max_bytes: int | None = None,
@@ -71,9 +72,13 @@ def train_phone(
     """
     if isinstance(messages, str | bytes):
         raise DataError("messages is one string; pass a list with one string for each message")
-    for name, limit in (("max_epochs", max_epochs), ("max_bytes", max_bytes)):
-        if limit is not None and not (isinstance(limit, numbers.Integral) and limit >= 0):
-            raise ConfigurationError(f"{name} is {limit!r}; it must be an integer of at least 0, or None")
+    require_limit("max_epochs", max_epochs)
+    require_limit("max_bytes", max_bytes)
+    settings = settings.phone if isinstance(settings, Settings) else settings
+    if not isinstance(settings, PhoneSettings | None):
+        raise ConfigurationError(f"settings has type {type(settings).__name__}; pass build_settings(...)")
+    if isinstance(runtime, str | Path):
+        raise ConfigurationError(f"runtime is {runtime!r}; pass the result of load_phone_runtime")
     if not isinstance(enrolment_token, str | None):
         raise ConfigurationError(f"enrolment_token has type {type(enrolment_token).__name__}; pass a string")
     directory = Path(directory)
@@ -176,7 +181,7 @@ def _plan_steps(context: SessionContext, change: DatasetChange) -> StepPlan:
         for batch in change.batches
         if (samples := build_samples(batch.segments, context.runtime.spec, settings.samples))
     ]
-    context.history.record_event(
+    context.history.record_dataset(
         DatasetEvent(
             batch_sizes={
                 batch.stored.batch_id.hex(): (len(batch.samples), batch.token_count) for batch in batches

@@ -9,8 +9,7 @@ from pathlib import Path
 
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError, ShardUnreachableError
 from splittune.files import sync_directory
-from splittune.phone.client.shard_client import CONNECT_TIMEOUT_SECONDS
-from splittune.phone.client.transport import Connection, Link
+from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.directory import prepare_withdrawal
 from splittune.phone.state.ownership import erase_state, has_phone_state

@@ -9,12 +9,15 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from splittune.config.data import SampleSettings
-from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, Sample, SequenceSpec, encode_messages
+from splittune.errors import ConfigurationError
+from splittune.model.spec import ModelSpec
+from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, Sample, encode_messages
 from splittune.phone.data.dataset import StoredBatch, list_stored_messages, split_segments
 from splittune.phone.data.reader import clean_message
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.records import DECODE_ERRORS, Progress, Snapshot
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
+from splittune.protocol.shard_url import parse_shard_url
 
 _PREFIX_TOKEN_COUNT = 64
 
@@ -32,11 +35,17 @@ class _Format1Progress(msgspec.Struct):
     highest_version: VersionStamp | None
 
 
-def convert_snapshot(data: bytes, spec: SequenceSpec, settings: SampleSettings) -> Snapshot | None:
+def convert_snapshot(data: bytes, spec: ModelSpec, settings: SampleSettings) -> Snapshot | None:
     """Return None if `data` is corrupt. The batches keep the IDs under which the ledger has their steps."""
     try:
         old = msgspec.msgpack.decode(data, type=_Format1Snapshot)
     except DECODE_ERRORS:
+        return None
+    # Format 1 has no checksum.
+    samples = [sample for batch in old.batches for sample in batch]
+    if not all(
+        len(sample) > 1 and 0 <= min(sample) <= max(sample) < spec.vocabulary_size for sample in samples
+    ):
         return None
     snapshot = Snapshot(run_id=old.run_id, secret=old.secret)
     for index, samples in enumerate(old.batches):
@@ -56,7 +65,9 @@ def convert_progress(data: bytes) -> Progress | None:
     """Return None unless `data` has format 1. The next `join` lists the saved steps."""
     try:
         old = msgspec.msgpack.decode(data, type=_Format1Progress)
-    except DECODE_ERRORS:
+        for shard in old.shards:
+            parse_shard_url(shard.url)
+    except (*DECODE_ERRORS, ConfigurationError):
         return None
     return Progress(
         enrolment=old.enrolment,
