@@ -20,7 +20,7 @@ from splittune.replication.records import (
 from splittune.replication.recovery import select_survivors
 from splittune.replication.status import StoreStatus, describe_store
 from splittune.replication.transitions import advance_member, force_membership
-from tests.replication.store_model import LINKS, LostCommitError, StoreModel
+from tests.replication.store_model import EMPTY_MEMBER, LINKS, LostCommitError, StoreModel
 
 FAULT_WEIGHTS = {
     **{"start": 8, "restore": 3, "snapshot": 1, "roll_back": 3, "corrupt": 1},
@@ -105,6 +105,21 @@ def resume_deposed_primary(seed):
 def test_exit_in_a_later_term_gives_a_deposed_primary_no_quorum():
     for seed in range(40):
         resume_deposed_primary(seed)
+
+
+def test_exited_standby_does_not_complete_two_disjoint_quorums():
+    first_term, second_term = Term(1, "old"), Term(2, "new")
+    voter_set = VoterSet(term=first_term, standbys=frozenset({"new", "exited"}))
+    membership = Membership(term=second_term, voter_sets=(voter_set,))
+    for final_term in (first_term, second_term):
+        for term in (first_term, second_term):
+            primary = MemberState(
+                index=1,
+                incarnation=term.candidate,
+                origin=LogOrigin(source_term=term),
+                final_terms={"exited": final_term},
+            )
+            assert rule.has_quorum(membership, [primary, EMPTY_MEMBER]) == (term == final_term)
 
 
 class AnyStandby:

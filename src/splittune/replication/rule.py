@@ -38,7 +38,7 @@ def has_quorum(membership: Membership, members: Sequence[MemberState]) -> bool:
 def has_all_voter_quorums(membership: Membership, members: Sequence[MemberState]) -> bool:
     incarnations = {member.incarnation for member in members}
     term = membership.term
-    # A standby that exited by a primary's term has voted for no successor, and has no commit that it lacks.
+    # A standby that exited in a primary's term has voted for no successor, and has no commit that it lacks.
     if any(member.incarnation == term.candidate and member.origin.source_term == term for member in members):
         incarnations |= find_exited_standbys(term, members)
     return all(has_voter_quorum(voter_set, incarnations, members) for voter_set in membership.all_sets)
@@ -52,12 +52,15 @@ def has_voter_quorum(voter_set: VoterSet, incarnations: set[str], members: Seque
 
 
 def find_exited_standbys(term: Term, members: Sequence[MemberState]) -> set[str]:
-    """Return the standbys that exited before they saw a later term than `term`."""
+    """Return the standbys whose last term was `term`, or an earlier one of the same candidate.
+
+    An exited standby thus counts for one running member, through which its quorums still intersect.
+    """
     return {
         incarnation
         for member in members
         for incarnation, final_term in member.final_terms.items()
-        if final_term <= term
+        if final_term <= term and final_term.candidate == term.candidate
     }
 
 
