@@ -61,5 +61,18 @@ between those two ends was measured**, nor a 1B model with four copies on a larg
 
 The promise check showed that a code that is deleted before it is typed again was trained on 30 times of 30. Any record that
 recognizes a deleted phrase also lets a reader of the phone's disk test guesses, and deleted text must leave no trace. A filter lossy enough
-to prevent that would mark a tenth of all labels. So the phone keeps one bit: after its first deletion, every number counts as repeated from
-its third digit on. Its cost was not measured. For secrets in words the conflict remains.
+to prevent that would mark a tenth of all labels. So b62daf0 kept one bit: after a phone's first deletion, every number counted as repeated from
+its third digit on. Secrets in words still escaped.
+
+A leak to every keyboard is worse than a trace on the user's own disk, so the phone now keeps its counts, under a key that only the server stores.
+
+| Option | Verdict |
+| --- | --- |
+| Add a message to the table when it is deleted | Impossible. A deletion must work offline, and the key needs a session. |
+| Recount all current text in each session, on top of the deleted text's counts | Not built. It needs a subtraction, and the old counter took 17 s for 100,000 messages. |
+| A list of hashes for each batch | Rejected. Their order would show repeated sequences without the key. |
+| Hash classes of tokens, so that the key's holder cannot extend a guess | Rejected on paper. Ten bits a token keep false marks rare, but text has about six, so a language model would decode them. |
+| Count each batch once, after `join`, into one sorted table; move the marks when a batch loses messages | Chosen |
+
+With numpy and AES as the keyed hash, 100,000 messages (1.5 million tokens) take 4.4 s once, and a table of 20 MB. Later sessions count only
+new text. Against the exact counter, 32-bit hashes gave 99 other marks and lacked 33, of 155,850. For 5,000 messages they added 2 to 15,629, and for 500 none.

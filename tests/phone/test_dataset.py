@@ -2,6 +2,7 @@ import itertools
 from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -60,3 +61,22 @@ def test_order_of_messages_changes_nothing(messages, settings, random_source):
     batches = apply_messages([], messages, SPEC, settings).batches
     random_source.shuffle(messages)
     assert apply_messages(batches, messages, SPEC, settings).batches == batches
+
+
+@given(message_lists, sample_settings, st.randoms())
+def test_marks_stay_with_their_tokens_after_a_deletion(messages, settings, random_source):
+    def list_labels(batch):
+        return [token for sample in build_samples(batch.segments, SPEC, settings) for token in sample[2:]]
+
+    token_ids = itertools.count(2)
+    messages = [[*(next(token_ids) for _ in message[1:]), EOS] for message in messages]
+    # Each label's mark is its own token ID, which is unique except for EOS.
+    batches = [
+        msgspec.structs.replace(batch, repetitions=tuple(enumerate(list_labels(batch), start=1)))
+        for batch in apply_messages([], messages, SPEC, settings).batches
+    ]
+    marked_ids = {token for batch in batches for token in list_labels(batch)} - {EOS}
+    kept = random_source.sample(messages, len(messages) // 2)
+    for batch in apply_messages(batches, kept, SPEC, settings).batches:
+        for row, token in enumerate(list_labels(batch), start=1):
+            assert token not in marked_ids or dict(batch.repetitions)[row] == token

@@ -2,6 +2,7 @@ import itertools
 import string
 from random import Random
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -9,6 +10,7 @@ from tokenizers import ByteLevelBPETokenizer, pre_tokenizers
 
 from splittune.audit.canaries import SECRET_GENERATORS, WORDS
 from splittune.model.batch import build_token_batch
+from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.repetition import RepetitionCounter
 
 MERGES = list(itertools.product(string.ascii_lowercase, repeat=2))
@@ -48,12 +50,27 @@ def test_rows_index_the_labels_of_the_batch():
     assert TOKENIZER.decode(repeated_labels).endswith("21")
 
 
-def test_first_copy_of_a_code_counts_as_repeated_once_the_phone_has_deleted_a_message():
-    samples = encode_samples(["at 12 use 482913"])
-    assert RepetitionCounter(TOKENIZER, 4).find_repetitions(samples) == ()
-    counts = dict(RepetitionCounter(TOKENIZER, 4, has_deleted_messages=True).find_repetitions(samples))
-    assert TOKENIZER.decode([samples[0][row + 1] for row in counts]) == "2913"
-    assert set(counts.values()) == {4}
+def test_stored_counts_recognize_a_phrase_only_under_their_key():
+    def find_repetitions(counts):
+        return RepetitionCounter(TOKENIZER, 4, counts).find_repetitions(encode_samples(["purple rocket"]))
+
+    counts = PhraseCounts(b"a" * 16)
+    assert find_repetitions(counts) == ()
+    content = counts.encode_table()
+    assert find_repetitions(PhraseCounts(b"a" * 16, content)) == find_repetitions(counts) != ()
+    assert find_repetitions(PhraseCounts(b"b" * 16, content)) == ()
+
+
+@given(st.lists(st.lists(st.tuples(st.integers(0, 5), st.integers(0, 2)))))
+def test_counts_equal_those_of_an_exact_counter(additions):
+    content = b""
+    earlier = []
+    for phrases in additions:
+        counts = PhraseCounts(bytes(16), content)
+        expected = [(earlier + phrases[:index]).count(phrase) for index, phrase in enumerate(phrases)]
+        assert counts.add_phrases(np.array(phrases, np.uint64).reshape(-1, 2)).tolist() == expected
+        content = counts.encode_table()
+        earlier += phrases
 
 
 def test_varied_continuations_of_a_frequent_context_are_all_trained():

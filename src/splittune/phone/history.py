@@ -47,6 +47,12 @@ class DatasetEvent(Event, tag="dataset"):
     """If set, `batch_sizes` holds only the changes since the previous event. `read_history` applies them."""
 
 
+class RepetitionEvent(Event, tag="repetition"):
+    """The phone marked the repeated phrases of new batches. The count replaces that of `dataset`."""
+
+    repeated_token_count: int
+
+
 class JoinEvent(Event, tag="join"):
     """The server reported the phone's progress."""
 
@@ -185,6 +191,7 @@ class _Format1JoinEvent(Event, tag="join"):
 AnyEvent = (
     StartEvent
     | DatasetEvent
+    | RepetitionEvent
     | JoinEvent
     | GrantEvent
     | CommitEvent

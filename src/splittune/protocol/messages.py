@@ -137,6 +137,8 @@ class JoinReply(Message, frozen=True):
     """Location of the next run's enrolment file, if the operator has announced one."""
     renewed_records: RenewedRecords | None = None
     """Set with `enrolment`."""
+    phrase_key: Bytes16 | None = None
+    """The key of the phone's phrase counts. It is set until the run closes."""
 
 
 class StepOffer(Message, frozen=True):

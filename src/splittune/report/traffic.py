@@ -18,6 +18,7 @@ from splittune.phone.history import (
     PhoneUpdateEvent,
     ReceiptEvent,
     RefusalEvent,
+    RepetitionEvent,
     StartEvent,
     StepEndEvent,
     read_history,
@@ -89,6 +90,8 @@ class TrafficTotals:
                     self.active_intervals.append([event.time, event.time])
                 case DatasetEvent():
                     excluded_sample_count = event.excluded_sample_count
+                    repeated_token_count = event.repeated_token_count
+                case RepetitionEvent():
                     repeated_token_count = event.repeated_token_count
                 case JoinEvent():
                     sample_count = event.sample_count

@@ -44,6 +44,10 @@ class Keyring:
             self.signer.replace_key(hmac.digest(configuration.signing_key, salt, "sha256"))
         self.retirement_proofs = tuple(proofs[-MAX_RETIREMENT_PROOF_COUNT:])
 
+    def derive_phrase_key(self, phone_id: bytes) -> bytes:
+        """Return the key of a phone's phrase counts. No rotation changes it, or the counts would be lost."""
+        return hmac.digest(self._configuration.signing_key, b"key of phrase counts" + phone_id, "sha256")[:16]
+
     def is_valid_secret(self, kind: SecretKind, secret: str) -> bool:
         return _contains(list_valid_values(self._rotations, kind), hash_secret(secret))
 

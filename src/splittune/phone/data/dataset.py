@@ -7,11 +7,15 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
 from splittune.config.data import SampleSettings
 from splittune.model.batch import Repetitions
 from splittune.phone.data.batches import Sample, SequenceSpec, build_samples, group_samples
-from splittune.phone.data.repetition import RepetitionCounter
+from splittune.phone.data.repetition import RepetitionCounter, build_repetitions, expand_repetitions
+
+BATCHES_PER_COUNT = 64
+"""Each count copies the table of phrases, and its temporary arrays grow with its tokens."""
 
 
 class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,7 +29,7 @@ class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
     segments: list[list[int]]
     """The token IDs of each message. With `pack`, a message may continue in the next batch."""
     repetitions: Repetitions | None = None
-    """None until `mark_repetitions` has seen the current messages."""
+    """None until `mark_repetitions` has counted the batch."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,27 +51,24 @@ def apply_messages(
 ) -> DatasetChange:
     """Return the batches that hold exactly the encoded `messages`, whose order does not matter."""
     unmatched_counts = Counter(map(tuple, messages))
-    kept_segments: list[list[list[int]]] = [[] for _ in batches]
+    kept_masks: list[list[bool]] = [[] for _ in batches]
     kept_count = deleted_count = 0
     for parts in _iterate_messages(batches, spec, settings):
         message = tuple(itertools.chain.from_iterable(segment for _, segment in parts))
-        if _take_message(unmatched_counts, message):
-            kept_count += 1
-            for batch_index, segment in parts:
-                kept_segments[batch_index].append(segment)
-        else:
-            deleted_count += 1
+        is_kept = _take_message(unmatched_counts, message)
+        kept_count += is_kept
+        deleted_count += not is_kept
+        for batch_index, _ in parts:
+            kept_masks[batch_index].append(is_kept)
     added = [message for message in messages if _take_message(unmatched_counts, tuple(message))]
 
     kept_batches = []
     changed_batch_ids = []
-    for batch, segments in zip(batches, kept_segments, strict=True):
-        if len(segments) < len(batch.segments):
+    for batch, kept_mask in zip(batches, kept_masks, strict=True):
+        if not all(kept_mask):
             changed_batch_ids.append(batch.batch_id)
-            batch = msgspec.structs.replace(
-                batch, segments=segments, reference_key=secrets.token_bytes(32), repetitions=None
-            )
-        if segments:
+            batch = _delete_segments(batch, kept_mask, spec, settings)
+        if batch.segments:
             kept_batches.append(batch)
     cohort_index = max((batch.cohort_index + 1 for batch in batches), default=0)
     return DatasetChange(
@@ -80,15 +81,33 @@ def apply_messages(
 
 
 def mark_repetitions(
-    batches: list[StoredBatch], counter: RepetitionCounter, spec: SequenceSpec, settings: SampleSettings
-) -> list[StoredBatch]:
-    """Return the batches with `repetitions`. They are computed again only if some batch has none."""
-    if all(batch.repetitions is not None for batch in batches):
-        return batches
-    masks = (counter.find_repetitions(build_samples(batch.segments, spec, settings)) for batch in batches)
-    return [
-        msgspec.structs.replace(batch, repetitions=rows) for batch, rows in zip(batches, masks, strict=True)
-    ]
+    batches: Sequence[StoredBatch], counter: RepetitionCounter, spec: SequenceSpec, settings: SampleSettings
+) -> Iterator[StoredBatch]:
+    """Count the batches, and yield each with `repetitions`. Those that it already has are kept."""
+    for start in range(0, len(batches), BATCHES_PER_COUNT):
+        group = batches[start : start + BATCHES_PER_COUNT]
+        batch_samples = [build_samples(batch.segments, spec, settings) for batch in group]
+        copy_counts = counter.count_copies(list(itertools.chain.from_iterable(batch_samples)))
+        for batch, samples in zip(group, batch_samples, strict=True):
+            batch_counts, copy_counts = np.split(copy_counts, [sum(len(sample) - 1 for sample in samples)])
+            repetitions = batch.repetitions or build_repetitions(batch_counts, samples)
+            yield msgspec.structs.replace(batch, repetitions=repetitions)
+
+
+def _delete_segments(
+    batch: StoredBatch, is_kept: list[bool], spec: SequenceSpec, settings: SampleSettings
+) -> StoredBatch:
+    """The remaining tokens keep their marks, since the deleted copies of a phrase were trained on."""
+    segments = list(itertools.compress(batch.segments, is_kept))
+    repetitions = batch.repetitions
+    if repetitions:
+        copy_counts = expand_repetitions(repetitions, build_samples(batch.segments, spec, settings))
+        kept_counts = copy_counts[np.repeat(is_kept, list(map(len, batch.segments)))]
+        samples = build_samples(segments, spec, settings)
+        repetitions = build_repetitions(kept_counts, samples) if samples else ()
+    return msgspec.structs.replace(
+        batch, segments=segments, reference_key=secrets.token_bytes(32), repetitions=repetitions
+    )
 
 
 def list_stored_messages(

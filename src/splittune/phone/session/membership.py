@@ -31,6 +31,8 @@ class Membership:
     def __init__(self, context: SessionContext) -> None:
         self.is_joined = False
         """False until `join_run` returns, and again after a failure that needs another `join`."""
+        self.phrase_key: bytes | None = None
+        """It must never be written to storage."""
         self._context = context
         self._progress = context.state.progress
         self._silent_times: dict[str, float] = {}
@@ -56,6 +58,7 @@ class Membership:
             self._progress.shards = reply.shards
             self._progress.is_run_closed |= reply.is_run_closed
             self._progress.next_run_url = reply.next_run_url
+            self.phrase_key = reply.phrase_key
             self._context.client.close_connections(kept_url=reply.shards[0].url)
             saved_steps += reply.saved_steps
             if len(reply.saved_steps) < MAX_LIST_LENGTH:

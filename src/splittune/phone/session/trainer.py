@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from splittune.config.loading import Settings
@@ -12,8 +12,7 @@ from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples
-from splittune.phone.data.dataset import DatasetChange, apply_messages, mark_repetitions
-from splittune.phone.data.repetition import RepetitionCounter
+from splittune.phone.data.dataset import DatasetChange, apply_messages
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
@@ -148,18 +147,10 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
     snapshot = state.snapshot
     settings = runtime.settings.samples
     change = DatasetChange(batches=snapshot.batches, excluded_message_count=snapshot.excluded_sample_count)
-    with context.hooks.enter_compute():
-        if messages is not None:
+    if messages is not None:
+        with context.hooks.enter_compute():
             encoded_messages = encode_as_stored(messages, snapshot.batches, runtime)
             change = apply_messages(snapshot.batches, encoded_messages, runtime.spec, settings)
-        snapshot.has_deleted_messages |= change.deleted_message_count > 0
-        counter = RepetitionCounter(
-            runtime.tokenizer,
-            settings.max_phrase_repetitions,
-            has_deleted_messages=snapshot.has_deleted_messages,
-        )
-        batches = mark_repetitions(change.batches, counter, runtime.spec, settings)
-        change = replace(change, batches=batches)
     if change.changed_batch_ids:
         # Before the snapshot, so that the next session repeats all of it after a kill.
         context.references.delete_references(change.changed_batch_ids)

@@ -22,6 +22,7 @@ from splittune.phone.history import JoinEvent
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
 from splittune.phone.session.membership import Membership
+from splittune.phone.session.phrase_marking import mark_new_batches
 from splittune.phone.step.plan import StepPlan
 from splittune.phone.step.receipts import ReceiptRecorder
 from splittune.phone.step.scheduler import StepScheduler
@@ -115,6 +116,8 @@ class TrainingSession:
             await self._leave_run()
 
     async def _run_steps(self) -> None:
+        if not self._progress.is_run_closed:
+            await mark_new_batches(self._context, self._plan, self._membership.phrase_key)
         while not self._progress.is_run_closed and (delay_seconds := await self._run_scheduler()):
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds

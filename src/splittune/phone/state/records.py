@@ -20,7 +20,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     """Never sent."""
     batches: list[StoredBatch] = msgspec.field(default_factory=list)
     excluded_sample_count: int = 0
-    has_deleted_messages: bool = False
+    phrase_counts: bytes = b""
+    """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
 
     @property
     def enrolment_key(self) -> bytes:

@@ -71,7 +71,9 @@ class MembershipService:
             steps = await self._list_saved_steps(phone_id, request) if record.step_count else []
         saved_steps = self._sign_steps(phone_id, steps)
         next_run_url = tracker.view.next_run_url or None
-        return JoinReply(shards, enrolment, saved_steps, self.gate.is_run_closed, next_run_url, renewed)
+        is_closed = self.gate.is_run_closed
+        phrase_key = None if is_closed else self.keyring.derive_phrase_key(phone_id)
+        return JoinReply(shards, enrolment, saved_steps, is_closed, next_run_url, renewed, phrase_key)
 
     async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> UpdateReply:
         ledger = self.store.ledger

@@ -1,0 +1,62 @@
+"""The limit on repeated phrases, across sessions and deletions."""
+
+import msgspec
+import pytest
+
+from splittune.phone.state.directory import PhoneState
+from splittune.run.keyring import Keyring
+from splittune.store.records import RunState
+from tests.cluster_harness import list_files, start_harness
+from tests.end_to_end.manual_phone import ManualPhone
+from tests.polling import wait_until
+
+SECRET = "purple rocket ladder"
+
+
+def read_state(phone):
+    return PhoneState(phone.directory, phone.harness.runtime)
+
+
+def get_copy_count(phone):
+    """Return the mark of the last token before EOS in the phone's newest message."""
+    batch = read_state(phone).snapshot.batches[-1]
+    return dict(batch.repetitions).get(sum(len(segment) - 1 for segment in batch.segments) - 1, 0)
+
+
+@pytest.mark.parametrize("secret", [SECRET, "Нироза Кубяте"])
+def test_secret_that_is_deleted_before_it_is_typed_again_is_counted(phone, secret):
+    copy_counts = []
+    for opening in ("use", "it is", "try", "now", "again:", "ok"):
+        assert phone.train([f"{opening} {secret}"]).is_finished
+        copy_counts.append(get_copy_count(phone))
+        phone.train([], max_bytes=0)
+        assert not phone.has_text_on_disk(secret)
+    assert copy_counts == [0, 1, 2, 3, 4, 4]
+
+    run = phone.harness.run
+    key = Keyring(run.server_configuration, run.bundle.run_id).derive_phrase_key(phone.phone_id)
+    assert not any(key in path.read_bytes() for path in list_files(phone.directory))
+
+
+def test_batch_is_counted_once_over_sessions_and_deletions(phone):
+    phone.train(["hello there", SECRET], max_epochs=1)
+    phone.train([SECRET], max_epochs=1)
+    phone.train([SECRET, f"use {SECRET}"])
+    assert get_copy_count(phone) == 1
+
+
+def test_marked_batches_of_a_snapshot_without_counts_are_counted(phone):
+    phone.train([SECRET])
+    state = read_state(phone)
+    state.snapshot = msgspec.structs.replace(state.snapshot, phrase_counts=b"")
+    state.write_snapshot()
+    phone.train([SECRET, f"use {SECRET}"])
+    assert get_copy_count(phone) == 1
+
+
+def test_shard_supplies_each_phone_with_its_own_key_until_the_run_closes(tmp_path):
+    with start_harness(tmp_path) as harness, ManualPhone(harness) as first, ManualPhone(harness) as second:
+        assert first.join().phrase_key == first.join().phrase_key != second.join().phrase_key
+        harness.ledger.set_run_state(RunState.DRAINING)
+        wait_until(lambda: first.join().is_run_closed)
+        assert first.join().phrase_key is None
