@@ -61,7 +61,7 @@ def test_only_the_former_shard_deletes_a_phone_that_has_moved(phone):
 def test_every_shard_deletes_and_refuses_a_phone_that_withdraws(phone, harness):
     credential = phone.token
     phone.token = harness.run.bundle.enrolment_secret
-    phone.send_request("withdraw", WithdrawRequest(phone.enrolment_key), Message)
+    phone.send_request("withdraw", WithdrawRequest(phone.enrolment_key, harness.run.bundle.run_id), Message)
     phone.token = credential
 
     wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))

@@ -36,7 +36,7 @@ FORMAT_1_BATCH_IDS = ["b675b23d495a2812d5bbfb8cdb1f2de5", "75ffa6ce2f7a745094887
 
 def create_runtime(run_id=RUN_ID):
     return SimpleNamespace(
-        bundle=SimpleNamespace(run_id=run_id),
+        bundle=SimpleNamespace(run_id=run_id, manifest=SimpleNamespace(previous_runs={})),
         spec=SimpleNamespace(eos_token_id=1, vocabulary_size=4),
         settings=RunSettings(),
     )

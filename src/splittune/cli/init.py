@@ -2,18 +2,29 @@
 
 import argparse
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from splittune.cli import options
+from splittune.cli.output import print_warnings
+from splittune.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from splittune.run.previous_run import PreviousRun
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("run_directory", type=Path, help="new directory for the run")
     parser.add_argument(
+        "--after",
+        type=Path,
+        metavar="RUN",
+        help="start from a sealed run's export, with its settings, addresses, package and enrolment policy",
+    )
+    parser.add_argument(
         "--shard-url",
         nargs="+",
-        required=True,
         metavar="URL",
-        help="shards that phones ask first: https://HOST:PORT",
+        help="shards that phones ask first: https://HOST:PORT (required without --after)",
     )
     parser.add_argument("--host", nargs="+", default=[], help="hosts of further shards, for the certificate")
     parser.add_argument(
@@ -35,7 +46,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    settings = options.read_settings(arguments)
+    previous = _read_previous_run(arguments.after) if arguments.after else None
+    settings = options.read_settings(arguments, previous.settings if previous else None)
+    if previous is not None:
+        arguments.shard_url = arguments.shard_url or previous.directory.bundle.shard_urls
+        arguments.package_url = arguments.package_url or previous.list_package_urls()
+    elif not arguments.shard_url:
+        raise ConfigurationError("--shard-url is required without --after")
 
     from splittune.cli.progress import open_progress_display
     from splittune.files import lock_directory
@@ -51,8 +68,34 @@ def run_command(arguments: argparse.Namespace) -> None:
             package_urls=arguments.package_url,
             certificates=arguments.certificates and OperatorCertificates(*arguments.certificates),
             initial_adapter=arguments.initial_adapter,
+            previous=previous,
             on_progress=observer.report_task,
         )
     print(f"Created run {run.bundle.manifest.run_id} in {run.path}")
     print("Phones need phone/, or enrolment.json to download it.")
     print("Shards and aggregators need phone/ and server/. Keep admin/ to yourself.")
+    if previous is not None and settings.training.differential_privacy.is_enabled:
+        print_warnings(["Epsilon covers this run alone. The earlier runs' privacy loss adds to it."])
+
+
+def _read_previous_run(path: Path) -> "PreviousRun":
+    from splittune.report.version_selection import select_version
+    from splittune.run.directory import RunDirectory
+    from splittune.run.previous_run import PreviousRun
+    from splittune.store.records import RunState
+
+    run = RunDirectory(path)
+    with run.open_ledger() as ledger:
+        state = ledger.read_status().state
+        if state not in (RunState.SEALED, RunState.HALTED):
+            raise ConfigurationError(
+                f"--after {path} is {state}; use `admin finish`, and wait until it is sealed"
+            )
+        selection = select_version(ledger, run.bundle.manifest.settings.evaluation)
+        print_warnings(selection.list_warnings())
+        return PreviousRun(
+            directory=run,
+            weights=selection.adapters.weights,
+            policy=ledger.read_enrolment_policy(),
+            next_run_url=ledger.read_next_run_url(),
+        )

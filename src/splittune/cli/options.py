@@ -86,13 +86,13 @@ def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:
     group.add_argument("--config", type=Path, metavar="FILE", help="TOML file with any other settings")
 
 
-def read_settings(arguments: argparse.Namespace) -> Settings:
+def read_settings(arguments: argparse.Namespace, base: Settings | None = None) -> Settings:
     overrides = {
         name.removeprefix(_SETTING_PREFIX): value
         for name, value in vars(arguments).items()
         if name.startswith(_SETTING_PREFIX)
     }
-    return load_settings(arguments.config, overrides)
+    return load_settings(arguments.config, overrides, base)
 
 
 def add_run_directory_argument(parser: argparse.ArgumentParser) -> None:

@@ -69,10 +69,13 @@ def run_command(arguments: argparse.Namespace) -> None:
         link=link,
     )
     result = run_session(messages[user])
+    if result.is_evaluating:
+        print("This phone evaluates each new version until the run ends, and does not train", flush=True)
     while result.retry_after_seconds is not None:
         time.sleep(result.retry_after_seconds)
         result = run_session(None)
-    print(f"{result.acknowledged_step_count} of {result.planned_step_count} steps are acknowledged")
+    if not result.is_evaluating:
+        print(f"{result.acknowledged_step_count} of {result.planned_step_count} steps are acknowledged")
     if result.is_run_closed:
         print(
             "The run has ended"

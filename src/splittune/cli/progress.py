@@ -142,9 +142,14 @@ def describe_summary(summary: Summary) -> dict[str, str]:
             f"the bound is {summary.error_bound:g}",
             "Training time": format_duration(summary.training_seconds),
         }
+    if summary.traffic_source == "shards":
+        rows["Traffic"] = (
+            f"{format_bytes(summary.bytes_per_phone_mean)} a phone, counted at the shards, "
+            f"and a download of {format_bytes(summary.one_time_download_bytes)}"
+        )
     if summary.recorded_phone_count < summary.phone_count:
         rows["Histories"] = (
             f"found for {summary.recorded_phone_count:,} of {summary.phone_count:,} phones; "
-            "traffic, error and latency cover only those"
+            "payloads, error and latency cover only those"
         )
     return rows

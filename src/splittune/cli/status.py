@@ -17,14 +17,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     from splittune.cli.federated import describe_federated_results
     from splittune.evaluation.results import read_federated_results
+    from splittune.report.units import format_duration
     from splittune.run.directory import RunDirectory
     from splittune.run.privacy_guarantee import read_privacy_guarantee
+    from splittune.store.activity import ACTIVE_WINDOW_SECONDS
     from splittune.store.records import RunState, Stream
-    from splittune.training.progress import estimate_run_length
+    from splittune.training.progress import COOL_DOWN_FRACTION, estimate_run_length
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
         status = ledger.read_status()
+        activity = ledger.read_activity()
         retained_versions = ledger.list_retained_versions(Stream.SHARD)
         federated = read_federated_results(ledger, run.bundle.manifest.settings.evaluation)
     guarantee = read_privacy_guarantee(run)
@@ -34,6 +37,12 @@ def run_command(arguments: argparse.Namespace) -> None:
     estimated_token_count = (
         estimate_run_length(settings.training, status.progress) if is_length_known else None
     )
+    remaining_seconds = None
+    if status.state is RunState.OPEN and estimated_token_count and activity.daily_tokens_per_second:
+        end_token_count = float(estimated_token_count)
+        if (start_token_count := status.progress.cool_down_start_token_count) is not None:
+            end_token_count = min(end_token_count, (1 + COOL_DOWN_FRACTION) * start_token_count)
+        remaining_seconds = max(end_token_count - status.token_count, 0) / activity.daily_tokens_per_second
     if arguments.json:
         description = {
             "format_version": STATUS_FORMAT_VERSION,
@@ -42,11 +51,12 @@ def run_command(arguments: argparse.Namespace) -> None:
             "codec": settings.codec.name,
             "planned_token_count": settings.training.planned_token_count,
             "estimated_token_count": estimated_token_count,
+            "remaining_seconds": remaining_seconds,
             "retained_versions": retained_versions,
             "evaluation": dataclasses.asdict(federated),
             "differential_privacy": guarantee and dataclasses.asdict(guarantee),
         }
-        print_json(description | dataclasses.asdict(status))
+        print_json(description | dataclasses.asdict(status) | dataclasses.asdict(activity))
         return
     tokens = f"{status.token_count:,}"
     if estimated_token_count:
@@ -55,10 +65,19 @@ def run_command(arguments: argparse.Namespace) -> None:
     state = f"{status.state}: {status.halt_reason}" if status.halt_reason else str(status.state)
     if status.state is RunState.OPEN and status.progress.cool_down_start_token_count is not None:
         state += f", in the cool-down after `admin finish` ({status.progress.cool_down_fraction:.0%} done)"
+    time_left = "none" if status.state in (RunState.DRAINING, RunState.SEALED) else "unknown"
+    if remaining_seconds is not None:
+        time_left = f"about {format_duration(remaining_seconds)}"
     rows = {
         "Run": f"{manifest.run_id} ({settings.model.name}, codec {settings.codec.name})",
         "State": state,
-        "Phones": f"{status.phone_count:,} enrolled",
+        "Phones": f"{activity.phone_count:,} enrolled to train; "
+        f"{activity.evaluating_phone_count:,} evaluating, "
+        f"{activity.withdrawn_phone_count:,} withdrawn, {activity.revoked_phone_count:,} revoked",
+        "Rate": f"{activity.tokens_per_second:,.0f} tokens/s from "
+        f"{activity.active_phone_count:,} active phones "
+        f"in the last {ACTIVE_WINDOW_SECONDS // 60} min",
+        "Time left": time_left,
         "Steps": f"{status.update_count:,} acknowledged, with {status.sample_count:,} samples",
         "Tokens": tokens,
         "Loss": "not measured in the latest rounds"

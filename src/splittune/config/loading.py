@@ -114,14 +114,16 @@ def _quote_line(text: str, error: tomllib.TOMLDecodeError) -> str:
     return f": {line[:120]!a}" if line and "://" not in line else ""
 
 
-def load_settings(path: str | Path | None, overrides: Mapping[str, Any] | None = None) -> Settings:
-    """Return the file's settings, if there is a file, with `overrides` applied."""
+def load_settings(
+    path: str | Path | None, overrides: Mapping[str, Any] | None = None, base: Settings | None = None
+) -> Settings:
+    """Return `base`, or the defaults, with the file's settings, if any, and then `overrides` applied."""
     overrides = overrides or {}
     if path is None:
-        return build_settings(overrides)
+        return build_settings(overrides, base)
     text = read_text_file(Path(path))
     try:
-        settings = build_settings(tomllib.loads(text))
+        settings = build_settings(tomllib.loads(text), base)
     except tomllib.TOMLDecodeError as error:
         raise ConfigurationError(f"{path} is not valid TOML: {error}{_quote_line(text, error)}") from None
     except ConfigurationError as error:

@@ -57,6 +57,10 @@ def require_enrolment_url(url: str) -> None:
 
 
 def write_enrolment_file(path: Path, bundle: PhoneBundle, package_urls: Sequence[str]) -> None:
+    replace_file(path, encode_enrolment_file(bundle, package_urls))
+
+
+def encode_enrolment_file(bundle: PhoneBundle, package_urls: Sequence[str]) -> bytes:
     enrolment = EnrolmentFile(
         shard_urls=bundle.shard_urls,
         package_urls=tuple(package_urls),
@@ -64,7 +68,7 @@ def write_enrolment_file(path: Path, bundle: PhoneBundle, package_urls: Sequence
         authority_pem=bundle.authority_pem,
         manifest=bundle.manifest_json.decode(),
     )
-    replace_file(path, msgspec.json.format(msgspec.json.encode(enrolment)) + b"\n")
+    return msgspec.json.format(msgspec.json.encode(enrolment)) + b"\n"
 
 
 def read_enrolment_file(path: Path) -> EnrolmentFile:

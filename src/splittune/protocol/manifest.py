@@ -44,6 +44,8 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
     profile_digest: str
     files: dict[str, FileEntry] = {}
     """The phone package, by logical name."""
+    previous_runs: dict[str, str] = {}
+    """The manifest digests of the runs that this one follows, by run ID, oldest first."""
     settings: RunSettings
 
 

@@ -129,7 +129,7 @@ class JoinReply(Message, frozen=True):
     shards: Annotated[list[ShardAddress], msgspec.Meta(min_length=1)]
     """The shard to use, which needs no second `join`, then some others to ask if it fails."""
     enrolment: Enrolment | None
-    """Set if the request had an `enrolment_key`."""
+    """Set if the request had an `enrolment_key`, unless the run is closed to this phone, or replaced."""
     saved_steps: tuple[SavedStep, ...] = ()
     """In index order. If there are `MAX_LIST_LENGTH`, a further `join` lists those that follow."""
     is_run_closed: bool = False
@@ -279,6 +279,7 @@ class WithdrawRequest(Message, frozen=True):
     """Revokes the phone and has every shard delete its references. Its token is an enrolment secret."""
 
     enrolment_key: Bytes32
+    run_id: Bytes16
 
 
 AdminAction = Literal[

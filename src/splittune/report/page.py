@@ -128,11 +128,6 @@ def _load_template() -> jinja2.Template:
 
 def render_page(data: ReportData) -> str:
     counters = data.timeline.sum_counters() if data.timeline else None
-    shard_uncompressed_bytes = counters and sum(
-        count_uncompressed_payloads(
-            data.spec, counters["acknowledged_rows_total"], counters["acknowledged_steps_total"]
-        ).values()
-    )
     return _load_template().render(
         vars(data),
         images=_render_charts(data),
@@ -140,5 +135,4 @@ def render_page(data: ReportData) -> str:
         perplexity_title=PERPLEXITY_LABELS[data.summary.evaluation_source],
         counters=counters,
         paced_step_count=counters[PACING_COUNTER_NAME] if counters else 0,
-        shard_uncompressed_bytes=shard_uncompressed_bytes,
     )

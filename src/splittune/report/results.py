@@ -66,6 +66,7 @@ def write_report(
     on_progress("Evaluating", 0.0)
     with run.open_ledger() as ledger:
         status = ledger.read_status()
+        shard_counts = ledger.read_traffic()
         selection = select_version(ledger, settings.evaluation)
         rounds = {stream: summarize_rounds(ledger.iterate_rounds(stream)) for stream in Stream}
         if held_out is None:
@@ -90,6 +91,7 @@ def write_report(
         for path in record_paths
         if path.name == HISTORY_FILE_NAME and not _is_foreign_history(path, rounds[Stream.PHONE].digests)
     )
+    traffic.apply_shard_counts(shard_counts)
     summary = build_summary(
         run.bundle, spec, status, traffic, rounds, selection, quality, read_privacy_guarantee(run)
     )

@@ -33,7 +33,7 @@ class Summary:
     codec: str
     phone_count: int
     recorded_phone_count: int
-    """Phones whose history was found. `sample_count`, bytes, times, refusals and errors cover only those."""
+    """Phones whose history was found. Samples, payloads, times, refusals and errors cover only those."""
     sample_count: int
     repeated_token_count: int
     """Labels of one epoch that repeat a phone's phrase. They count only if the model predicts them."""
@@ -53,6 +53,8 @@ class Summary:
     exported_version_number: int
     """The exported adapters are the average up to this version of the shard stream."""
     exported_phone_version_number: int
+    traffic_source: str
+    """Of the next five fields: `histories`, or `shards` if their counts cover more phones."""
     uplink_bytes: int
     """Of all phones, at the socket, with TLS, headers, refusals and retries. Likewise `downlink_bytes`."""
     downlink_bytes: int
@@ -130,7 +132,8 @@ def build_summary(
         model=settings.model.name,
         codec=settings.codec.name,
         phone_count=status.phone_count,
-        recorded_phone_count=len(traffic.phone_bytes),
+        recorded_phone_count=traffic.recorded_phone_count,
+        traffic_source=traffic.source,
         sample_count=traffic.sample_count,
         epoch_count=settings.training.epochs,
         acknowledged_sample_count=status.sample_count,

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import TensorKind
@@ -23,6 +24,7 @@ from splittune.phone.history import (
     StepEndEvent,
     read_history,
 )
+from splittune.store.activity import PhoneTraffic
 
 
 def count_uncompressed_payloads(spec: ModelSpec, row_count: int, step_count: int) -> dict[str, int]:
@@ -50,6 +52,9 @@ class TrafficTotals:
     activation_errors: "array[float]" = field(default_factory=lambda: array("d"))
     compute_seconds: float = 0.0
     codec_seconds: float = 0.0
+    recorded_phone_count: int = 0
+    source: Literal["histories", "shards"] = "histories"
+    """Of `phone_bytes` and the first three fields."""
     phone_bytes: list[int] = field(default_factory=list)
     latencies_seconds: "array[float]" = field(default_factory=lambda: array("f"))
     payload_bytes: defaultdict[str, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
@@ -70,15 +75,35 @@ class TrafficTotals:
 
     def add_history(self, path: Path) -> None:
         events = list(read_history(path))
-        uplink_bytes = sum(event.uplink_bytes for event in events)
-        downlink_bytes = sum(event.downlink_bytes for event in events)
-        self.uplink_bytes += uplink_bytes
-        self.downlink_bytes += downlink_bytes
-        if any(isinstance(event, JoinEvent) and event.is_evaluating for event in events):
-            self.evaluation_bytes += uplink_bytes + downlink_bytes
-        else:
-            self.phone_bytes.append(uplink_bytes + downlink_bytes)
+        traffic = PhoneTraffic(
+            is_evaluating=any(isinstance(event, JoinEvent) and event.is_evaluating for event in events),
+            uplink_bytes=sum(event.uplink_bytes for event in events),
+            downlink_bytes=sum(event.downlink_bytes for event in events),
+        )
+        self._add_socket_bytes(traffic)
+        if not traffic.is_evaluating:
+            self.recorded_phone_count += 1
             self._add_training_events(events)
+
+    def apply_shard_counts(self, phones: list[PhoneTraffic]) -> None:
+        """Replace the socket bytes with the shards' counts, if those cover more training phones."""
+        if (
+            sum(phone.uplink_bytes > 0 and not phone.is_evaluating for phone in phones)
+            > self.recorded_phone_count
+        ):
+            self.source = "shards"
+            self.uplink_bytes = self.downlink_bytes = self.evaluation_bytes = 0
+            self.phone_bytes.clear()
+            for phone in phones:
+                self._add_socket_bytes(phone)
+
+    def _add_socket_bytes(self, phone: PhoneTraffic) -> None:
+        self.uplink_bytes += phone.uplink_bytes
+        self.downlink_bytes += phone.downlink_bytes
+        if phone.is_evaluating:
+            self.evaluation_bytes += phone.uplink_bytes + phone.downlink_bytes
+        else:
+            self.phone_bytes.append(phone.uplink_bytes + phone.downlink_bytes)
 
     def _add_training_events(self, events: Iterable[AnyEvent]) -> None:
         sample_count = excluded_sample_count = repeated_token_count = sync_bytes = 0
@@ -94,7 +119,7 @@ class TrafficTotals:
                 case RepetitionEvent():
                     repeated_token_count = event.repeated_token_count
                 case JoinEvent():
-                    sample_count = event.sample_count
+                    sample_count = event.sample_count or sample_count
                     saved_attempt_ids.update(attempt_id for _, attempt_id in event.saved_steps)
                 case GrantEvent():
                     sync_bytes += event.sync_bytes

@@ -12,7 +12,7 @@ import msgspec
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.files import get_partial_path, replace_file, sync_directory
-from splittune.protocol.enrolment_file import read_enrolment_file, write_enrolment_file
+from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
 from splittune.store.ledger import Ledger
 
@@ -26,6 +26,9 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     admin_secret_hash: str
     store: StoreSettings
     has_initial_adapter: bool = False
+    package_urls: tuple[str, ...] = ()
+    enrolment_url: str = ""
+    """Where the phones of earlier runs find this run's enrolment file, if not on a shard."""
 
 
 @dataclass(frozen=True)
@@ -38,7 +41,7 @@ class RunDirectory:
 
     @property
     def enrolment_path(self) -> Path:
-        return self.path / "enrolment.json"
+        return self.path / ENROLMENT_FILE_NAME
 
     @property
     def server_configuration_path(self) -> Path:

@@ -37,7 +37,8 @@ from splittune.run.certificates import (
 )
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory, ServerConfiguration
-from splittune.store.ledger import create_run
+from splittune.run.previous_run import PreviousRun
+from splittune.store.ledger import Ledger, create_run
 
 MIN_COLUMNS_PER_THREAD = 64
 """In calibration. On a narrow model, more threads only wait for each other."""
@@ -61,9 +62,21 @@ def renew_certificate(run: RunDirectory, authority_pem: str, host_names: Sequenc
 
 
 def _install_certificates(
-    run: RunDirectory, host_names: Sequence[str], supplied: OperatorCertificates | None
+    run: RunDirectory,
+    host_names: Sequence[str],
+    supplied: OperatorCertificates | None,
+    previous: PreviousRun | None,
 ) -> str:
     """Write the shards' certificate and key, and return the certificate that phones trust."""
+    if supplied is None and previous is not None:
+        old = previous.directory
+        if old.authority_key_path.exists():
+            replace_file(run.authority_key_path, old.authority_key_path.read_bytes())
+            renew_certificate(run, old.bundle.authority_pem, [*host_names, *previous.list_host_names()])
+            return old.bundle.authority_pem
+        supplied = OperatorCertificates(
+            old.phone_path / "authority.pem", old.certificate_path, old.certificate_key_path
+        )
     if supplied is not None:
         context = create_server_context(supplied.certificate_path, supplied.key_path)
         authority_pem = read_text_file(supplied.authority_path)
@@ -88,6 +101,7 @@ def initialize_run(
     package_urls: Sequence[str] = (),
     certificates: OperatorCertificates | None = None,
     initial_adapter: Path | None = None,
+    previous: PreviousRun | None = None,
     on_progress: Callable[[str, float], None] = lambda task, fraction: None,
 ) -> RunDirectory:
     """Create a run in the store and write its directory. The manifest, written last, marks completion."""
@@ -96,18 +110,21 @@ def initialize_run(
     host_names = list(dict.fromkeys([*(parse_shard_url(url).host for url in shard_urls), *extra_host_names]))
     for url in package_urls:
         require_http_url(url)
-    spec = inspect_model(settings.model)
-    weights = (
-        torch.from_numpy(BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy()))
-        if initial_adapter is None
-        else load_adapter(spec, initial_adapter)
-    )
+    if previous is None:
+        spec = inspect_model(settings.model)
+        start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
+        profile, model_files = {}, {}
+    else:
+        spec = previous.inspect_model(settings.model)
+        start_weights = previous.weights
+        profile, model_files = previous.read_profile(settings), previous.read_model_files(settings)
+    weights = torch.tensor(start_weights) if initial_adapter is None else load_adapter(spec, initial_adapter)
     run.begin_initialization()
-    authority_pem = _install_certificates(run, host_names, certificates)
+    authority_pem = _install_certificates(run, host_names, certificates, previous)
 
     with use_threads(min(count_usable_cores(), math.ceil(spec.hidden_size / MIN_COLUMNS_PER_THREAD))):
-        contents = {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
-        contents |= build_model_files(spec, settings.weight_noise_factor, on_progress)
+        contents = profile or {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
+        contents |= model_files or build_model_files(spec, settings.weight_noise_factor, on_progress)
     files = write_package_files(contents, run.phone_path / FILES_DIRECTORY_NAME)
     manifest = RunManifest(
         run_id=secrets.token_hex(16),
@@ -116,13 +133,14 @@ def initialize_run(
         eos_token_id=spec.eos_token_id,
         profile_digest=files.entries[PROFILE_FILE].digest,
         files=dict(files.entries),
+        previous_runs=previous.list_manifest_digests() if previous else {},
         settings=settings,
     )
     bundle = PhoneBundle(
         directory=run.phone_path,
         manifest_json=encode_manifest(manifest),
         authority_pem=authority_pem,
-        enrolment_secret=create_secret(),
+        enrolment_secret=previous.directory.bundle.enrolment_secret if previous else create_secret(),
         shard_urls=tuple(shard_urls),
     )
     phone_weights = weights[: spec.phone_layout.value_count]
@@ -138,13 +156,23 @@ def initialize_run(
         privacy=settings.training.differential_privacy,
     )
 
+    first_secret_hash = hash_secret(bundle.enrolment_secret).hex()
+    if previous is not None:
+        first_secret_hash = previous.directory.server_configuration.enrolment_secret_hash
+        with Ledger(run.resolve_store(store), bundle.run_id) as ledger:
+            ledger.write_enrolment_policy(previous.policy)
+        if previous.directory.token_key_path.exists():
+            replace_file(run.token_key_path, previous.directory.token_key_path.read_bytes())
+
     admin_secret = create_secret()
     configuration = ServerConfiguration(
         signing_key=secrets.token_bytes(32),
-        enrolment_secret_hash=hash_secret(bundle.enrolment_secret).hex(),
+        enrolment_secret_hash=first_secret_hash,
         admin_secret_hash=hash_secret(admin_secret).hex(),
         store=store,
-        has_initial_adapter=initial_adapter is not None,
+        has_initial_adapter=initial_adapter is not None or previous is not None,
+        package_urls=tuple(package_urls),
+        enrolment_url=previous.next_run_url if previous else "",
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)

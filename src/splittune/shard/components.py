@@ -9,6 +9,7 @@ from aiohttp import web
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.weights.shard_model import load_shard_model
 from splittune.processes import count_usable_cores
+from splittune.protocol.messages import ShardAddress
 from splittune.protocol.shard_url import parse_shard_url
 from splittune.references.cache import ReferenceCache
 from splittune.run.directory import RunDirectory
@@ -23,6 +24,8 @@ from splittune.shard.api.package_files import PackageFileService
 from splittune.shard.api.request_reader import RequestReader
 from splittune.shard.api.response_writer import ResponseWriter
 from splittune.shard.api.routes import HttpApi
+from splittune.shard.api.succession import SuccessionService
+from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, TrafficMeter
 from splittune.shard.drain import DrainState
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.evaluation.service import EvaluationService
@@ -78,9 +81,13 @@ class ShardComponents:
             executor=self.steps.workers.executor,
         )
         self._api = self._create_api()
+        self._traffic = TrafficMeter(self._store)
 
     def build_application(self) -> web.Application:
-        return self._api.build_application(self._evaluation.list_routes())
+        application = self._api.build_application(self._evaluation.list_routes())
+        application[TRAFFIC_METER_KEY] = self._traffic
+        application.on_cleanup.append(self._traffic.save_all_totals)
+        return application
 
     def create_background_coroutines(self, runner: web.AppRunner) -> list[Coroutine[Any, Any, None]]:
         return [
@@ -91,6 +98,7 @@ class ShardComponents:
             self.steps.updates.committer.run(),
             self.steps.attempts.enforce_deadlines(),
             enforce_connection_limits(runner),
+            self._traffic.save_periodically(),
         ]
 
     def collect_metrics(self) -> dict[str, float]:
@@ -191,6 +199,12 @@ class ShardComponents:
                 admission=self._admission,
                 references=self.steps.references,
                 updates=self.steps.updates,
+            ),
+            succession=SuccessionService(
+                self._run,
+                ShardAddress(self._options.resolved_shard_id, self._options.url),
+                authenticator,
+                self._gate,
             ),
             package_files=PackageFileService(
                 self._run.bundle.files,

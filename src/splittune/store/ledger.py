@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError
+from splittune.store import activity, succession
 from splittune.store.creation import create_run
 from splittune.store.database import Access
 from splittune.store.evaluations import EvaluationLedger
@@ -161,6 +162,30 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE) as transaction:
             transaction.update_rows(runs, next_run_url=url)
 
+    def read_next_run_url(self) -> str:
+        with self._open_transaction() as transaction:
+            return str(transaction.run_row.next_run_url)
+
+    def read_enrolment_policy(self) -> succession.EnrolmentPolicy:
+        with self._open_transaction() as transaction:
+            return succession.read_enrolment_policy(transaction)
+
+    def write_enrolment_policy(self, policy: succession.EnrolmentPolicy) -> None:
+        with self._open_transaction(Access.WRITE) as transaction:
+            succession.write_enrolment_policy(transaction, policy)
+
+    def write_traffic(self, process_id: bytes, byte_counts: dict[bytes, tuple[int, int]]) -> None:
+        with self._open_transaction(Access.WRITE) as transaction:
+            activity.write_traffic(transaction, process_id, byte_counts)
+
+    def read_traffic(self) -> list[activity.PhoneTraffic]:
+        with self._open_transaction() as transaction:
+            return activity.read_traffic(transaction)
+
+    def read_activity(self) -> activity.RunActivity:
+        with self._open_transaction() as transaction:
+            return activity.read_activity(transaction)
+
     def list_rotations(self) -> tuple[Rotation, ...]:
         with self._open_transaction() as transaction:
             return decode_rotations(transaction.run_row.rotations)
@@ -242,7 +267,9 @@ class Ledger(EvaluationLedger):
         """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
         with self._open_transaction(Access.WRITE) as transaction:
             # The lock on the phone's row orders the revocation with the phone's commits.
-            transaction.update_rows(phones, phones.c.phone_id == phone_id, is_revoked=True)
+            transaction.update_rows(
+                phones, phones.c.phone_id == phone_id, is_revoked=True, is_withdrawn=False
+            )
             write_plan(transaction, phone_id, 0)
             self._append_revocation(transaction, phone_id, None)
 

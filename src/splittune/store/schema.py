@@ -85,6 +85,14 @@ phone_totals = _define_table(
     phone_count=sa.Integer,
     reported_token_count=sa.BigInteger,
 )
+# The bytes at the sockets of one shard process, since its start.
+phone_traffic = _define_table(
+    "phone_traffic",
+    {"phone_id": sa.LargeBinary, "process_id": sa.LargeBinary},
+    uplink_bytes=sa.BigInteger,
+    downlink_bytes=sa.BigInteger,
+    updated_at=sa.Double,
+)
 revocations = _define_table(
     "revocations",
     {"entry_index": sa.Integer},

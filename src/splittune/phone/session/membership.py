@@ -148,12 +148,17 @@ class Membership:
         request = replace(
             request,
             enrolment_key=context.state.snapshot.enrolment_key,
-            role=context.settings.role,
+            role=context.state.snapshot.former_role
+            if context.settings.role == "auto"
+            else context.settings.role,
             enrolment_token=context.enrolment_token,
         )
         reply = await context.client.send_request(
             url, "join", request, JoinReply, token=context.runtime.bundle.enrolment_secret
         )
+        if reply.enrolment is None and reply.is_run_closed:
+            progress.is_membership_ended = True
+            return reply
         if reply.enrolment is None or reply.renewed_records is None:
             raise ShardUnreachableError(f"the reply of {url} to `join` has no enrolment")
         progress.last_receipt = reply.renewed_records.last_receipt

@@ -47,6 +47,8 @@ class PhoneResult:
     """Messages that this session erased because `messages` no longer listed them."""
     is_byte_limit_too_low: bool = False
     """True if `max_bytes` ended the session before its first step or evaluation was saved."""
+    is_evaluating: bool = False
+    """The phone evaluates the run's versions, and has no steps."""
 
 
 def train_phone(
@@ -109,32 +111,39 @@ def train_phone(
         ) as context,
     ):
         progress = context.state.progress
-        change = _update_snapshot(context, messages)
+        change = _update_snapshot(context, None if context.state.snapshot.is_run_closed else messages)
         if messages == [] and change.deleted_message_count:
             logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
         plan = _plan_steps(context, change)
         session = TrainingSession(context, plan, max_epochs, report_progress)
         is_stopped = stop_event is not None and stop_event.is_set()
         # A phone enrols with its first message.
-        if (plan.batches or progress.enrolment) and not is_stopped:
+        if (plan.batches or progress.enrolment or progress.is_run_closed) and not is_stopped:
             run_event_loop(session.run_until_stopped, stop_event)
         if max_bytes and session.byte_limit_error:
             logger.warning(
                 "max_bytes is %d, which allows no progress: %s", max_bytes, session.byte_limit_error
             )
+        # An evaluating phone still has work after the run closes.
+        is_run_closed = progress.is_run_closed and session.is_finished
+        if is_run_closed:
+            with report_storage_errors(directory):
+                context.state.close_run()
         if session.is_finished:
             context.references.delete_all_references()
         context.workers.close()
         context.history.record_event(ExitEvent(is_finished=not plan.remaining_token_count))
         return PhoneResult(
             acknowledged_step_count=progress.saved_step_count,
-            planned_step_count=progress.saved_step_count + plan.remaining_step_count,
+            planned_step_count=0
+            if progress.is_evaluating
+            else progress.saved_step_count + plan.remaining_step_count,
             is_finished=session.is_finished,
             uplink_bytes=link.uplink_bytes - initial_uplink_bytes,
             downlink_bytes=link.downlink_bytes - initial_downlink_bytes,
             retry_after_seconds=session.retry_after_seconds,
-            # An evaluating phone still has work after the run closes.
-            is_run_closed=progress.is_run_closed and session.is_finished,
+            is_run_closed=is_run_closed,
+            is_evaluating=progress.is_evaluating,
             next_run_url=progress.next_run_url,
             deleted_message_count=change.deleted_message_count,
             is_byte_limit_too_low=session.byte_limit_error is not None,

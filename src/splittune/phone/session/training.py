@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
+import logging
+import math
 import random
 import time
 from collections.abc import Callable
@@ -36,6 +39,8 @@ MAX_UPDATE_DELAY_SECONDS = 5.0
 """Time since the last saved step beyond which the phone sends its summed gradient before it sleeps."""
 REQUEST_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError)
 
+logger = logging.getLogger(__name__)
+
 
 class TrainingSession:
     def __init__(
@@ -66,6 +71,8 @@ class TrainingSession:
 
     @property
     def is_finished(self) -> bool:
+        if self._progress.is_membership_ended or self._context.state.snapshot.is_run_closed:
+            return True
         if self._progress.is_evaluating:
             return self._has_evaluated_all
         return self._progress.is_run_closed or not self._plan.remaining_token_count
@@ -93,6 +100,8 @@ class TrainingSession:
             try:
                 if not self._membership.is_joined:
                     await self._join_run()
+                if self._progress.is_membership_ended:
+                    return
                 if self._progress.is_evaluating:
                     await self._run_evaluations()
                     return
@@ -133,11 +142,16 @@ class TrainingSession:
 
     async def _run_evaluations(self) -> None:
         samples = [sample for batch in self._plan.batches.values() for sample in batch.samples]
-        while (
-            delay_seconds := await evaluate_candidates(self._context, samples, self._record_progress)
-        ) is not None:
+        if self._context.state.snapshot.former_role == "train":
+            logger.warning(
+                "role is evaluate, but this phone may have trained before, so it evaluates nothing"
+            )
+            samples = []
+        evaluate = functools.partial(evaluate_candidates, self._context, samples, self._record_progress)
+        while (delay_seconds := await evaluate()) is not None:
             self._retries.reset_failures()
-            if delay_seconds > self._context.settings.max_wait_seconds:
+            # Even a short hint only estimates the next candidate, and many of them may follow each other.
+            if math.isfinite(self._context.settings.max_wait_seconds):
                 self.retry_after_seconds = delay_seconds
                 return
             await self._sleep(delay_seconds)
@@ -181,6 +195,8 @@ class TrainingSession:
         context = self._context
         plan = self._plan
         saved_steps = await self._membership.join_run(plan.planned_token_count)
+        if self._progress.is_membership_ended:
+            return
         for step in saved_steps:
             self._receipts.record_listed_step(step)
         assert self._progress.enrolment is not None

@@ -78,8 +78,6 @@ def _send_withdrawal(
     """Ask the shards in turn until one confirms. Raises the last error at `deadline`."""
     if not withdrawal.enrolment_key:
         raise ConfigurationError("the phone's snapshot was corrupt or missing, so its identity is unknown")
-    if withdrawal.run_id != runtime.bundle.run_id:
-        raise ConfigurationError(f"the phone belongs to run {withdrawal.run_id.hex()}; pass its runtime")
     seed_urls = random.sample(runtime.bundle.shard_urls, len(runtime.bundle.shard_urls))
     urls = dict.fromkeys([*withdrawal.shard_urls, *seed_urls])
     for attempt_index, url in enumerate(itertools.cycle(urls)):
@@ -88,7 +86,7 @@ def _send_withdrawal(
             with contextlib.closing(connection):
                 status, reply = connection.post(
                     f"{PATH_PREFIX}/withdraw",
-                    encode_message(WithdrawRequest(withdrawal.enrolment_key)),
+                    encode_message(WithdrawRequest(withdrawal.enrolment_key, withdrawal.run_id)),
                     authorization=f"Bearer {runtime.bundle.enrolment_secret}",
                     timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
                     max_reply_bytes=MAX_SMALL_MESSAGE_BYTES,

@@ -5,7 +5,7 @@ import secrets
 from pathlib import Path
 
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file
+from splittune.files import replace_file, sync_directory
 from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.migration import convert_progress, convert_snapshot
@@ -16,6 +16,8 @@ from splittune.phone.state.ownership import (
     SNAPSHOT_FILE_NAME,
     delete_nested_files,
     delete_partial_files,
+    erase_run_files,
+    has_phone_state,
     require_no_foreign_paths,
 )
 from splittune.phone.state.records import (
@@ -28,6 +30,7 @@ from splittune.phone.state.records import (
     encode_record,
     read_format_version,
 )
+from splittune.phone.state.withdrawals import WITHDRAWALS_DIRECTORY_NAME
 
 
 class PhoneState:
@@ -40,6 +43,8 @@ class PhoneState:
         if not path.exists():
             require_no_foreign_paths(directory)
             self.snapshot = Snapshot(run_id=runtime.bundle.run_id, secret=secrets.token_bytes(32))
+            if has_phone_state(directory) or (directory / WITHDRAWALS_DIRECTORY_NAME).exists():
+                self.snapshot.former_role = "train"
             self._start_identity()
         else:
             data = path.read_bytes()
@@ -48,6 +53,32 @@ class PhoneState:
                 self._finish_migration()
         delete_partial_files(directory)
         self.progress = _read_progress(directory, self.snapshot)
+        if self.snapshot.run_id != runtime.bundle.run_id:
+            self._start_next_run(runtime.bundle.run_id)
+        self.progress.is_run_closed |= self.snapshot.is_run_closed
+
+    def close_run(self) -> None:
+        """Erase the text. Keep only the identity and the role, which later runs need. Raises OSError."""
+        old = self.snapshot
+        if not old.is_run_closed:
+            has_only_evaluated = self.progress.is_evaluating and old.former_role != "train"
+            self.snapshot = Snapshot(
+                run_id=old.run_id,
+                secret=old.secret,
+                is_run_closed=True,
+                former_role="evaluate" if has_only_evaluated else "train",
+            )
+            self.write_snapshot()
+
+    def _start_next_run(self, run_id: bytes) -> None:
+        """The run ID changes last, so that an interrupted call is repeated."""
+        self.close_run()
+        erase_run_files(self.directory)
+        sync_directory(self.directory)
+        self.progress = Progress()
+        self.snapshot.run_id = run_id
+        self.snapshot.is_run_closed = False
+        self.write_snapshot()
 
     def write_snapshot(self) -> None:
         replace_file(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
@@ -135,6 +166,9 @@ def _require_snapshot(data: bytes, path: Path, runtime: PhoneRuntime) -> Snapsho
         raise ConfigurationError(
             f"{path} is corrupt, or not a phone's snapshot; move that file away to join as a new phone"
         )
-    if snapshot.run_id != runtime.bundle.run_id:
-        raise ConfigurationError(f"{path.parent} belongs to another run; use a new directory for each run")
+    bundle = runtime.bundle
+    if snapshot.run_id != bundle.run_id and snapshot.run_id.hex() not in bundle.manifest.previous_runs:
+        raise ConfigurationError(
+            f"{path.parent} belongs to another run, which this one does not follow; use a new directory"
+        )
     return snapshot

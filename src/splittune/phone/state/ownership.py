@@ -52,9 +52,14 @@ def erase_state(directory: Path) -> None:
     """Delete every file of the phone, its text first. Raises OSError."""
     delete_partial_files(directory)
     (directory / SNAPSHOT_FILE_NAME).unlink(missing_ok=True)
+    erase_run_files(directory)
+
+
+def erase_run_files(directory: Path) -> None:
+    """Delete every file of the phone except its snapshot. Raises OSError."""
     for name in _NESTED_PATH_PATTERNS:
         delete_nested_files(directory / name)
-    for name in _SIGNATURES:
+    for name in _SIGNATURES.keys() - {SNAPSHOT_FILE_NAME}:
         (directory / name).unlink(missing_ok=True)
 
 

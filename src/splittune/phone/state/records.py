@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
+from splittune.config.evaluation import PhoneRole
 from splittune.phone.data.dataset import StoredBatch
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 
@@ -22,6 +23,10 @@ class Snapshot(msgspec.Struct, kw_only=True):
     excluded_sample_count: int = 0
     phrase_counts: bytes = b""
     """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
+    is_run_closed: bool = False
+    """If so, the phone stores no text until the next run."""
+    former_role: PhoneRole = "auto"
+    """`train` if the phone may have trained in an earlier run, and `evaluate` if it has only evaluated."""
 
     @property
     def enrolment_key(self) -> bytes:
@@ -53,6 +58,8 @@ class Progress(msgspec.Struct, kw_only=True):
     dropped_batch_ids: set[bytes] = msgspec.field(default_factory=set)
     """Batches whose references the phone's shard has yet to delete."""
     is_run_closed: bool = False
+    is_membership_ended: bool = False
+    """The run is closed, and either refuses this phone or was replaced by a later one."""
     next_run_url: str | None = None
     exceeded_budget: tuple[int, int] | None = None
     """The bytes that did not suffice for the next step, and that step's row count."""

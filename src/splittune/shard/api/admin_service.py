@@ -1,6 +1,7 @@
 """Operator actions on a run."""
 
 from splittune.errors import ConfigurationError, FrameError
+from splittune.protocol.enrolment_file import require_enrolment_url
 from splittune.protocol.messages import AdminRequest, Message
 from splittune.shard.store_client import StoreClient
 from splittune.store.records import RunState
@@ -16,6 +17,8 @@ async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Messa
         elif request.action == "finish":
             await store.call_ledger(ledger.finish_run)
         elif request.action == "announce-next-run":
+            if "://" in request.target:
+                require_enrolment_url(request.target)
             await store.call_ledger(ledger.announce_next_run, request.target)
         elif request.action == "drain-shard":
             await store.call_ledger(ledger.drain_shard, request.target)

@@ -59,7 +59,7 @@ class Authenticator:
             # The phone joins again. The hint limits its rate if that does not help.
             raise build_retryable_refusal(refusal.code, refusal.detail) from None
         self.require_not_revoked(phone_id)
-        mark_authenticated(request)
+        mark_authenticated(request, phone_id)
         return phone_id
 
     def _require_recent_view(self) -> None:

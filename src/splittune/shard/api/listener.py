@@ -13,6 +13,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from splittune.errors import ConfigurationError
 from splittune.processes import release_free_memory
 from splittune.shard.api.acceptor import accept_connections
+from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, read_socket_bytes
 
 KEEP_ALIVE_SECONDS = 3600.0
 BACKLOG_CONNECTION_COUNT = 4096
@@ -43,7 +44,10 @@ class _Connection(web.RequestHandler):
     """
 
     is_authenticated = False
+    phone_id: bytes | None = None
+    """Of the latest request with a token. A proxy may use one connection for many phones."""
     _unanswered_bytes = 0
+    _metered_bytes = (0, 0)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.start_time = time.monotonic()
@@ -64,17 +68,27 @@ class _Connection(web.RequestHandler):
         ):
             self.abort_transport()
         self._unanswered_bytes = 0
-        return await super().finish_response(request, resp, start_time)
+        result = await super().finish_response(request, resp, start_time)
+        if self.is_authenticated and self.transport is not None:
+            previous = self._metered_bytes
+            current = self._metered_bytes = (
+                read_socket_bytes(self.transport.get_extra_info("socket")) or previous
+            )
+            if self.phone_id is not None and isinstance(request, web.Request):
+                meter = request.app[TRAFFIC_METER_KEY]
+                meter.add_bytes(self.phone_id, current[0] - previous[0], current[1] - previous[1])
+        return result
 
     def abort_transport(self) -> None:
         if self.transport is not None:
             self.transport.abort()
 
 
-def mark_authenticated(request: web.Request) -> None:
-    """Exempt the request's connection from the limits on unauthenticated ones."""
+def mark_authenticated(request: web.Request, phone_id: bytes | None = None) -> None:
+    """Exempt the connection from the limits on unauthenticated ones, and meter it for `phone_id`."""
     assert isinstance(request.protocol, _Connection)
     request.protocol.is_authenticated = True
+    request.protocol.phone_id = phone_id
 
 
 def close_excess_connections(runner: web.AppRunner, now: float) -> None:

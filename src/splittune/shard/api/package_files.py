@@ -50,9 +50,7 @@ class PackageFileService:
         try:
             self._authorize(request)
         except RefusalError as refusal:
-            if refusal.code is not RefusalCode.UNAUTHORIZED:
-                raise web.HTTPServiceUnavailable() from None
-            raise web.HTTPForbidden(reason="Invalid enrolment secret") from None
+            raise convert_download_refusal(refusal) from None
         digest = request.match_info["digest"]
         if digest not in self._byte_counts or not (self._directory / digest).is_file():
             raise web.HTTPNotFound()
@@ -102,6 +100,12 @@ class PackageFileService:
             self._next_chunk_time = start_time + chunk_seconds
             await asyncio.sleep(start_time - now)
             return os.pread(descriptor, byte_count, offset)
+
+
+def convert_download_refusal(refusal: RefusalError) -> web.HTTPException:
+    if refusal.code is RefusalCode.UNAUTHORIZED:
+        return web.HTTPForbidden(reason="Invalid enrolment secret")
+    return web.HTTPServiceUnavailable()
 
 
 def _parse_range(request: web.Request, byte_count: int) -> range:

@@ -13,6 +13,7 @@ from splittune.config.data import SampleSettings
 from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.model.spec import ModelSpec
+from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME
 from splittune.protocol.messages import (
     PATH_PREFIX,
     PROTOCOL_VERSION,
@@ -29,6 +30,7 @@ from splittune.protocol.messages import (
 from splittune.run.credentials import derive_phone_id
 from splittune.shard.api.admin_service import apply_admin_action
 from splittune.shard.api.authentication import Authenticator, get_token
+from splittune.shard.api.listener import mark_authenticated
 from splittune.shard.api.membership_service import MembershipService
 from splittune.shard.api.package_files import FILE_ROUTE, PackageFileService
 from splittune.shard.api.request_reader import (
@@ -38,6 +40,7 @@ from splittune.shard.api.request_reader import (
     watch_connection,
 )
 from splittune.shard.api.response_writer import Handler, ResponseWriter, remove_optional_headers
+from splittune.shard.api.succession import SuccessionService
 from splittune.shard.step.attempts import RequestName
 from splittune.shard.step.service import StepService
 from splittune.store.rotations import SecretKind
@@ -68,6 +71,7 @@ class HttpApi:
     steps: StepService
     membership: MembershipService
     package_files: PackageFileService
+    succession: SuccessionService
 
     def build_application(self, extra_routes: Sequence[PhoneRoute] = ()) -> web.Application:
         handlers: dict[str, Handler] = {
@@ -93,6 +97,9 @@ class HttpApi:
                 respond = functools.partial(self.writer.build_response, handler)
                 application.router.add_post(prefix + path, respond)
             application.router.add_get(prefix + FILE_ROUTE, self.package_files.serve_file, allow_head=False)
+            application.router.add_get(
+                f"{prefix}/{ENROLMENT_FILE_NAME}", self.succession.serve_enrolment_file
+            )
         application.on_response_prepare.append(remove_optional_headers)
         return application
 
@@ -122,14 +129,21 @@ class HttpApi:
                 return await self.membership.join_run(phone_id, message, None)
             if phone_id is not None or message.enrolment_key is None:
                 raise FrameError("enrolment_key must be set if and only if the token is the enrolment secret")
+            if reply := self.succession.build_closure_reply(message.manifest_digest):
+                return reply
             phone_id = derive_phone_id(message.enrolment_key)
-            self.authenticator.require_not_revoked(phone_id)
-            return await self.membership.join_run(phone_id, message, get_token(request))
+            mark_authenticated(request, phone_id)
+            try:
+                self.authenticator.require_not_revoked(phone_id)
+                return await self.membership.join_run(phone_id, message, get_token(request))
+            except RefusalError as refusal:
+                return self.succession.report_closure_or_raise(refusal, message.manifest_digest)
 
     async def _handle_withdraw(self, request: web.Request) -> Message:
         if await self.authenticator.authenticate_join(request) is not None:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the token of `withdraw` is the enrolment secret")
         async with self.reader.receive_message(request, WithdrawRequest) as message:
+            self.succession.require_known_run(message.run_id)
             await self.membership.withdraw_phone(derive_phone_id(message.enrolment_key))
         return Message()
 

@@ -1,0 +1,70 @@
+"""What `init --after` takes from the run before."""
+
+import dataclasses
+from dataclasses import dataclass
+
+import numpy as np
+from cryptography import x509
+
+from splittune.codec.weights.package_files import PROFILE_FILE
+from splittune.config.loading import Settings, flatten_table
+from splittune.config.model import ModelSettings
+from splittune.config.run import RunSettings
+from splittune.errors import ConfigurationError
+from splittune.model.spec import ModelSpec
+from splittune.protocol.enrolment_file import read_enrolment_file
+from splittune.run.directory import RunDirectory
+from splittune.store.succession import EnrolmentPolicy
+
+
+@dataclass(frozen=True, kw_only=True)
+class PreviousRun:
+    directory: RunDirectory
+    weights: np.ndarray
+    """The adapters that `export` writes."""
+    policy: EnrolmentPolicy
+    next_run_url: str
+
+    @property
+    def settings(self) -> Settings:
+        run_settings = self.directory.bundle.manifest.settings
+        values = {field.name: getattr(run_settings, field.name) for field in dataclasses.fields(RunSettings)}
+        return Settings(**values, store=self.directory.server_configuration.store)
+
+    def list_package_urls(self) -> tuple[str, ...]:
+        path = self.directory.enrolment_path
+        return read_enrolment_file(path).package_urls if path.exists() else ()
+
+    def list_host_names(self) -> list[str]:
+        certificate = x509.load_pem_x509_certificate(self.directory.certificate_path.read_bytes())
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        return [str(name.value) for name in names]
+
+    def list_manifest_digests(self) -> dict[str, str]:
+        """Return the next manifest's `previous_runs`."""
+        bundle = self.directory.bundle
+        return bundle.manifest.previous_runs | {bundle.manifest.run_id: bundle.manifest_digest.hex()}
+
+    def inspect_model(self, settings: ModelSettings) -> ModelSpec:
+        """Raises unless `settings` differ from this run's in the checkpoint's location at most."""
+        values = flatten_table(dataclasses.asdict(settings))
+        for name, expected in flatten_table(dataclasses.asdict(self.settings.model)).items():
+            if name != "name" and values[name] != expected:
+                raise ConfigurationError(
+                    f"model.{name} is {values[name]!r}; after {self.directory.path} it must be {expected!r}"
+                )
+        return self.directory.bundle.inspect_model(settings.name)
+
+    def read_profile(self, settings: RunSettings) -> dict[str, bytes]:
+        """Return the profile by its logical name, or nothing if `settings` need another."""
+        bundle = self.directory.bundle
+        is_reusable = bundle.has_package and settings.codec == self.settings.codec
+        return {PROFILE_FILE: bundle.read_profile()} if is_reusable else {}
+
+    def read_model_files(self, settings: RunSettings) -> dict[str, bytes]:
+        """Return the package's other files, or nothing if `settings` need others."""
+        own = self.settings
+        if (settings.package, settings.weight_noise_factor) != (own.package, own.weight_noise_factor):
+            return {}
+        files = self.directory.bundle.files
+        return {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
