@@ -6,7 +6,12 @@ import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import msgspec
+
 from splittune.errors import ConfigurationError
+
+DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
+"""What the parsers of JSON, TOML and MessagePack raise for damaged or too deeply nested input."""
 
 
 def get_partial_path(path: Path) -> Path:

@@ -22,6 +22,7 @@ from splittune.audit.step_checks import (
     iterate_phone_rows,
 )
 from splittune.config.run import RunSettings
+from splittune.files import DECODE_ERRORS
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
 from splittune.report.records import find_record_files
 from splittune.store.reader import LedgerReader
@@ -123,7 +124,7 @@ def _check_audits(path: Path, error_bound: float, findings: Findings) -> None:
     with path.open("rb") as file:
         for line in file:
             # A crash can leave a line incomplete.
-            with contextlib.suppress(msgspec.DecodeError):
+            with contextlib.suppress(*DECODE_ERRORS):
                 metrics = decoder.decode(line)
                 has_restarted = metrics.audits_total < previous_count
                 findings.audit_count += metrics.audits_total - (0 if has_restarted else previous_count)

@@ -126,7 +126,9 @@ def load_settings(
         settings = build_settings(tomllib.loads(text), base)
     except tomllib.TOMLDecodeError as error:
         raise ConfigurationError(f"{path} is not valid TOML: {error}{_quote_line(text, error)}") from None
-    except ConfigurationError as error:
+    except RecursionError:
+        raise ConfigurationError(f"{path} has a value that is nested too deeply") from None
+    except ValueError as error:
         raise ConfigurationError(f"{path}: {error}") from None
     return build_settings(overrides, settings)
 

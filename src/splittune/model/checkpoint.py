@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from splittune.errors import ModelError
+from splittune.files import DECODE_ERRORS
 from splittune.model.architecture import Architecture
 from splittune.model.weights import Weights
 
@@ -92,7 +93,7 @@ def _describe_error(error: Exception) -> str:
 def read_json_object(path: Path) -> dict[str, Any]:
     try:
         content = json.loads(path.read_bytes())
-    except (OSError, ValueError) as error:
+    except (OSError, *DECODE_ERRORS) as error:
         raise ModelError(f"cannot read {path}: {error}") from error
     if not isinstance(content, dict):
         raise ModelError(f"{path} must hold a JSON object")

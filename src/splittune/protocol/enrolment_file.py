@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from splittune.errors import ConfigurationError
-from splittune.files import read_text_file, replace_file
+from splittune.files import DECODE_ERRORS, read_text_file, replace_file
 from splittune.protocol.manifest import PhoneBundle, decode_manifest
 from splittune.protocol.shard_url import LOCAL_HOSTS, parse_shard_url
 
@@ -87,7 +87,7 @@ def decode_enrolment_file(text: str, location: str) -> EnrolmentFile:
             parse_shard_url(url)
         for url in enrolment.package_urls:
             require_http_url(url)
-    except (ValueError, msgspec.DecodeError) as error:
+    except DECODE_ERRORS as error:
         raise ConfigurationError(
             f"{location} is not an enrolment file written by `splittune init`: {error}"
         ) from None

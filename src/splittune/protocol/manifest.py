@@ -63,7 +63,7 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
         if not 1 <= format_version <= MANIFEST_FORMAT_VERSION:
             raise ValueError(f"its manifest has format version {format_version}; upgrade splittune")
         return msgspec.json.decode(manifest_json, type=RunManifest)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
 
 

@@ -5,9 +5,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from splittune.config.loading import flatten_table
 from splittune.errors import ConfigurationError
-from splittune.files import read_text_file
+from splittune.files import DECODE_ERRORS, read_text_file
 from splittune.report.units import format_bytes, format_duration, format_perplexity
 
 SUMMARY_FILE_NAME = "summary.json"
@@ -24,6 +26,13 @@ _FIGURES: dict[str, tuple[str, Callable[[float], str]]] = {
     "phone_count": ("Phones", "{:,}".format),
     "acknowledged_token_count": ("Acknowledged tokens", "{:,}".format),
 }
+
+
+class _CollectionFields(msgspec.Struct):
+    """The fields of a summary or a manifest that this module iterates over."""
+
+    settings: dict[str, Any] = {}
+    warnings: list[str] = []
 
 
 def read_run_result(directory: Path) -> dict[str, Any]:
@@ -79,7 +88,10 @@ def list_comparison_warnings(results: Sequence[dict[str, Any]]) -> list[str]:
 
 
 def _read_json_object(path: Path) -> dict[str, Any]:
+    text = read_text_file(path)
     try:
-        return dict(json.loads(read_text_file(path)).items())
-    except (json.JSONDecodeError, AttributeError):
-        raise ConfigurationError(f"{path} does not hold a JSON object") from None
+        content = json.loads(text)
+        msgspec.convert(content, _CollectionFields)
+    except DECODE_ERRORS as error:
+        raise ConfigurationError(f"{path} does not hold a JSON object in its format: {error}") from None
+    return content

@@ -1,13 +1,15 @@
 """The records that phones and shards leave in their state directories."""
 
-import json
 import os
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from splittune.errors import ConfigurationError, RefusalCode
+from splittune.files import DECODE_ERRORS
 from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
 
@@ -51,15 +53,16 @@ class MetricsLog:
                     return
                 self._offset += len(line)
                 try:
-                    values = json.loads(line)
-                except ValueError:
+                    values = msgspec.json.decode(line, type=dict[str, int | float])
+                    sample_time = values["time"]
+                except (*DECODE_ERRORS, KeyError):
                     # A crash can leave a line incomplete.
                     continue
                 counters = {name: value for name, value in values.items() if "_total" in name}
                 has_restarted = any(counters.get(name, 0) < value for name, value in self._previous.items())
                 increases = Counter(counters) - Counter({} if has_restarted else self._previous)
                 self._previous = counters
-                yield MetricsSample(values["time"], increases, values)
+                yield MetricsSample(sample_time, increases, values)
 
 
 def select_refusal_counts(counters: Counter[str]) -> Counter[str]:

@@ -11,7 +11,7 @@ import msgspec
 
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
-from splittune.files import get_partial_path, replace_file, sync_directory
+from splittune.files import DECODE_ERRORS, get_partial_path, replace_file, sync_directory
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
 from splittune.store.ledger import Ledger
@@ -106,9 +106,9 @@ class RunDirectory:
         path = self.server_configuration_path
         try:
             configuration = msgspec.json.decode(path.read_bytes(), type=ServerConfiguration)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, *DECODE_ERRORS) as error:
             raise ConfigurationError(
-                f"{self.path} is not a run directory from `splittune init`: {error}"
+                f"{self.path} is not a run directory from `splittune init`: cannot read {path}: {error}"
             ) from None
         if configuration.format_version != SERVER_CONFIGURATION_FORMAT_VERSION:
             raise ConfigurationError(

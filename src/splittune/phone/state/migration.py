@@ -10,12 +10,13 @@ import msgspec
 
 from splittune.config.data import SampleSettings
 from splittune.errors import ConfigurationError
+from splittune.files import DECODE_ERRORS
 from splittune.model.spec import ModelSpec
 from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, Sample, encode_messages
 from splittune.phone.data.dataset import StoredBatch, list_stored_messages, split_segments
 from splittune.phone.data.reader import clean_message
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.state.records import DECODE_ERRORS, Progress, Snapshot
+from splittune.phone.state.records import Progress, Snapshot
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 from splittune.protocol.shard_url import parse_shard_url
 

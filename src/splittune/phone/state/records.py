@@ -6,11 +6,11 @@ from typing import TypeVar
 import msgspec
 
 from splittune.config.evaluation import PhoneRole
+from splittune.files import DECODE_ERRORS
 from splittune.phone.data.dataset import StoredBatch
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 
 STATE_FORMAT_VERSION = 2
-DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
 class Snapshot(msgspec.Struct, kw_only=True):
