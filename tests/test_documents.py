@@ -37,6 +37,7 @@ def test_example_configuration_is_valid():
     [
         "docs/operating/deployment.md",
         "docs/operating/operations.md",
+        "docs/operating/monthly-cycle.md",
         "deploy/systemd/splittune-shard.service",
         "deploy/systemd/splittune-aggregator.service",
     ],

@@ -244,7 +244,11 @@ def test_report_counts_each_history_of_this_run_once(simulation, operator_direct
     )
 
     summary = json.loads((operator_directory / "summary.json").read_text())
-    assert summary["uplink_bytes"] == sum(event.get("uplink_bytes", 0) for event in events)
+    assert (summary["recorded_phone_count"], summary["traffic_source"]) == (1, "shards")
+    assert summary["phone_compute_seconds"] == pytest.approx(
+        sum(event.get("compute_seconds", 0) for event in events)
+    )
+    assert summary["uplink_bytes"] == pytest.approx(simulation.summary.uplink_bytes, rel=0.02)
     assert summary["uncompressed_bytes"] < 0.8 * simulation.summary.uncompressed_bytes
     assert "cover the 1 of" in ReportPage(operator_directory / "report.html").text
 

@@ -78,3 +78,23 @@ def test_concurrent_enrolments_with_one_token_enrol_one_phone(ledger):
     assert ledger.enrol_phone(record.phone_id, token_id=token_id) == record
     assert [token.phone_id for token in ledger.list_used_tokens()] == [record.phone_id]
     assert ledger.renew_lease(LEASE).progress.phone_count == phone_count + 1
+
+
+def test_traffic_is_summed_over_shard_processes_and_a_repeated_write_counts_once(ledger):
+    for process_id, byte_counts in [(b"a", (1, 2)), (b"a", (2**32, 20)), (b"a", (2**32, 20)), (b"b", (5, 6))]:
+        ledger.write_traffic(process_id, {PHONE_IDS[0]: byte_counts, b"never enrolled": (7, 7)})
+    assert [(phone.uplink_bytes, phone.downlink_bytes) for phone in ledger.read_traffic()] == [
+        (2**32 + 5, 26)
+    ]
+    activity = ledger.read_activity()
+    assert (activity.active_phone_count, activity.tokens_per_second) == (1, 0)
+
+
+def test_next_run_inherits_a_revocation_before_or_after_a_withdrawal(ledger):
+    ledger.revoke_phone(PHONE_IDS[0])
+    for phone_id in PHONE_IDS[:3]:
+        ledger.withdraw_phone(phone_id)
+    ledger.revoke_phone(PHONE_IDS[1])
+    assert {phone.phone_id for phone in ledger.read_enrolment_policy().revoked_phones} == set(PHONE_IDS[:2])
+    activity = ledger.read_activity()
+    assert (activity.phone_count, activity.revoked_phone_count, activity.withdrawn_phone_count) == (3, 2, 1)

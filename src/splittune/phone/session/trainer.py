@@ -126,7 +126,10 @@ def train_phone(
             )
         # An evaluating phone still has work after the run closes.
         is_run_closed = progress.is_run_closed and session.is_finished
+        unsaved_step_count = plan.remaining_step_count or progress.cancelled_step_count
         if is_run_closed:
+            progress.cancelled_step_count = unsaved_step_count
+            context.state.write_progress()
             with report_storage_errors(directory):
                 context.state.close_run()
         if session.is_finished:
@@ -137,7 +140,7 @@ def train_phone(
             acknowledged_step_count=progress.saved_step_count,
             planned_step_count=0
             if progress.is_evaluating
-            else progress.saved_step_count + plan.remaining_step_count,
+            else progress.saved_step_count + unsaved_step_count,
             is_finished=session.is_finished,
             uplink_bytes=link.uplink_bytes - initial_uplink_bytes,
             downlink_bytes=link.downlink_bytes - initial_downlink_bytes,

@@ -60,6 +60,8 @@ class Progress(msgspec.Struct, kw_only=True):
     is_run_closed: bool = False
     is_membership_ended: bool = False
     """The run is closed, and either refuses this phone or was replaced by a later one."""
+    cancelled_step_count: int = 0
+    """Steps that were left when the run closed."""
     next_run_url: str | None = None
     exceeded_budget: tuple[int, int] | None = None
     """The bytes that did not suffice for the next step, and that step's row count."""
