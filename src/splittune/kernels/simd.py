@@ -4,6 +4,7 @@ numba vectorizes plain loops, but it neither keeps an array in registers nor per
 trellis search and the Hadamard transform need both (journal/codec-speed.md). No index is checked.
 """
 
+import functools
 import operator
 from collections.abc import Callable
 from typing import Any
@@ -56,6 +57,13 @@ def _select_lanes(builder: Any, left: Any, right: Any, lanes: list[int]) -> Any:
     return builder.shuffle_vector(left, right, ir.VectorType(ir.IntType(32), LANE_COUNT)(lanes))
 
 
+def _reduce_lanes(builder: Any, vector: Any, combine: Callable) -> Any:
+    for distance in (8, 4, 2, 1):
+        lanes = [lane ^ distance for lane in range(LANE_COUNT)]
+        vector = combine(vector, _select_lanes(builder, vector, vector, lanes))
+    return builder.extract_element(vector, ir.IntType(32)(0))
+
+
 @_define_intrinsic(_VECTOR(_ARRAY, types.intp))
 def load_vector(builder: Any, array: Any, index: Any) -> Any:
     return builder.load(_get_vector_pointer(builder, array, index), align=4)
@@ -89,15 +97,42 @@ def interleave_vectors(builder: Any, left: Any, right: Any) -> Any:
     return cgutils.pack_array(builder, halves)
 
 
-@_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))
-def select_maxima(builder: Any, left: Any, right: Any) -> Any:
+def _emit_maxima(builder: Any, left: Any, right: Any) -> Any:
     return builder.select(builder.fcmp_ordered(">", left, right), left, right)
+
+
+select_maxima = _define_intrinsic(_VECTOR(_VECTOR, _VECTOR))(_emit_maxima)
 
 
 @_define_intrinsic(types.uint16(_VECTOR, _VECTOR))
 def compare_greater(builder: Any, left: Any, right: Any) -> Any:
     """Return a mask whose bit `i` is set if `left[i] > right[i]`."""
     return builder.bitcast(builder.fcmp_ordered(">", left, right), ir.IntType(LANE_COUNT))
+
+
+@_define_intrinsic(types.uint16(types.uint16))
+def count_trailing_zeros(builder: Any, mask: Any) -> Any:
+    return builder.cttz(mask, cgutils.true_bit)
+
+
+@_define_intrinsic(types.float32(_VECTOR))
+def sum_lanes(builder: Any, vector: Any) -> Any:
+    return _reduce_lanes(builder, vector, builder.fadd)
+
+
+@_define_intrinsic(types.float32(_VECTOR))
+def find_max_lane(builder: Any, vector: Any) -> Any:
+    return _reduce_lanes(builder, vector, functools.partial(_emit_maxima, builder))
+
+
+@_define_intrinsic(types.UniTuple(_VECTOR, 2)(_VECTOR))
+def split_exponents(builder: Any, biased_exponents: Any) -> Any:
+    """Return `2 ** (floor(x) - 127)` and `x - floor(x)`, for lanes `x` from 1 to 254."""
+    integer_type = ir.VectorType(ir.IntType(32), LANE_COUNT)
+    integers = builder.fptosi(biased_exponents, integer_type)
+    powers = builder.bitcast(builder.shl(integers, integer_type([23] * LANE_COUNT)), _LLVM_VECTOR)
+    fractions = builder.fsub(biased_exponents, builder.sitofp(integers, _LLVM_VECTOR))
+    return cgutils.pack_array(builder, [powers, fractions])
 
 
 @_define_intrinsic(_VECTOR(_VECTOR, types.uint16))

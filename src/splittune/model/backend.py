@@ -23,6 +23,8 @@ class Backend:
     """Hold each matrix twice, in oneDNN's blocked layout for the forward and for the backward product."""
     uses_int8: bool = False
     """Multiply by the blocks' large matrices in 8-bit integers. Operands and results stay `matrix_dtype`."""
+    samples_softmax: bool = False
+    """Replace the second product of a large head by a sum over sampled tokens."""
 
 
 def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Backend:
@@ -48,7 +50,8 @@ def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Ba
     # Without these instructions, oneDNN's 16-bit partial sums saturate.
     has_native_int8 = _has_any_capability("avx512_vnni", "avx_vnni", "amx_int8")
     uses_int8 = packs_weights and has_native_int8 and settings.precision == "int8"
-    return Backend(device, matrix_dtype, uses_onednn, packs_weights, uses_int8)
+    samples_softmax = device.type == "cpu" and settings.precision in ("auto", "int8")
+    return Backend(device, matrix_dtype, uses_onednn, packs_weights, uses_int8, samples_softmax)
 
 
 def select_shard_precision(settings: ComputeSettings) -> ComputeSettings:

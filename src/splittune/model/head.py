@@ -1,15 +1,24 @@
 """The frozen output head and its cross-entropy loss."""
 
 import copy
+import math
 import random
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 
 from splittune.model.backend import Backend, download_tensor, flush_denormals, upload_tensor
 from splittune.model.batch import BatchLayout, TokenBatch
-from splittune.model.linear import FrozenLinear, Linear, RowReader, pad_rows, round_up
+from splittune.model.linear import (
+    FrozenLinear,
+    Int8Linear,
+    Linear,
+    RowReader,
+    is_int8_faster,
+    pad_rows,
+    round_up,
+)
 from splittune.model.task_pool import map_tasks
 from splittune.model.weights import Weights
 
@@ -21,6 +30,9 @@ _MAX_UNSHIFTED_LOGIT = 80
 """float32 and bfloat16 overflow at exp(88.7). The rest of the range is for the weight's entries."""
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
+_SAMPLED_TILE_TOKEN_COUNT = 3072
+_MIN_SAMPLED_SIZE = 1 << 22
+"""A smaller head's second product costs no more than sampling."""
 
 
 class Prediction(NamedTuple):
@@ -28,19 +40,6 @@ class Prediction(NamedTuple):
     """`softmax(hidden W^T) W`, [row_count, hidden_size]."""
     entropies: torch.Tensor
     """Of each row's softmax, in nats."""
-
-
-class _Projection(torch.autograd.Function):
-    """Makes `compute_logits` differentiable."""
-
-    @staticmethod
-    def forward(context: Any, hidden: torch.Tensor, linear: Linear) -> torch.Tensor:
-        context.linear = linear
-        return linear.forward(hidden)
-
-    @staticmethod
-    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor, None]:
-        return context.linear.backward(gradients[0].contiguous()), None
 
 
 class _MixedTile(NamedTuple):
@@ -74,13 +73,21 @@ class OutputHead:
         mean_row = row_sum / self._vocabulary_size
         self._row_multiple = weights.architecture.row_multiple
         self._mean_row = mean_row.to(backend.device)
-        self._tile_starts = range(0, self._vocabulary_size, _TILE_TOKEN_COUNT[backend.device.type])
-        self._tiles = (
-            {}
-            if is_streamed
-            else {start: self._read_tile(self._read_rows, start) for start in self._tile_starts}
-        )
+        shape = (round_up(self._vocabulary_size, 64), len(mean_row))
+        is_sampled = backend.samples_softmax and not is_streamed and math.prod(shape) >= _MIN_SAMPLED_SIZE
+        self._sampled_weight = torch.empty(shape, dtype=backend.matrix_dtype) if is_sampled else None
+        """The centered weight, if the second product is sampled. The tiles then have no `backward`."""
+        tile_size = _SAMPLED_TILE_TOKEN_COUNT if is_sampled else _TILE_TOKEN_COUNT[backend.device.type]
+        self._tile_starts = range(0, self._vocabulary_size, tile_size)
+        self._tiles: dict[int, Linear] = {}
         """By first token ID."""
+        self._int8_tiles: dict[int, Linear] = {}
+        """They compute the logits that are sampled. `compute_logits` does not use them."""
+        for start in () if is_streamed else self._tile_starts:
+            weight = self._read_tile_weight(self._read_rows, start)
+            if self._sampled_weight is not None:
+                weight = self._sampled_weight[start : start + len(weight)].copy_(weight)
+            self._tiles[start] = self._create_tile(start, weight, is_forward_only=is_sampled)
 
     def replace_logit_weights(self, weights: Weights) -> "OutputHead":
         """Return a head whose logits come from `weights`, while its gradient uses this head's rows.
@@ -90,18 +97,17 @@ class OutputHead:
         """
         read_rows = weights.create_row_reader(f"{weights.get_head_module()}.weight")
         head = copy.copy(self)
-        head._tiles = {
-            start: _MixedTile(self._read_tile(read_rows, start, is_forward_only=True), self._get_tile(start))
-            for start in self._tile_starts
-        }
+        head._tiles, head._int8_tiles = {}, {}
+        for start in self._tile_starts:
+            weight = self._read_tile_weight(read_rows, start)
+            logit_tile = head._create_tile(start, weight, is_forward_only=True)
+            head._tiles[start] = _MixedTile(logit_tile, self._get_tile(start))
         return head
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
-        operand = hidden.to(self._backend.device).contiguous()
-        # Each tile has its own conversion, so that autograd adds the tiles' gradients in float32.
-        tiles = map(self._get_tile, self._tile_starts)
-        parts = [_Projection.apply(operand.to(self._backend.matrix_dtype), tile) for tile in tiles]
+        operand = hidden.to(self._backend.device, self._backend.matrix_dtype).contiguous()
+        parts = [self._get_tile(start).forward(operand) for start in self._tile_starts]
         return torch.cat(parts, dim=1)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
     def iterate_row_chunks(self, row_count: int) -> Iterator[slice]:
@@ -157,15 +163,24 @@ class OutputHead:
         return float(entropy_sum + (final_hidden * head_gradient).sum())
 
     def _get_tile(self, first_token_id: int) -> Linear:
-        return self._tiles.get(first_token_id) or self._read_tile(self._read_rows, first_token_id)
+        return self._tiles.get(first_token_id) or FrozenLinear(
+            self._read_tile_weight(self._read_rows, first_token_id), None, self._backend
+        )
 
-    def _read_tile(self, read_rows: RowReader, first_token_id: int, is_forward_only: bool = False) -> Linear:
+    def _create_tile(self, first_token_id: int, weight: torch.Tensor, is_forward_only: bool) -> Linear:
+        """Also add the tile's entry of `_int8_tiles`."""
+        tile = FrozenLinear(weight, None, self._backend, is_forward_only)
+        if self._sampled_weight is not None and is_int8_faster(weight, self._backend):
+            self._int8_tiles[first_token_id] = Int8Linear(tile, weight, is_forward_only=True)
+        return tile
+
+    def _read_tile_weight(self, read_rows: RowReader, first_token_id: int) -> torch.Tensor:
         tile_size = self._tile_starts.step
         end_token_id = min(first_token_id + tile_size, self._vocabulary_size)
         stored = read_rows(torch.arange(first_token_id, end_token_id))
         weight = pad_rows(stored, min(round_up(len(stored), 64), tile_size), stored.device, torch.float32)
         weight[: len(stored)].sub_(self._mean_row.cpu())
-        return FrozenLinear(weight, None, self._backend, is_forward_only)
+        return weight
 
     def _reduce_vocabulary(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
@@ -177,6 +192,8 @@ class OutputHead:
         row_count = len(hidden)
         padded_row_count = round_up(row_count, self._row_multiple)
         operand = pad_rows(hidden, padded_row_count, backend.device, backend.matrix_dtype)
+        if self._sampled_weight is not None:
+            return operand[:row_count], *self._sample_vocabulary(hidden, operand, self._sampled_weight)
         totals, row_sums = self._sum_exponentials(operand, None)
         log_normalizers = totals.log()
         if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
@@ -187,6 +204,24 @@ class OutputHead:
             totals, row_sums = self._sum_exponentials(operand, maxima)
             log_normalizers = totals.log().add_(maxima)
         return operand[:row_count], row_sums.div_(totals)[:row_count], log_normalizers[:row_count, 0]
+
+    def _sample_vocabulary(
+        self, hidden: torch.Tensor, operand: torch.Tensor, weight: torch.Tensor
+    ) -> tuple[torch.Tensor, torch.Tensor]:
+        """Return an estimate of the expected rows, and the logits' logsumexp."""
+        # Imported on use, because numba takes time and memory that other heads do not need.
+        from splittune.model.softmax_sampling import SoftmaxSampler, TileSample
+
+        sampler = SoftmaxSampler(hidden, self._vocabulary_size)
+
+        def sample_tile(first_token_id: int) -> TileSample:
+            tile = self._int8_tiles.get(first_token_id) or self._tiles[first_token_id]
+            return sampler.sample_tile(tile.forward(operand), first_token_id)
+
+        first_sample = sample_tile(0)
+        with map_tasks(sample_tile, self._tile_starts[1:]) as other_samples:
+            samples = [first_sample, *other_samples]
+        return sampler.estimate_expected_rows(samples, weight)
 
     def _sum_exponentials(
         self, operand: torch.Tensor, shifts: torch.Tensor | None

@@ -79,15 +79,15 @@ class Int8Linear:
     row 0, which is the BOS row of every sample.
     """
 
-    def __init__(self, weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend) -> None:
+    def __init__(self, exact: FrozenLinear, weight: torch.Tensor, is_forward_only: bool = False) -> None:
         # Imported on use, because numba takes time and memory that other precisions do not need.
         from splittune.model.int8_product import Int8Product
 
-        self._exact = FrozenLinear(weight, bias, backend, is_forward_only=True)
+        self._exact = exact
         weight = weight.to(torch.bfloat16)
         self._product = Int8Product(weight, is_dithered=False)
         # Rounding to nearest would drop the many small entries of a gradient.
-        self._transposed_product = Int8Product(weight.T, is_dithered=True)
+        self._transposed_product = None if is_forward_only else Int8Product(weight.T, is_dithered=True)
 
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
         if len(inputs) <= _CENTER_ROW_COUNT:
@@ -99,14 +99,19 @@ class Int8Linear:
         return outputs
 
     def backward(self, output_gradient: torch.Tensor) -> torch.Tensor:
+        assert self._transposed_product is not None, "is_forward_only is set"
         return self._transposed_product.multiply_rows(output_gradient)
 
 
-def create_block_linear(weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend) -> Linear:
-    """Not for the head, whose rounded rows would not cancel the label rows (journal/int8-products.md)."""
+def is_int8_faster(weight: torch.Tensor, backend: Backend) -> bool:
     has_int8_shape = all(size >= _MIN_INT8_SIZE and size % _INT8_SIZE_MULTIPLE == 0 for size in weight.shape)
-    linear_type = Int8Linear if backend.uses_int8 and has_int8_shape else FrozenLinear
-    return linear_type(weight, bias, backend)
+    return backend.uses_int8 and has_int8_shape
+
+
+def create_block_linear(weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend) -> Linear:
+    if is_int8_faster(weight, backend):
+        return Int8Linear(FrozenLinear(weight, bias, backend, is_forward_only=True), weight)
+    return FrozenLinear(weight, bias, backend)
 
 
 class StreamedLinear:
