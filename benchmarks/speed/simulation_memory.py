@@ -29,7 +29,7 @@ def sample_memory(simulation: psutil.Process) -> tuple[Counter[str], list[int]]:
         # A process that has just exited has no command line.
         with contextlib.suppress(psutil.Error, ValueError):
             command = process.cmdline()
-            command_name = command[command.index("splittune") + 1]
+            command_name = command[command.index("-m") + 2]
             memory = process.memory_full_info()
             if command_name == "fleet" and process.ppid() != simulation.pid:
                 command_name = "phone"

@@ -7,7 +7,18 @@ import os
 import resource
 import signal
 import sys
+import threading
 from pathlib import Path
+
+SINGLE_THREAD_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "TOKENIZERS_PARALLELISM": "false",
+}
+"""For shards, aggregators and fleets. The libraries' own thread pools would spin on the cores of other
+processes, and do not survive a fork. The libraries read these variables when they are imported."""
+MIN_COLUMNS_PER_THREAD = 64
+"""Further threads of one operation mostly wait for each other (journal/system-speed.md)."""
 
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD = -1
@@ -23,6 +34,22 @@ def count_usable_cores() -> int:
         return os.cpu_count() or 1
     quotas = read_cpu_quotas(Path("/sys/fs/cgroup"), Path("/proc/self/cgroup"))
     return min([len(os.sched_getaffinity(0)), *map(math.ceil, quotas)])
+
+
+def select_thread_count(hidden_size: int, core_count: float | None = None) -> int:
+    """Return the threads of one pass through a model, given its cores (default: all usable ones)."""
+    return max(1, min(hidden_size // MIN_COLUMNS_PER_THREAD, math.ceil(core_count or count_usable_cores())))
+
+
+def configure_library_threads(command_name: str) -> None:
+    """Call this before importing torch or NumPy."""
+    # Processes share the cores, so an OpenMP thread that waits must soon sleep (journal/system-speed.md).
+    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
+    if command_name in ("shard", "aggregator", "fleet"):
+        os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+    elif count_usable_cores() < (os.cpu_count() or 1):
+        # By default the libraries start one thread for each core of the machine, whatever the CPU quota.
+        os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cores()))
 
 
 def read_cpu_quotas(mount_directory: Path, membership_path: Path) -> list[float]:
@@ -52,6 +79,13 @@ def exit_with_parent() -> None:
     """On Linux, have the kernel kill this process when its parent dies, so that no orphan keeps training."""
     if sys.platform == "linux":
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def schedule_exit(delay_seconds: float) -> None:
+    """End the process with status 0 after `delay_seconds`, even if its threads still compute or wait."""
+    timer = threading.Timer(delay_seconds, os._exit, [0])
+    timer.daemon = True
+    timer.start()
 
 
 def raise_open_file_limit() -> int:

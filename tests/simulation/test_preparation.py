@@ -1,15 +1,24 @@
 import pytest
 
 from splittune.config.loading import Settings, build_settings
+from splittune.config.model import ModelSettings
+from splittune.model.spec import inspect_model
 from splittune.simulation.population import Population
-from splittune.simulation.preparation import EpochSize, divide_cores, plan_training, select_evaluating_users
+from splittune.simulation.preparation import (
+    EpochSize,
+    divide_cores,
+    measure_epoch,
+    plan_training,
+    select_evaluating_users,
+)
+from tests.tiny_models import create_tiny_model
 
 
 @pytest.mark.parametrize(
     ("in_flight_token_count", "step_token_count", "hidden_size", "core_count", "expected_thread_count"),
     [
-        (2048, 1000, 768, 32, 16),
-        (2048, 1000, 768, 128, 16),
+        (2048, 1000, 768, 32, 12),
+        (2048, 1000, 768, 128, 12),
         (2048, 1000, 64, 32, 1),
         (2048, 1000, 768, 1, 1),
         (5000, 1000, 768, 32, 7),
@@ -55,3 +64,12 @@ def test_evaluating_phones_follow_the_size_of_the_run(epoch_token_count, user_co
         len(select_evaluating_users(held_out, Settings(), EpochSize(epoch_token_count, 1000)))
         == expected_count
     )
+
+
+def test_tokens_of_thousands_of_tiny_phones_are_counted_exactly(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt_neox", tmp_path))))
+    corpus = {str(index): ["a" * (100 if index % 97 == 0 else 2)] for index in range(2500)}
+
+    epoch = measure_epoch(Population(corpus, Settings().fleet), spec, Settings())
+
+    assert epoch.token_count == sum(len(text) + 1 for (text,) in corpus.values())

@@ -1,6 +1,7 @@
 import io
 from types import SimpleNamespace
 
+import pytest
 from rich.console import Console
 from rich.live import Live
 
@@ -13,10 +14,15 @@ from splittune.simulation.progress import ProgressTracker
 SPEC = SimpleNamespace(hidden_size=500, phone_layout=SimpleNamespace(value_count=0))
 
 
-def create_status(token_count):
+def create_status(token_count, phone_count=5, reported_token_count=500):
     shards = [SimpleNamespace(shard_id="a")]
     return SimpleNamespace(
-        token_count=token_count, phone_count=5, version_number=2, recent_loss=3.25, shards=shards
+        token_count=token_count,
+        progress=SimpleNamespace(reported_token_count=reported_token_count),
+        phone_count=phone_count,
+        version_number=2,
+        recent_loss=3.25,
+        shards=shards,
     )
 
 
@@ -49,7 +55,12 @@ def test_progress_sums_counters_across_a_restart_and_ignores_the_start_up_time(t
     write_log(tmp_path)
     times = iter([0, 30, 40])
     tracker = ProgressTracker(
-        tmp_path, SPEC, phone_count=8, planned_token_count=1000, clock=lambda: next(times)
+        tmp_path,
+        SPEC,
+        phone_count=8,
+        download_bytes=3000,
+        planned_token_count=1000,
+        clock=lambda: next(times),
     )
 
     reports = [
@@ -68,11 +79,26 @@ def test_progress_sums_counters_across_a_restart_and_ignores_the_start_up_time(t
         "Phones 4 active, 5 of 8 enrolled",
         "Rounds 2",
         "Loss 3.250",
-        "Traffic 40 kB, 10.0x less than 400 kB",
+        "Traffic 15 kB of downloads; 40 kB of training, 10.0x less than 400 kB",
         "Refusals 10 overloaded",
         "Pacing 100 deferrals of phones that were ahead",
         "Time left 1 min 30 s",
     ]
+
+
+@pytest.mark.parametrize(
+    ("enrolled_count", "reported_token_count", "expected_token_count"),
+    [(7, 950, 1000), (7, 1200, 1200), (8, 950, 950), (8, 1200, 1200)],
+)
+def test_reported_plans_replace_a_wrong_estimate_of_the_tokens(
+    tmp_path, enrolled_count, reported_token_count, expected_token_count
+):
+    tracker = ProgressTracker(tmp_path, SPEC, phone_count=8, download_bytes=0, planned_token_count=1000)
+    status = create_status(reported_token_count, enrolled_count, reported_token_count)
+
+    progress = tracker.measure_progress(status, 0, FederatedResults())
+
+    assert progress.planned_token_count == expected_token_count
 
 
 def test_timeline_sums_counters_across_a_restart(tmp_path):

@@ -80,7 +80,7 @@ def _audit_memorization(messages: "Messages", settings: Settings, *, prints_json
     from splittune.model.backend import use_threads
     from splittune.model.spec import inspect_model
     from splittune.phone.data.reader import hold_out_users
-    from splittune.processes import count_usable_cores
+    from splittune.processes import select_thread_count
     from splittune.report.held_out import write_messages
     from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME
     from splittune.simulation.simulate import simulate
@@ -97,7 +97,7 @@ def _audit_memorization(messages: "Messages", settings: Settings, *, prints_json
             training_path, run_directory, settings, evaluation_data=held_out_path, observer=progress
         )
         spec = inspect_model(settings.model)
-        with use_threads(1 if spec.architecture.is_narrow else count_usable_cores()):
+        with use_threads(select_thread_count(spec.hidden_size)):
             extractor = SecretExtractor(spec, run_directory / ADAPTER_DIRECTORY_NAME)
             results = extractor.measure_canaries(canaries, progress.report_task)
 

@@ -2,7 +2,6 @@
 
 import argparse
 import dataclasses
-import os
 from pathlib import Path
 
 from splittune.cli import options
@@ -42,8 +41,6 @@ def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
     configure_allocator()
     raise_open_file_limit()
-    # Thread pools do not survive a fork. The libraries read these variables when they are imported.
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", TOKENIZERS_PARALLELISM="false")
 
     from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package

@@ -1,10 +1,11 @@
 """Entry point. Commands import torch only when they run, so that `--help` answers at once."""
 
 import argparse
+import atexit
+import gc
 import importlib
 import io
 import logging
-import os
 import signal
 import sys
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ from typing import NoReturn
 
 from splittune import __version__
 from splittune.errors import SplittuneError, explain_missing_dependency
-from splittune.processes import count_usable_cores
+from splittune.processes import configure_library_threads
 
 COMMAND_NAMES = (
     "simulate",
@@ -45,17 +46,15 @@ def build_parser() -> argparse.ArgumentParser:
         module = importlib.import_module(f"splittune.cli.{name.replace('-', '_')}")
         subparser = subparsers.add_parser(name, help=module.__doc__, description=module.__doc__)
         module.add_arguments(subparser)
-        subparser.set_defaults(run_command=module.run_command)
+        subparser.set_defaults(command_name=name, run_command=module.run_command)
     return parser
 
 
 def main(argv: Sequence[str] | None = None) -> NoReturn:
     arguments = build_parser().parse_args(argv)
-    # Processes share the cores, so an OpenMP thread that waits must soon sleep (journal/system-speed.md).
-    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
-    # By default the libraries start one thread for each core of the machine, whatever the CPU quota.
-    if count_usable_cores() < (os.cpu_count() or 1):
-        os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cores()))
+    configure_library_threads(arguments.command_name)
+    # The interpreter's last collections would take over a second for the objects of torch and numba.
+    atexit.register(gc.freeze)
     if isinstance(sys.stdout, io.TextIOWrapper):
         # Paths and suggested words may have characters that the locale lacks.
         sys.stdout.reconfigure(errors="backslashreplace")

@@ -42,7 +42,8 @@ def describe_training(progress: TrainingProgress) -> dict[str, str]:
     if progress.body_bytes and progress.uncompressed_bytes:
         saving = format_saving(progress.body_bytes, progress.uncompressed_bytes)
         rows["Traffic"] = (
-            f"{format_bytes(progress.body_bytes)}, {saving} than {format_bytes(progress.uncompressed_bytes)}"
+            f"{format_bytes(progress.download_bytes)} of downloads; {format_bytes(progress.body_bytes)} "
+            f"of training, {saving} than {format_bytes(progress.uncompressed_bytes)}"
         )
     refusals = sorted(progress.refusal_counts.items(), key=lambda item: -item[1])
     rows["Refusals"] = ", ".join(f"{count:,} {code}" for code, count in refusals) or "none"
@@ -88,7 +89,7 @@ class LiveObserver(ProgressObserver):
 
     def report_training(self, progress: TrainingProgress) -> None:
         self._training_rows = describe_training(progress)
-        self._update_display("Training", min(1.0, progress.token_count / progress.planned_token_count))
+        self._update_display("Training", progress.token_count / progress.planned_token_count)
 
     def _update_display(self, task: str, fraction: float) -> None:
         heading = Table.grid(padding=(0, 1))
@@ -136,8 +137,12 @@ def describe_summary(summary: Summary) -> dict[str, str]:
             )
     if summary.uncompressed_bytes:
         saving = format_saving(summary.uplink_bytes + summary.downlink_bytes, summary.uncompressed_bytes)
+        download_bytes = summary.one_time_download_bytes
         rows |= {
-            "Traffic": f"{format_bytes(summary.bytes_per_phone_mean)} a phone, {saving} than 16-bit tensors",
+            "Traffic": f"{format_bytes(download_bytes + summary.bytes_per_phone_mean)} a phone, "
+            f"of which {format_bytes(download_bytes)} is the one-time download",
+            "Training traffic": f"{format_bytes(summary.bytes_per_phone_mean)} a phone, "
+            f"{saving} than 16-bit tensors",
             "Activation error": f"at most {summary.max_activation_error:.3f}; "
             f"the bound is {summary.error_bound:g}",
             "Training time": format_duration(summary.training_seconds),

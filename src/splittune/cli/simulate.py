@@ -6,6 +6,7 @@ from pathlib import Path
 from splittune import example
 from splittune.cli import options
 from splittune.cli.output import print_rows, print_warnings
+from splittune.simulation.local_cluster import LOG_DIRECTORY_NAME, LocalCluster
 
 REGRESSION_STATUS = 1
 
@@ -39,23 +40,28 @@ def run_command(arguments: argparse.Namespace) -> int:
         arguments.config = example.SETTINGS_PATH
     settings = options.read_settings(arguments)
 
-    from splittune.cli.progress import describe_summary, open_progress_display
-    from splittune.report.results import REPORT_FILE_NAME
-    from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME, check_output_directory
-    from splittune.simulation.simulate import simulate
-
     default_name = arguments.data.stem if arguments.data else "example"
     output_directory = arguments.output_dir or Path("runs", default_name)
-    check_output_directory(output_directory, [arguments.config])
-    with open_progress_display() as observer:
-        summary = simulate(
-            arguments.data or example.TRAIN_PATH,
-            output_directory,
-            settings,
-            evaluation_data=arguments.eval_data or (None if arguments.data else example.HELD_OUT_PATH),
-            initial_adapter=arguments.initial_adapter,
-            observer=observer,
-        )
+    with LocalCluster(output_directory / LOG_DIRECTORY_NAME) as cluster:
+        # The children import their modules while this process imports its own.
+        cluster.start_standbys(settings.cluster)
+
+        from splittune.cli.progress import describe_summary, open_progress_display
+        from splittune.report.results import REPORT_FILE_NAME
+        from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME, check_output_directory
+        from splittune.simulation.simulate import run_simulation
+
+        check_output_directory(output_directory, [arguments.config])
+        with open_progress_display() as observer:
+            summary = run_simulation(
+                cluster,
+                arguments.data or example.TRAIN_PATH,
+                output_directory,
+                settings,
+                evaluation_data=arguments.eval_data or (None if arguments.data else example.HELD_OUT_PATH),
+                initial_adapter=arguments.initial_adapter,
+                observer=observer,
+            )
     paths = {
         "Adapter": output_directory / ADAPTER_DIRECTORY_NAME,
         "Report": output_directory / REPORT_FILE_NAME,

@@ -1,6 +1,7 @@
 """A range of frozen transformer blocks with their LoRA adapters."""
 
 from collections.abc import Callable
+from functools import partial
 
 import torch
 
@@ -11,7 +12,7 @@ from splittune.model.batch import BatchLayout
 from splittune.model.layers import FrozenMlp, load_optional_norm
 from splittune.model.lora import PassAdapters, ProjectionStacking
 from splittune.model.spec import AdapterLayout, ModelSpec
-from splittune.model.weights import Weights
+from splittune.model.weights import Weights, load_parts
 
 _BlockBackward = Callable[[torch.Tensor, torch.Tensor], None]
 StackBackward = Callable[[torch.Tensor], torch.Tensor]
@@ -83,7 +84,9 @@ class BlockStack:
         backend: Backend,
         needs_embedding_gradient: bool = False,
     ) -> None:
-        self._blocks = [_Block(weights, index, backend) for index in block_indices]
+        self._blocks: list[_Block] = load_parts(
+            weights, [partial(_Block, weights, index, backend) for index in block_indices]
+        )
         self._stacking = ProjectionStacking(spec, layout, backend)
         self._has_frozen_input = block_indices.start == 0 and not needs_embedding_gradient
         self._spec = spec

@@ -27,7 +27,7 @@ from splittune.model.head import OutputHead
 from splittune.model.layers import FrozenNorm
 from splittune.model.linear import pad_rows
 from splittune.model.spec import ModelSpec
-from splittune.model.weights import Weights
+from splittune.model.weights import Weights, load_parts
 
 _MAX_PACKED_PHONE_WEIGHT_BYTES = 256 << 20
 """A phone with a larger download holds its matrices once, and computes about a tenth slower."""
@@ -89,20 +89,23 @@ class PhoneModel:
         is_streamed = (
             weights.is_compact or (streams_large_head and is_large)
         ) and self.backend.device.type == "cpu"
-        self.head = OutputHead(weights, self.backend, is_streamed)
+        block_indices = range(spec.settings.cut_block)
+        head, blocks = load_parts(
+            weights,
+            [
+                lambda: OutputHead(weights, self.backend, is_streamed),
+                lambda: BlockStack(
+                    spec, weights, block_indices, spec.phone_layout, self.backend, needs_embedding_gradient
+                ),
+            ],
+        )
+        self.head: OutputHead = head
+        self._blocks: BlockStack = blocks
         self._embed_tokens = weights.create_row_reader(f"{names.token_embedding}.weight")
         self._embed_positions = (
             weights.create_row_reader(f"{names.position_embedding}.weight")
             if names.position_embedding
             else None
-        )
-        self._blocks = BlockStack(
-            spec,
-            weights,
-            range(spec.settings.cut_block),
-            spec.phone_layout,
-            self.backend,
-            needs_embedding_gradient,
         )
 
     @use_single_thread()

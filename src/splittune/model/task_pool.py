@@ -12,11 +12,24 @@ from typing import TypeVar
 import torch
 
 from splittune.model.backend import set_thread_count, use_single_thread
+from splittune.processes import count_usable_cores
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 _thread_state = threading.local()
+
+
+@contextlib.contextmanager
+def open_task_pool(max_thread_count: int) -> Iterator[ThreadPoolExecutor]:
+    """Yield a pool whose threads start no OpenMP team and end with the context, so a fork may follow."""
+    thread_count = min(max_thread_count, count_usable_cores())
+    with use_single_thread(), ThreadPoolExecutor(thread_count, "task", set_thread_count, (1,)) as pool:
+        try:
+            yield pool
+        except BaseException:
+            pool.shutdown(cancel_futures=True)
+            raise
 
 
 @contextlib.contextmanager

@@ -1,8 +1,10 @@
 """The source of a model part's frozen tensors: a checkpoint or a phone package."""
 
 import functools
-from collections.abc import Sequence
+import operator
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import torch
 from safetensors import SafetensorError, safe_open
@@ -11,7 +13,9 @@ from splittune.errors import ModelError
 from splittune.model.architecture import Architecture
 from splittune.model.backend import Backend
 from splittune.model.linear import Linear, RowReader, create_block_linear
+from splittune.model.task_pool import open_task_pool
 
+_MAX_LOADING_THREAD_COUNT = 4
 _HEAD_MODULES = ("lm_head", "embed_out")
 _MAX_MAPPED_BYTES = 64 << 20
 """Of a matrix whose rows are looked up. Linux maps up to 2 MB around each row, so soon all of the matrix."""
@@ -99,3 +103,11 @@ class Weights:
         return create_block_linear(
             weight[output_order], None if bias is None else bias[output_order], backend
         )
+
+
+def load_parts(weights: Weights, loaders: Sequence[Callable[[], Any]]) -> list[Any]:
+    """Return the results of `loaders`. They run at once, unless `weights` must use little memory."""
+    if weights.is_compact:
+        return [load_part() for load_part in loaders]
+    with open_task_pool(_MAX_LOADING_THREAD_COUNT) as pool:
+        return list(pool.map(operator.call, loaders))

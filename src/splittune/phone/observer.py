@@ -23,6 +23,8 @@ class TrainingProgress:
     body_bytes: int
     """Of all requests and replies, without headers."""
     uncompressed_bytes: int
+    download_bytes: int
+    """The one-time downloads of all enrolled phones, which `body_bytes` does not include."""
     refusal_counts: dict[str, int]
     paced_step_count: int
     """Times that a phone was told to wait because it was ahead of the others."""

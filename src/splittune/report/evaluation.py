@@ -1,7 +1,6 @@
 """Perplexity and next-word accuracy of the unsplit model."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cached_property, partial
 
@@ -17,7 +16,7 @@ from splittune.model.backend import use_single_thread
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, load_tokenizer
-from splittune.processes import count_usable_cores
+from splittune.model.task_pool import open_task_pool
 
 MAX_THREAD_COUNT = 32
 
@@ -45,7 +44,7 @@ class Evaluator:
             raise DataError("the evaluation data has no samples; add at least one message with text")
         score = partial(self._score_batch, self._keyboard)
         # One thread for each batch: threads that share an operation stall each other on a busy machine.
-        with use_single_thread(), ThreadPoolExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
+        with open_task_pool(MAX_THREAD_COUNT) as executor:
             sum_sets = [executor.map(partial(score, weights), batches) for weights in weight_sets]
             return [sum(sums, EvaluationSums()).compute_evaluation() for sums in sum_sets]
 

@@ -5,6 +5,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,6 +18,7 @@ from splittune.evaluation.sums import Evaluation
 from splittune.files import replace_file
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.model.task_pool import open_task_pool
 from splittune.phone.data.batches import group_samples, tokenize_messages
 from splittune.phone.data.reader import iterate_messages, read_messages
 from splittune.report.evaluation import Evaluator
@@ -139,12 +141,11 @@ def select_prompts(messages: Messages) -> dict[str, str]:
 def build_suggestions(
     evaluator: Evaluator, initial_weights: torch.Tensor | None, weights: torch.Tensor, messages: Messages
 ) -> list[Suggestion]:
+    prompts = select_prompts(messages)
+    with open_task_pool(2 * PROMPT_COUNT) as pool:
+        before = pool.map(partial(evaluator.suggest_words, initial_weights), prompts)
+        after = pool.map(partial(evaluator.suggest_words, weights), prompts)
     return [
-        Suggestion(
-            prompt=prompt,
-            before=evaluator.suggest_words(initial_weights, prompt),
-            after=evaluator.suggest_words(weights, prompt),
-            typed=typed,
-        )
-        for prompt, typed in select_prompts(messages).items()
+        Suggestion(prompt=prompt, before=next(before), after=next(after), typed=typed)
+        for prompt, typed in prompts.items()
     ]

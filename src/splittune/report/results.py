@@ -3,7 +3,6 @@
 import dataclasses
 import json
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
@@ -11,8 +10,8 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.evaluation.sums import Evaluation
 from splittune.files import replace_file
-from splittune.model.backend import use_single_thread
 from splittune.model.spec import ModelSpec
+from splittune.model.task_pool import open_task_pool
 from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, read_history
 from splittune.report.comparison import SUMMARY_FILE_NAME
@@ -76,15 +75,18 @@ def write_report(
             initial_weights = read_initial_weights(ledger, has_initial_adapter)
             batches = build_evaluation_batches(held_out.messages, spec, settings.samples)
             weights = torch.tensor(selection.adapters.weights)
-            with use_single_thread(), ThreadPoolExecutor(1) as executor:
-                pending_suggestions = executor.submit(
+            with open_task_pool(2) as pool:
+                pending_suggestions = pool.submit(
                     build_suggestions, evaluator, initial_weights, weights, held_out.messages
+                )
+                pending_curve = pool.submit(
+                    evaluate_versions, evaluator, ledger, status.version_number, batches
                 )
                 quality = measure_held_out_quality(
                     evaluator, batches, held_out.training_overlap, selection, initial_weights
                 )
                 on_progress("Evaluating", 0.7)
-                curve = evaluate_versions(evaluator, ledger, status.version_number, batches)
+            curve = pending_curve.result()
             suggestions = pending_suggestions.result()
     traffic = sum_histories(
         path

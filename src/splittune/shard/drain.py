@@ -2,7 +2,9 @@
 
 import math
 
-STOP_TIMEOUT_SECONDS = 5.0
+STOP_TIMEOUT_SECONDS = 4.0
+EXIT_TIMEOUT_SECONDS = 4.7
+"""After a signal, the process ends then, even if a pass or a call to the store has not returned."""
 DRAIN_GRACE_SECONDS = 10.0
 """How long a drained shard still answers `join`, since its phones may know no other shard."""
 MAX_AWAITED_HINT_SECONDS = 120.0

@@ -22,12 +22,13 @@ from splittune.monitoring import (
     compute_log_interval,
     serve_monitoring,
 )
-from splittune.processes import raise_open_file_limit
+from splittune.processes import raise_open_file_limit, schedule_exit
 from splittune.protocol.shard_url import parse_shard_url
 from splittune.run.certificates import create_server_context, require_accepted_certificate
 from splittune.run.directory import RunDirectory
 from splittune.shard.api.listener import start_listener
 from splittune.shard.components import ShardComponents
+from splittune.shard.drain import EXIT_TIMEOUT_SECONDS
 from splittune.shard.options import ShardOptions
 
 METRICS_INTERVAL_SECONDS = 1.0
@@ -74,9 +75,7 @@ class Shard:
         application = components.build_application()
         runner = await start_listener(application, options.listen_host, self._port, self._ssl_context)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(
-                signal_number, lambda: components.drain.request_stop(time.monotonic())
-            )
+            asyncio.get_running_loop().add_signal_handler(signal_number, self._request_stop)
         logger.info("shard %s serves at %s with %d workers", shard_id, options.url, components.worker_count)
         coroutines = (
             *components.create_background_coroutines(runner),
@@ -92,12 +91,16 @@ class Shard:
             for task in pending:
                 task.cancel()
         append_metrics(options.directory / METRICS_FILE_NAME, self._collect_metrics())
-        await runner.cleanup()
         with contextlib.suppress(SplittuneError):
             await asyncio.to_thread(tracker.release_lease, shard_id)
+        await runner.cleanup()
         components.reference_cache.close()
         done.pop().result()
         logger.info("shard %s stopped", shard_id)
+
+    def _request_stop(self) -> None:
+        self._components.drain.request_stop(time.monotonic())
+        schedule_exit(EXIT_TIMEOUT_SECONDS)
 
     async def _wait_for_exit(self) -> None:
         components = self._components

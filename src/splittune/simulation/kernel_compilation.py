@@ -14,6 +14,7 @@ from splittune.config.codec import find_codec_entry_point
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import select_backend, select_shard_precision
 from splittune.model.linear import create_block_linear
+from splittune.model.softmax_sampling import SoftmaxSampler
 
 
 @contextlib.contextmanager
@@ -43,6 +44,9 @@ def _compile_kernels(codec_name: str) -> None:
     find_codec_entry_point(codec_name).load().compile_kernels()
     backend = select_backend(select_shard_precision(ComputeSettings()))
     create_block_linear(torch.zeros(1024, 1024), None, backend)
+    logits = torch.zeros(16, 16, dtype=backend.matrix_dtype)
+    sampler = SoftmaxSampler(logits.float(), len(logits))
+    sampler.estimate_expected_rows([sampler.sample_tile(logits, 0)], logits)
 
 
 if __name__ == "__main__":

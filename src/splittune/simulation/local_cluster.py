@@ -1,20 +1,22 @@
 """The shard, aggregator and fleet processes of a run on one machine."""
 
 import contextlib
-import os
+import json
 import socket
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import IO
 
+from splittune.config.simulation import ClusterSettings
 from splittune.errors import SplittuneError
 from splittune.processes import exit_with_parent
 
 LOOPBACK_HOST = "127.0.0.1"
-THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+LOG_DIRECTORY_NAME = "logs"
 MAX_RESTARTS = 5
 STOP_TIMEOUT_SECONDS = 15.0
 
@@ -37,20 +39,42 @@ def reserve_shard_urls(shard_count: int) -> Iterator[list[str]]:
         yield urls
 
 
+def _start_module(
+    arguments: Sequence[object], stdin: int, output: IO[bytes] | int
+) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        # -P keeps the working directory out of the import path.
+        [sys.executable, "-P", "-m", *map(str, arguments)],
+        stdin=stdin,
+        stdout=output,
+        stderr=subprocess.STDOUT,
+        # Ctrl-C then reaches only the parent, which stops its children.
+        start_new_session=True,
+        preexec_fn=exit_with_parent,
+    )
+
+
 class LocalCluster:
     """Runs `splittune` commands as child processes, each with a log file, and stops them all on exit."""
 
     def __init__(self, log_directory: Path) -> None:
-        log_directory.mkdir(parents=True, exist_ok=True)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._log_directory = log_directory
         self._arguments: dict[str, Sequence[object]] = {}
         self._restart_counts = Counter[str]()
+        self._standbys = defaultdict[object, list[subprocess.Popen[bytes]]](list)
 
     def __enter__(self) -> "LocalCluster":
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        self.stop_processes()
+
+    def stop_processes(self) -> None:
+        while self._standbys:
+            for standby in self._standbys.popitem()[1]:
+                standby.kill()
+                standby.communicate()
         for process in self.processes.values():
             process.terminate()
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
@@ -63,20 +87,26 @@ class LocalCluster:
                 process.kill()
                 process.wait()
 
+    def start_standbys(self, settings: ClusterSettings) -> None:
+        """Start the interpreters that `start_process` will use for shards, aggregators and one fleet."""
+        for name, count in {"fleet": 1, "shard": settings.shards, "aggregator": settings.aggregators}.items():
+            while len(self._standbys[name]) < count:
+                arguments = ["splittune.cli.standby", name]
+                self._standbys[name].append(_start_module(arguments, subprocess.PIPE, subprocess.DEVNULL))
+
     def start_process(self, name: str, arguments: Sequence[object]) -> None:
         self._arguments[name] = arguments
-        with self._get_log_path(name).open("ab") as log_file:
-            self.processes[name] = subprocess.Popen(
-                # -P keeps the working directory out of the import path.
-                [sys.executable, "-P", "-m", "splittune", *map(str, arguments)],
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=subprocess.STDOUT,
-                env=os.environ | THREAD_ENVIRONMENT,
-                # Ctrl-C then reaches only the parent, which stops its children.
-                start_new_session=True,
-                preexec_fn=exit_with_parent,
-            )
+        self._log_directory.mkdir(parents=True, exist_ok=True)
+        log_path = self._get_log_path(name)
+        with log_path.open("ab") as log_file:
+            if standbys := self._standbys[arguments[0]]:
+                process = self.processes[name] = standbys.pop()
+                assert process.stdin is not None
+                # `supervise_processes` restarts a standby that was killed.
+                with contextlib.suppress(BrokenPipeError), process.stdin:
+                    process.stdin.write(json.dumps(list(map(str, [log_path, *arguments]))).encode())
+            else:
+                self.processes[name] = _start_module(["splittune", *arguments], subprocess.DEVNULL, log_file)
 
     def supervise_processes(self) -> None:
         """Restart processes that a signal killed. Raise if one reported an error."""

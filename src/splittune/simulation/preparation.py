@@ -8,14 +8,12 @@ from splittune.config.loading import Settings, build_settings
 from splittune.errors import ConfigurationError, DataError
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.phone.data.batches import tokenize_messages
-from splittune.processes import raise_open_file_limit
+from splittune.processes import raise_open_file_limit, select_thread_count
 from splittune.simulation.corpus import Corpus
 from splittune.simulation.population import Population
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import plan_rounds
 
-MIN_COLUMNS_PER_THREAD = 48
-"""Of the hidden size. Further threads mostly wait for each other (journal/system-speed.md)."""
 MAX_COMPUTING_STEPS_PER_PHONE = 2
 """One on the phone, and one on its shard."""
 GRADIENT_PASS_FRACTION = 0.75
@@ -24,7 +22,7 @@ THREAD_UTILIZATION = 0.6
 SHARD_CORE_HEADROOM = 1.5
 MAX_MEASURED_PHONE_COUNT = 1000
 MAX_MEASURED_MESSAGE_COUNT = 20_000
-"""The tokens of more phones or messages are extrapolated from a sample."""
+"""The tokens of more messages are extrapolated from a sample of the phones and their messages."""
 EVALUATED_TOKEN_FRACTION = 0.0035
 """Of the trained tokens. An evaluated token costs about five times the bytes of a trained one."""
 BASE_FILE_DESCRIPTOR_COUNT = 128
@@ -42,7 +40,9 @@ def measure_epoch(population: Population, spec: ModelSpec, settings: Settings) -
     tokenizer = load_tokenizer(spec)
     random_source = random.Random(0)
     message_counts = list(map(population.count_messages, range(population.phone_count)))
-    measured_phone_count = min(population.phone_count, MAX_MEASURED_PHONE_COUNT)
+    measured_phone_count = population.phone_count
+    if sum(message_counts) > MAX_MEASURED_MESSAGE_COUNT:
+        measured_phone_count = min(measured_phone_count, MAX_MEASURED_PHONE_COUNT)
     phone_indexes = random_source.sample(range(population.phone_count), measured_phone_count)
     message_count = sum(message_counts[index] for index in phone_indexes)
     sampled_fraction = min(1.0, MAX_MEASURED_MESSAGE_COUNT / message_count)
@@ -111,8 +111,8 @@ def divide_cores(
         max(shard_count, token_count / epoch.mean_step_token_count),
         training.active_phone_limit * min(settings.phone.pipeline_depth, MAX_COMPUTING_STEPS_PER_PHONE),
     )
-    thread_count = settings.compute.threads_per_step or max(
-        1, min(hidden_size // MIN_COLUMNS_PER_THREAD, math.ceil(core_count / step_count))
+    thread_count = settings.compute.threads_per_step or select_thread_count(
+        hidden_size, core_count / step_count
     )
     # A step's further threads are idle for much of its time, so more steps compute than the cores could hold.
     slot_count = math.ceil(core_count / (1 + THREAD_UTILIZATION * (thread_count - 1)))

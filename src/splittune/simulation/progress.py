@@ -26,9 +26,12 @@ class ProgressTracker:
         spec: ModelSpec,
         *,
         phone_count: int,
+        download_bytes: int,
         planned_token_count: int,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
+        """`download_bytes` is one phone's. `planned_token_count` may be an estimate."""
+        self._download_bytes = download_bytes
         self._shards_directory = shards_directory
         self._spec = spec
         self._phone_count = phone_count
@@ -50,22 +53,26 @@ class ProgressTracker:
         uncompressed = count_uncompressed_payloads(
             self._spec, counters["acknowledged_rows_total"], counters["acknowledged_steps_total"]
         )
+        planned_token_count = max(status.progress.reported_token_count, status.token_count)
+        if status.phone_count < self._phone_count or not planned_token_count:
+            planned_token_count = max(planned_token_count, self._planned_token_count)
         return TrainingProgress(
             phone_count=self._phone_count,
             enrolled_phone_count=status.phone_count,
             active_phone_count=active_phone_count,
             round_count=status.version_number,
             token_count=status.token_count,
-            planned_token_count=self._planned_token_count,
+            planned_token_count=planned_token_count,
             loss=self._loss,
             is_loss_current=status.recent_loss is not None,
             body_bytes=counters["uplink_body_bytes_total"] + counters["downlink_body_bytes_total"],
             uncompressed_bytes=sum(uncompressed.values()),
+            download_bytes=self._download_bytes * status.phone_count,
             refusal_counts=select_refusal_counts(counters),
             paced_step_count=counters[PACING_COUNTER_NAME],
             federated=federated,
             tokens_per_second=rate,
-            remaining_seconds=max(0, self._planned_token_count - status.token_count) / rate if rate else None,
+            remaining_seconds=(planned_token_count - status.token_count) / rate if rate else None,
         )
 
     def _read_metrics(self) -> None:

@@ -30,11 +30,15 @@ from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.corpus import Corpus, ObservedCorpus, read_corpus
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.kernel_compilation import compile_during_calibration
-from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
+from splittune.simulation.local_cluster import (
+    LOG_DIRECTORY_NAME,
+    LOOPBACK_HOST,
+    LocalCluster,
+    reserve_shard_urls,
+)
 from splittune.simulation.output_directory import (
     ADAPTER_DIRECTORY_NAME,
     FLEET_DIRECTORY_NAME,
-    LOG_DIRECTORY_NAME,
     SETTINGS_FILE_NAME,
     SHARDS_DIRECTORY_NAME,
     adopt_stored_settings,
@@ -71,9 +75,31 @@ def simulate(
 
     Without `evaluation_data`, a tenth of the users is held out of training.
     """
-    requested = settings or Settings()
-    observer = observer or ProgressObserver()
     directory = Path(output_directory)
+    with LocalCluster(directory / LOG_DIRECTORY_NAME) as cluster:
+        return run_simulation(
+            cluster,
+            data,
+            directory,
+            settings or Settings(),
+            evaluation_data=evaluation_data,
+            initial_adapter=initial_adapter,
+            observer=observer or ProgressObserver(),
+        )
+
+
+def run_simulation(
+    cluster: LocalCluster,
+    data: str | Path,
+    directory: Path,
+    requested: Settings,
+    *,
+    evaluation_data: str | Path | None,
+    initial_adapter: str | Path | None,
+    observer: ProgressObserver,
+) -> Summary:
+    """`simulate`, for a caller that starts the standbys of `cluster` before it imports this module."""
+    cluster.start_standbys(requested.cluster)
     evaluation_path = None if evaluation_data is None else Path(evaluation_data)
     adapter_path = None if initial_adapter is None else Path(initial_adapter)
     check_output_directory(directory, [Path(data), evaluation_path, adapter_path])
@@ -123,9 +149,13 @@ def simulate(
             directory / SHARDS_DIRECTORY_NAME,
             spec,
             phone_count=phone_count,
+            download_bytes=run.bundle.count_download_bytes(spec),
             planned_token_count=epoch.token_count * settings.training.epochs,
         )
-        _train_until_sealed(run, settings, shard_urls, tracker, observer)
+        try:
+            _train_until_sealed(cluster, run, settings, shard_urls, tracker=tracker, observer=observer)
+        finally:
+            cluster.stop_processes()
         with run.open_ledger() as ledger:
             weights = torch.tensor(select_version(ledger, settings.evaluation).adapters.weights)
         export_adapter(spec, weights, directory / ADAPTER_DIRECTORY_NAME)
@@ -159,9 +189,11 @@ def _write_inputs(
 
 
 def _train_until_sealed(
+    cluster: LocalCluster,
     run: RunDirectory,
     settings: Settings,
     shard_urls: Sequence[str],
+    *,
     tracker: ProgressTracker,
     observer: ProgressObserver,
 ) -> None:
@@ -169,7 +201,7 @@ def _train_until_sealed(
     with run.open_ledger() as ledger:
         if ledger.read_status().state is RunState.SEALED:
             return
-        with LocalCluster(run.path / LOG_DIRECTORY_NAME) as cluster, contextlib.ExitStack() as held_slots:
+        with contextlib.ExitStack() as held_slots:
             # The fleet loads its model while the shards do. A phone first needs a compute slot.
             held_slots.enter_context(ComputeSlots(fleet_directory, settings.fleet).hold_all_slots())
             write_fleet_status(fleet_directory, FleetStatus())
