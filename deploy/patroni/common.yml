@@ -1,4 +1,4 @@
-# Patroni settings for a splittune store, the same on all three members. See docs/operating/store.md.
+# Patroni 4.1 settings for a splittune store, the same on all three members. See docs/operating/store.md.
 # Install this file and member.yml in /etc/patroni/splittune/, and run `patroni /etc/patroni/splittune`.
 scope: splittune
 
@@ -18,8 +18,9 @@ bootstrap:
     # Unconfirmed commits of several MB each must not prevent a failover.
     maximum_lag_on_failover: 268435456
     postgresql:
-      use_pg_rewind: true
-      remove_data_directory_on_rewind_failure: true
+      # A primary that resumes after its lease can take a vacant leader key. An automatic rewind would then
+      # erase the commits of its successor. So the operator rebuilds a diverged member: `patronictl reinit`.
+      use_pg_rewind: false
       pg_hba:
         - hostssl all all all scram-sha-256
         - hostssl replication replicator all scram-sha-256
@@ -38,6 +39,6 @@ bootstrap:
         # The DETAIL of an error can quote a row.
         log_error_verbosity: terse
 
-# If Patroni may write /dev/watchdog, a primary that outlives its lease is reset.
-watchdog:
-  mode: automatic
+postgresql:
+  # Otherwise a clone first waits minutes for a checkpoint.
+  basebackup: {checkpoint: fast}

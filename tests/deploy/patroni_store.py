@@ -4,6 +4,7 @@ One etcd server stands for a separate etcd cluster, and no fault affects it.
 """
 
 import contextlib
+import functools
 import shutil
 import subprocess
 import urllib.request
@@ -11,10 +12,18 @@ import urllib.request
 import psycopg
 import yaml
 
+from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options, derive_password, write_tls_files
 from splittune.replication.processes import create_service_directory, find_postgres_directory, start_program
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.deploy.scraping import ROOT
+from tests.polling import wait_until
+
+
+def find_program(name):
+    path = shutil.which(name, path="/opt/splittune-patroni/bin") or shutil.which(name)
+    assert path, f"{name} is not installed; run `bash .ci/install-store --tests`"
+    return path
 
 
 class PatroniStore(ReplicatedStore):
@@ -34,12 +43,39 @@ class PatroniStore(ReplicatedStore):
         (directory / "member.yml").write_text(yaml.safe_dump(self._build_member_settings(index)))
         with self._get_log_path(index).open("ab") as log:
             self._supervisors[index] = start_program(
-                ["patroni", directory], directory, stdout=log, stderr=log
+                [find_program("patroni"), directory], directory, stdout=log, stderr=log
             )
 
-    def run_patronictl(self, index, *arguments):
-        command = ["patronictl", "-c", self.members[index].directory / "member.yml", *arguments]
-        subprocess.run(command, check=False)
+    def wait_until_healthy(self, timeout_seconds=180):
+        """Rebuild a member that does not rejoin, as the operator would once commits are confirmed."""
+        primary = self.find_primary(timeout_seconds)
+        with contextlib.suppress(StoreUnavailableError):
+            return super().wait_until_healthy(10)
+        for index in {0, 1, 2} - {primary} - self._find_streaming_standbys(primary):
+            wait_until(functools.partial(self.run_patronictl, primary, "reinit", f"member{index}"))
+        return super().wait_until_healthy(timeout_seconds)
+
+    def force_failover(self, candidate):
+        wait_until(
+            lambda: (
+                self.has_role(candidate, "primary")
+                or self.run_patronictl(candidate, "failover", f"--candidate=member{candidate}")
+            )
+        )
+
+    def run_patronictl(self, index, action, argument):
+        """Return whether the action succeeded."""
+        options = [
+            "-c",
+            self.members[index].directory / "member.yml",
+            action,
+            "--force",
+            "splittune",
+            argument,
+        ]
+        return (
+            b"Success" in subprocess.run([find_program("patronictl"), *options], capture_output=True).stdout
+        )
 
     def find_synchronous_standby(self):
         return next((index for index in range(3) if self.has_role(index, "synchronous")), None)
@@ -91,10 +127,17 @@ class PatroniStore(ReplicatedStore):
     def _count_quorum_standbys(self, index):
         if not self.has_role(index, "primary") or self.find_synchronous_standby() is None:
             return 0
+        return len(self._find_streaming_standbys(index))
+
+    def _find_streaming_standbys(self, index):
         query = "SELECT application_name FROM pg_stat_replication WHERE state = 'streaming'"
         try:
             with psycopg.connect(**build_superuser_options(self.members[index])) as connection:
                 names = {name for (name,) in connection.execute(query)}
         except psycopg.OperationalError:
-            return 0
-        return sum(f"member{standby}" in names for standby in self._supervisors.keys() - self._paused_indices)
+            return set()
+        return {
+            standby
+            for standby in self._supervisors.keys() - self._paused_indices
+            if f"member{standby}" in names
+        }

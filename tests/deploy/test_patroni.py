@@ -1,19 +1,20 @@
 """The ledger's fault suite on stock Patroni, and what an old disk does there."""
 
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
 from splittune.audit.findings import Check
 from splittune.store.records import RunState
+from tests.commit_load import CommitLoad
 from tests.deploy.patroni_store import PatroniStore
 from tests.faults import test_store_faults
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import ROLLBACK_EXIT_CODE
 from tests.faults.test_store_faults import *  # noqa: F403
 from tests.faults.test_store_rollback import assert_phone_is_refused
-from tests.polling import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -30,15 +31,32 @@ def test_primary_without_standbys_acknowledges_nothing_that_a_failover_loses(tmp
     def restart_and_fail_over(index):
         restart_member(index)
         if index == 2:
-            arguments = ["failover", "splittune", "--force", f"--candidate=member{candidate}"]
-            wait_until(
-                lambda: store.run_patronictl(candidate, *arguments) or store.has_role(candidate, "primary")
-            )
+            store.force_failover(candidate)
 
     monkeypatch.setattr(store, "restart_member", restart_and_fail_over)
     test_store_faults.test_primary_without_standbys_acknowledges_nothing_that_a_failover_loses(
         tmp_path, store
     )
+
+
+def test_deposed_primary_that_takes_the_vacant_leader_key_erases_no_commit(store):
+    deposed = store.find_primary()
+    others = {0, 1, 2} - {deposed}
+    with CommitLoad(store.url) as load:
+        store.pause_member(deposed)
+        successor = store.find_primary()
+        load.wait_for_commits()
+        store.kill_member(*others)
+        # The successor's lease is 20 s.
+        time.sleep(23)
+        store.resume_member(deposed)
+        for index in others:
+            store.restart_member(index)
+        time.sleep(15)
+        store.kill_member(deposed)
+        store.force_failover(successor)
+        load.wait_for_commits()
+        assert load.find_lost_commits() == set()
 
 
 def test_promotion_of_an_old_disk_loses_commits_and_halts_the_run(tmp_path, store):

@@ -77,7 +77,12 @@ def _run_member(directory: Path, arguments: argparse.Namespace) -> None:
         if timeout_seconds is None
         else timeout_seconds,
     )
-    run_member(settings, threading.Event())
+    stop = threading.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        # A KeyboardInterrupt is lost inside a finalizer. The interrupted thread may hold the event's lock.
+        signal.signal(signal_number, lambda *_: threading.Thread(target=stop.set).start())
+    run_member(settings, stop)
+    raise KeyboardInterrupt
 
 
 def _run_local_store(directory: Path) -> None:
