@@ -55,7 +55,9 @@ def main() -> None:
         )
         computation = ShardComputation(resources, context, activation_frame)
         computation.run_first_pass(version)
-        computation.run_gradient_pass(gradient_frame, version)
+        computation.decode_inputs(gradient_frame)
+        computation.run_gradient_pass(version)
+        computation.encode_reply()
 
     variants = {
         "visit, pass kept": lambda: run_visit(2**40),

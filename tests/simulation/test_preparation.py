@@ -30,14 +30,17 @@ from tests.tiny_models import create_tiny_model
 def test_steps_in_flight_divide_the_cores(
     in_flight_token_count, step_token_count, hidden_size, core_count, expected_thread_count
 ):
-    settings = build_settings({"training.in_flight_token_count": in_flight_token_count}, Settings())
+    settings = build_settings(
+        {"training.in_flight_token_count": in_flight_token_count, "training.computing_token_count": 4000},
+        Settings(),
+    )
 
     overrides = divide_cores(settings, EpochSize(10**6, step_token_count), hidden_size, core_count)
 
     settings = build_settings(overrides, settings)
     assert settings.compute.threads_per_step == expected_thread_count
     assert settings.shard.worker_count <= settings.fleet.compute_slots
-    assert core_count <= settings.fleet.compute_slots * expected_thread_count <= 2 * core_count
+    assert 0 <= core_count - settings.fleet.compute_slots * expected_thread_count < expected_thread_count
 
 
 @pytest.mark.parametrize(

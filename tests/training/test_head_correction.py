@@ -15,7 +15,6 @@ from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
-    compute_cancelled_rows,
     correct_head_gradient,
     select_unknown_phrases,
 )
@@ -68,7 +67,6 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(codec_n
             current_hidden,
             phone_head=phone_head,
             exact_head=head,
-            cancelled_rows=None if frame is None else compute_cancelled_rows(shard, phone_head),
         )
 
         expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, BATCH)

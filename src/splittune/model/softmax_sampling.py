@@ -87,9 +87,11 @@ def _sample_tile(
     logits = allocate_aligned(-(-token_count // LANE_COUNT) * LANE_COUNT)
     logits[:] = -1e30
     log_normalizers = np.empty(row_count, np.float32)
-    candidates = np.empty(row_count * len(logits), _CANDIDATE)
+    candidates = np.empty(4 * len(logits), _CANDIDATE)
     candidate_count = 0
     for row in range(row_count):
+        if candidate_count + len(logits) > len(candidates):
+            candidates = np.concatenate((candidates, candidates))
         for index in range(token_count):
             logits[index] = np.uint32(np.uint32(logit_bits[row, index]) << shift).view(np.float32)
         log_normalizers[row] = _compute_logsumexp(logits)
@@ -106,7 +108,7 @@ def _sample_tile(
                 candidate.logit = logits[index]
                 candidate.noisy_logit = logits[index] + noise[noise_start + index]
                 candidate_count += index < token_count
-    return log_normalizers, candidates[:candidate_count].copy()
+    return log_normalizers, candidates[:candidate_count]
 
 
 @compile_kernel()

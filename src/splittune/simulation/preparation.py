@@ -16,9 +16,8 @@ from splittune.training.round_plan import plan_rounds
 
 MAX_COMPUTING_STEPS_PER_PHONE = 2
 """One on the phone, and one on its shard."""
-GRADIENT_PASS_FRACTION = 0.75
+GRADIENT_PASS_FRACTION = 0.5
 """The time of a step's gradient pass and commit, over that of all its computation."""
-THREAD_UTILIZATION = 0.6
 SHARD_CORE_HEADROOM = 1.5
 MAX_MEASURED_PHONE_COUNT = 1000
 MAX_MEASURED_MESSAGE_COUNT = 20_000
@@ -105,17 +104,18 @@ def divide_cores(
     training = settings.training
     shard_count = settings.cluster.shards
     plan = plan_rounds(training, RunProgress(reported_token_count=training.epochs * epoch.token_count))
-    # Each shard runs at least one step.
-    token_count = min(plan.max_computing_token_count / GRADIENT_PASS_FRACTION, plan.max_admitted_token_count)
+    # Each shard runs at least one gradient pass.
+    pass_count = max(shard_count, plan.max_computing_token_count / epoch.mean_step_token_count)
     step_count = min(
-        max(shard_count, token_count / epoch.mean_step_token_count),
+        pass_count / GRADIENT_PASS_FRACTION,
+        max(shard_count, plan.max_admitted_token_count / epoch.mean_step_token_count),
         training.active_phone_limit * min(settings.phone.pipeline_depth, MAX_COMPUTING_STEPS_PER_PHONE),
     )
     thread_count = settings.compute.threads_per_step or select_thread_count(
         hidden_size, core_count / step_count
     )
-    # A step's further threads are idle for much of its time, so more steps compute than the cores could hold.
-    slot_count = math.ceil(core_count / (1 + THREAD_UTILIZATION * (thread_count - 1)))
+    # libgomp stops spinning once a process has more threads than cores.
+    slot_count = max(1, core_count // thread_count)
     # Shards differ in load, so each may take more than an equal share.
     worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
     return {

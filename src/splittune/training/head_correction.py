@@ -44,19 +44,24 @@ def correct_head_gradient(
     *,
     phone_head: PhoneHead,
     exact_head: OutputHead,
-    cancelled_rows: torch.Tensor | None = None,
 ) -> CorrectedGradient:
-    """Return the gradient of the loss at `final_hidden`. Raises FrameError.
+    """Return the gradient of the loss at `final_hidden`. A shard calls the two functions separately."""
+    label_term = decode_label_term(coder, frame, phone_head)
+    return add_prediction_term(label_term, final_hidden, exact_head, coder.context.layout)
+
+
+def decode_label_term(
+    coder: StepCoder, frame: bytes | None, phone_head: PhoneHead, cancelled_rows: torch.Tensor | None = None
+) -> torch.Tensor:
+    """Return `g - e(h')`, which does not depend on the current adapters. Raises FrameError.
 
     `coder` is the shard's coder of the attempt, and `frame` the HEAD_GRADIENT frame, which is None unless
     `coder.exchanges_head_tensors`. `phone_head` must have the weights with which the phone computed it.
-    If those are quantized, `exact_head` must be the result of `phone_head.replace_logit_weights`.
     `cancelled_rows` is the result of `compute_cancelled_rows`, if the caller already has it.
     """
     if (frame is None) == coder.exchanges_head_tensors:
         problem = "is missing" if frame is None else "is not expected, since the reference holds one"
         raise FrameError(f"the HEAD_GRADIENT frame {problem}")
-    layout = coder.context.layout
     if frame is None:
         gradient = coder.decode_latest(TensorKind.HEAD_GRADIENT)
         cancelled_rows = coder.load_derived_rows()
@@ -67,9 +72,15 @@ def correct_head_gradient(
         cancelled_rows = compute_cancelled_rows(coder, phone_head)
     if not is_stored:
         coder.store_derived_rows(cancelled_rows)
+    return gradient - cancelled_rows
+
+
+def add_prediction_term(
+    label_term: torch.Tensor, final_hidden: torch.Tensor, exact_head: OutputHead, layout: BatchLayout
+) -> CorrectedGradient:
+    """If the phone's head is quantized, `exact_head` must be the result of its `replace_logit_weights`."""
     prediction = exact_head.compute_prediction(final_hidden)
-    gradient = gradient - cancelled_rows
-    gradient += _scale_bos_row(prediction.expected_rows, layout)
+    gradient = _scale_bos_row(prediction.expected_rows, layout).add_(label_term)
     loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
     if layout.repetitions:
         rows = torch.tensor([row for row, _ in layout.repetitions])

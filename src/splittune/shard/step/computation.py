@@ -7,14 +7,21 @@ import weakref
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import torch
 
+from splittune.codec.error_bound import require_finite
 from splittune.codec.interface import Codec, StepContext, TensorKind
 from splittune.model.parts import ShardModel, ShardPass
 from splittune.monitoring import create_counters
 from splittune.store.records import AdapterVersion
-from splittune.training.head_correction import PhoneHead, compute_cancelled_rows, correct_head_gradient
+from splittune.training.head_correction import (
+    PhoneHead,
+    add_prediction_term,
+    compute_cancelled_rows,
+    decode_label_term,
+)
 
 COUNTER_NAMES = ("model_cpu_seconds_total", "recomputed_passes_total", "reused_passes_total")
 
@@ -82,13 +89,19 @@ class GradientResult:
     adapter_gradient: torch.Tensor
     loss_sum: float
     """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
+
+
+class EncodedReply(NamedTuple):
     cut_gradient_frame: bytes
     link: tuple[bytes, bytes] | None
     """What the attempt adds to the batch's reference."""
 
 
 class ShardComputation:
-    """The two passes of an attempt may use different versions of the shard's adapters."""
+    """The two passes of an attempt may use different versions of the shard's adapters.
+
+    The gradient pass decodes and encodes nothing, because its duration counts as staleness.
+    """
 
     def __init__(self, resources: ComputeResources, context: StepContext, activation_frame: bytes) -> None:
         self._resources = resources
@@ -97,6 +110,8 @@ class ShardComputation:
         self._activation_frame = activation_frame
         self._cut_activation: torch.Tensor | None = None
         self._cancelled_rows: torch.Tensor | None = None
+        self._label_term: torch.Tensor | None = None
+        self._cut_gradient: torch.Tensor | None = None
 
     @property
     def needs_head_gradient(self) -> bool:
@@ -114,36 +129,41 @@ class ShardComputation:
         return self._coder.encode(TensorKind.FINAL_HIDDEN, forward_pass.output)
 
     def prepare_correction(self) -> None:
-        """Optional, after `run_first_pass`. It shortens the gradient pass by one evaluation of the head."""
+        """Optional, after `run_first_pass`. It shortens `decode_inputs` by one evaluation of the head."""
         with self._resources.measure_model_time():
             self._cancelled_rows = compute_cancelled_rows(self._coder, self._resources.phone_head)
 
-    def run_gradient_pass(self, head_gradient_frame: bytes | None, version: AdapterVersion) -> GradientResult:
+    def decode_inputs(self, head_gradient_frame: bytes | None) -> None:
+        self._decode_activation()
+        self._label_term = decode_label_term(
+            self._coder, head_gradient_frame, self._resources.phone_head, self._cancelled_rows
+        )
+        self._cancelled_rows = None
+
+    def run_gradient_pass(self, version: AdapterVersion) -> GradientResult:
+        assert self._label_term is not None, "decode_inputs was not called"
         resources = self._resources
         forward_pass = resources.passes.pop_pass(self, version.number)
         if self.needs_head_gradient:
             resources.add_count("reused_passes_total" if forward_pass else "recomputed_passes_total")
         forward_pass = forward_pass or self._compute_forward_pass(version)
         with resources.measure_model_time():
-            head_gradient, loss_sum = correct_head_gradient(
-                self._coder,
-                head_gradient_frame,
-                forward_pass.output,
-                phone_head=resources.phone_head,
-                exact_head=resources.model.head,
-                cancelled_rows=self._cancelled_rows,
+            head_gradient, loss_sum = add_prediction_term(
+                self._label_term, forward_pass.output, resources.model.head, self._layout
             )
             cut_gradient, adapter_gradient = forward_pass.backward(head_gradient)
-        cut_gradient_frame = b""
+        self._cut_activation = self._label_term = None
         if self._coder.context.sends_cut_gradient:
-            cut_gradient_frame = self._coder.encode(TensorKind.CUT_GRADIENT, cut_gradient)
-        return GradientResult(
-            version=version,
-            adapter_gradient=adapter_gradient,
-            loss_sum=loss_sum,
-            cut_gradient_frame=cut_gradient_frame,
-            link=self._coder.build_link(),
-        )
+            # A step whose reply cannot be encoded must fail before its commit.
+            require_finite(cut_gradient, TensorKind.CUT_GRADIENT.name)
+            self._cut_gradient = cut_gradient
+        return GradientResult(version=version, adapter_gradient=adapter_gradient, loss_sum=loss_sum)
+
+    def encode_reply(self) -> EncodedReply:
+        frame = b""
+        if self._cut_gradient is not None:
+            frame = self._coder.encode(TensorKind.CUT_GRADIENT, self._cut_gradient)
+        return EncodedReply(frame, self._coder.build_link())
 
     def _decode_activation(self) -> torch.Tensor:
         if self._cut_activation is None:

@@ -73,19 +73,21 @@ class StepService:
 
         if preparation is not None:
             await preparation
-        gradient_pass = functools.partial(computation.run_gradient_pass, head_gradient_frame)
-        result = await self.workers.run_pass(attempt, gradient_pass, is_gradient_pass=True)
+        await self.workers.start_coding(functools.partial(computation.decode_inputs, head_gradient_frame))
+        result = await self.workers.run_pass(attempt, computation.run_gradient_pass, is_gradient_pass=True)
+        encoding = self.workers.start_coding(computation.encode_reply)
         self.observe_stage(StepStage.BACKWARD_DONE)
 
         receipt, shard_version = await self.updates.save_shard_update(attempt, result)
         self.attempts.remove_attempt(attempt, Outcome.COMPLETED)
 
+        cut_gradient_frame, link = await encoding
         if receipt.attempt_id == attempt.offer.attempt_id:
             self._record_acknowledgement(attempt)
-            if result.link is not None:
-                await self.references.append_link(attempt, result.link)
+            if link is not None:
+                await self.references.append_link(attempt, link)
         self.observe_stage(StepStage.REFERENCE_STORED)
-        yield StepReply(result.cut_gradient_frame, receipt, shard_version)
+        yield StepReply(cut_gradient_frame, receipt, shard_version)
 
     async def handle_request(self, attempt: Attempt, request: StepRequest) -> StepReply:
         """Answer a claimed attempt's request, with the phone update and the admission that it carries."""

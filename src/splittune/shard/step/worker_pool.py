@@ -22,8 +22,13 @@ class WorkerPool:
     def __init__(self, admission: Admission, gate: RunGate, worker_count: int, thread_count: int) -> None:
         """`thread_count` is that of each worker."""
         self.executor = ThreadPoolExecutor(worker_count, "worker", set_thread_count, (thread_count,))
+        self._codec_executor = ThreadPoolExecutor(worker_count, "codec", set_thread_count, (1,))
         self._admission = admission
         self._gate = gate
+
+    def start_coding(self, code_tensors: Callable[[], Result]) -> asyncio.Future[Result]:
+        """The codec uses one thread, so it would leave the other threads of a worker idle."""
+        return asyncio.wrap_future(self._codec_executor.submit(code_tensors))
 
     async def run_pass(
         self, attempt: Attempt, compute: Callable[[AdapterVersion], Result], *, is_gradient_pass: bool
