@@ -35,7 +35,9 @@ class SyncEncoder:
         self._syncs.move_to_end(key)
         if len(self._syncs) > CACHED_SYNC_COUNT:
             self._syncs.popitem(last=False)
-        frame, checksum = await asyncio.shield(self._syncs[key])
+        encoding = self._syncs[key]
+        await asyncio.wait([encoding])  # A cancelled request must not cancel it for the others.
+        frame, checksum = encoding.result()
         # The stamp is not cached, since the signing key can change.
         stamp = self._signer.sign_version(Stream.PHONE, version.number, version.digest)
         return AdapterSync(version=stamp, frame=frame, uses_held_version=base is not None, checksum=checksum)
