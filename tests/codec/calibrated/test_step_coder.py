@@ -41,6 +41,7 @@ class Visits:
 
     run_progress = 1
     epoch_count = 1
+    gradient_noise_factor = 1
 
     def __init__(self, profile, layout, error_bound=0.2, backend=PLAIN_BACKEND, **targets):
         self.profile = parse_profile(profile, 64, backend)
@@ -57,6 +58,7 @@ class Visits:
             reference=reference or self.reference,
             epoch_index=0,
             run_progress=self.run_progress,
+            gradient_noise_factor=self.gradient_noise_factor,
             random_generator=self.random_generator,
         )
         return CalibratedStepCoder(context, self.profile, self.settings, self.epoch_count)
@@ -304,6 +306,52 @@ def test_repetitive_head_gradient_gets_less_noise_than_its_target(profile):
         decoded = visits.open_step().decode(HEAD_GRADIENT, visits.open_step().encode(HEAD_GRADIENT, gradient))
         errors.append(basis.analyze((decoded - gradient).numpy()).std())
     assert 0.15 < errors[0] < 0.3 and errors[1] < 0.05
+
+
+@pytest.mark.parametrize("first_row", [0, 1])
+@pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
+def test_gradient_rate_is_bounded_when_its_norm_falls(profile, kind, first_row):
+    def encode_gradient(scale):
+        gradient = draw_normal(0, 256, 64)
+        gradient[first_row:] *= scale
+        coder = Visits(profile, BatchLayout((127, 128))).open_step()
+        coder.encode(ACTIVATION, torch.zeros(256, 64))
+        frame = coder.encode(kind, gradient)
+        assert (coder.decode(kind, frame) - gradient).norm() <= 0.5 * gradient.norm() + 1e-20
+        return frame
+
+    assert max(len(encode_gradient(10.0**-index)) for index in range(3, 37, 3)) < 1.3 * len(
+        encode_gradient(1)
+    )
+
+
+@pytest.mark.parametrize("skipped_visit_index", [0, 1])
+def test_cut_gradient_resumes_with_a_keyframe_after_a_visit_without_one(
+    profile, activation, skipped_visit_index
+):
+    visits = Visits(profile, BATCH.layout)
+    for _ in range(skipped_visit_index):
+        visits.visit_tensor(activation)
+    coder = visits.open_step()
+    for kind in (ACTIVATION, HIDDEN, HEAD_GRADIENT) if coder.exchanges_head_tensors else (ACTIVATION,):
+        coder.encode(kind, activation)
+    visits.reference = extend_reference(visits.reference, *coder.build_link())
+    assert read_frame_header(visits.open_step().encode(CUT_GRADIENT, activation)).is_keyframe
+    assert len(visits.visit_tensor(activation)) < MAX_EMPTY_FRAME_BYTES
+    assert not read_frame_header(visits.open_step().encode(CUT_GRADIENT, activation)).is_keyframe
+
+
+def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, activation):
+    def encode_frames(factor, gradient_noise, activation_noise_nats):
+        targets = {"head_gradient_noise": gradient_noise / 100, "cut_gradient_noise": gradient_noise}
+        visits = Visits(profile, BATCH.layout, activation_noise_nats=activation_noise_nats, **targets)
+        visits.gradient_noise_factor = factor
+        coder = visits.open_step()
+        return [coder.encode(kind, activation) for kind in TensorKind]
+
+    expected_frames = encode_frames(1, 8, 16e-6)
+    assert encode_frames(1, 1, 1e-6)[ACTIVATION] != expected_frames[ACTIVATION]
+    assert encode_frames(64, 1, 1e-6) == expected_frames
 
 
 def test_zero_gradient_decodes_to_zero(profile, activation):

@@ -13,7 +13,7 @@ from splittune.codec.calibrated.payload import Payload, serialize_payload
 from splittune.codec.calibrated.profile import Profile
 from splittune.codec.calibrated.reference_gains import fit_gains
 from splittune.codec.calibrated.row_weighting import RowWeighting, derive_row_weighting
-from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_mean_energy
+from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError, compute_noise_variance
 from splittune.codec.frames import pack_link, split_frame, unpack_link
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import StepContext, TensorKind
@@ -26,6 +26,8 @@ _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
 _MIN_HEAD_GRADIENT_RATE = 0.85
 """Bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
+_ACTIVATION_EXPONENT = 2 / 3
+"""The cut activation's final target grows with this power of the gradients' factor, since it has a bias."""
 _CUT_GRADIENT_KEYFRAME_INTERVAL = 6
 """In visits. It limits the frames that each side replays to predict a cut gradient."""
 _LINK_INDEXES = {TensorKind.CUT_ACTIVATION: 0, TensorKind.CUT_GRADIENT: -1}
@@ -104,7 +106,9 @@ class CalibratedStepCoder(FramingCoder):
         settings = self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
         noise_nats = settings.calibrated.compute_activation_noise_nats(self.context.run_progress)
-        noise_variance = self._width_factor * noise_nats / coder.basis.sensitivity
+        size_factor = max(self.context.gradient_noise_factor**_ACTIVATION_EXPONENT / self._width_factor, 1)
+        noise_nats *= self._width_factor * size_factor**self.context.run_progress
+        noise_variance = noise_nats / coder.basis.sensitivity
         if self.context.reference.version:
             reference = coder.sum_layers(self._parse_chain(TensorKind.CUT_ACTIVATION))
             if residual := encoder.encode_residual(reference, noise_variance):
@@ -127,7 +131,7 @@ class CalibratedStepCoder(FramingCoder):
         coefficients = coder.basis.analyze(tensor)
         if weighting := self._derive_row_weighting(kind):
             weighting.transform_rows(coefficients)
-        noise_variance = self._get_relative_noise(kind) ** 2 * compute_mean_energy(coefficients)
+        noise_variance = compute_noise_variance(coefficients, self._get_relative_noise(kind))
         gains = None
         if (
             kind == TensorKind.CUT_GRADIENT
@@ -138,6 +142,7 @@ class CalibratedStepCoder(FramingCoder):
             gains = fit_gains(prediction, coefficients)
             gains.scale_coefficients(prediction)
             coefficients -= prediction
+        min_rate = _MIN_HEAD_GRADIENT_RATE / math.sqrt(self.context.gradient_noise_factor)
         payload = coder.encode_layer(
             coefficients,
             noise_variance,
@@ -145,7 +150,7 @@ class CalibratedStepCoder(FramingCoder):
             is_unbiased=kind != TensorKind.FINAL_HIDDEN,
             # At the low rates of the other two tensors, no rotation saves its own bits.
             rotates_rows=kind == TensorKind.HEAD_GRADIENT,
-            min_rate=_MIN_HEAD_GRADIENT_RATE if kind == TensorKind.HEAD_GRADIENT else 0.0,
+            min_rate=min_rate if kind == TensorKind.HEAD_GRADIENT else 0.0,
         )
         return replace(payload, gains=gains)
 

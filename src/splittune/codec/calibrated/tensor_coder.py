@@ -23,6 +23,10 @@ from splittune.codec.levels import round_to_levels
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 
+_MIN_NOISE_VARIANCE = 2.0**-160
+"""Above the square of the smallest scale that a layer can state."""
+_MIN_NOISE_OVER_BOS_ENERGY = (16 / MAX_MAGNITUDE) ** 2
+
 
 class UnrepresentableError(Exception):
     """The tensor's range exceeds that of a layer. The encoder sends it at 16 bits instead."""
@@ -125,6 +129,13 @@ class TensorCoder:
             backend=self.basis.analysis_backend,
         )
         return Payload([Layer(is_covered, levels, code)])
+
+
+def compute_noise_variance(coefficients: np.ndarray, relative_noise: float) -> float:
+    """Return a target within the range of a layer, so that a vanishing tensor is never sent at 16 bits."""
+    bos_energy = compute_row_energies(coefficients[:1], None)[0]
+    variance = relative_noise**2 * compute_mean_energy(coefficients)
+    return max(variance, _MIN_NOISE_OVER_BOS_ENERGY * bos_energy, _MIN_NOISE_VARIANCE)
 
 
 def compute_mean_energy(coefficients: np.ndarray) -> float:
