@@ -95,7 +95,7 @@ def check_finished_phones(record: Record) -> Comparisons:
 
 
 def check_gradients_delivered(record: Record) -> Comparisons:
-    """A session that runs until its work is done sends a phone update for each acknowledged step."""
+    """A session that runs until its work is done sends a phone update for each cut gradient."""
     updates = record.index_updates("shard")
     close_time = min(
         row["reply_time"] for row, refusal in record.list_refusals() if refusal["code"] == "run_closed"
@@ -110,6 +110,7 @@ def check_gradients_delivered(record: Record) -> Comparisons:
         if (
             is_complete
             and attempt.has_receipt
+            and attempt.exchanges[-1]["reply"].get("frame")
             and result["time"] < close_time
             and attempt.phone_id not in revoked_ids
         ):

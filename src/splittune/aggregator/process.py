@@ -14,11 +14,16 @@ from splittune.run.directory import RunDirectory
 from splittune.store.ledger import Ledger
 from splittune.store.records import Stream
 from splittune.training.stream_optimizer import StreamOptimizer, create_optimizers
+from splittune.training.traffic_plan import create_traffic_planner
 
 
 def create_run_optimizers(run: RunDirectory, spec: ModelSpec) -> dict[Stream, StreamOptimizer]:
+    settings = run.bundle.manifest.settings
     optimizers = create_optimizers(
-        run.bundle.manifest.settings.training, spec, run.server_configuration.has_initial_adapter
+        settings.training,
+        spec,
+        run.server_configuration.has_initial_adapter,
+        create_traffic_planner(settings, spec),
     )
     return {Stream.SHARD: optimizers.shard, Stream.PHONE: optimizers.phone}
 
