@@ -10,6 +10,7 @@ from splittune.shard.drain import DrainState
 from splittune.shard.run_gate import MIN_PAUSE_HINT_SECONDS, RunGate
 from splittune.store.records import RunState, Stream
 from splittune.training.progress import RunProgress
+from splittune.training.traffic_plan import TrafficPlan
 
 OUTAGE_CODES = [code for code in RefusalCode if REFUSAL_RULES[code].kind is RefusalKind.OUTAGE]
 
@@ -31,7 +32,7 @@ def test_phone_that_obeys_hints_retries_rarely_in_a_long_outage(monkeypatch, cod
     monkeypatch.setattr(time, "monotonic", lambda: now)
     tracker = SimpleNamespace(has_view=True)
     drain = DrainState()
-    gate = RunGate(TrainingSettings(), tracker, drain, None)
+    gate = RunGate(TrainingSettings(), lambda progress: TrafficPlan(run_progress=0), tracker, drain, None)
     set_outage(tracker, drain, code)
     request_count = 0
     while now < 3600:

@@ -46,6 +46,7 @@ from splittune.shard.step.worker_pool import WorkerPool
 from splittune.shard.store_client import StoreClient
 from splittune.store.records import ShardLease, Stream
 from splittune.store.rotations import SecretKind
+from splittune.training.traffic_plan import create_traffic_planner
 from splittune.training.update_weight import UpdateWeigher
 
 
@@ -69,7 +70,8 @@ class ShardComponents:
         self.tracker = RunTracker(
             self._store, self.reference_cache.delete_phone, self._keyring.apply_rotations
         )
-        self._gate = RunGate(self._settings.training, self.tracker, self.drain, self._signer)
+        planner = create_traffic_planner(self._settings, self._spec)
+        self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)
         self._admission = self._create_admission()
         self.steps = self._create_step_service()
         self._evaluation = EvaluationService(

@@ -17,6 +17,7 @@ from splittune.shard.run_tracker import RunTracker
 from splittune.store.records import RunState, Stream
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
+from splittune.training.traffic_plan import TrafficPlanner
 
 CONTACT_CHECK_INTERVAL_SECONDS = 0.1
 MIN_PAUSE_HINT_SECONDS = 5.0
@@ -25,9 +26,15 @@ MIN_PAUSE_HINT_SECONDS = 5.0
 
 class RunGate:
     def __init__(
-        self, settings: TrainingSettings, tracker: RunTracker, drain: DrainState, signer: Signer
+        self,
+        settings: TrainingSettings,
+        plan_traffic: TrafficPlanner,
+        tracker: RunTracker,
+        drain: DrainState,
+        signer: Signer,
     ) -> None:
         self.tracker = tracker
+        self.plan_traffic = plan_traffic
         self._settings = settings
         self._drain = drain
         self._signer = signer
@@ -49,10 +56,8 @@ class RunGate:
             view.progress,
             sum(lease.computing_token_count for lease in view.shards),
             sum(lease.admitted_token_count for lease in view.shards),
+            phone_end_token_count=self.plan_traffic(view.progress).phone_end_token_count,
         )
-
-    def estimate_run_progress(self) -> float:
-        return self.tracker.view.progress.completed_fraction
 
     def require_open_run(self) -> None:
         """Refuse unless a new step may start."""

@@ -28,7 +28,6 @@ from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
 from splittune.store.records import Stream
 from splittune.training.repetition_limit import compute_copy_limit
-from splittune.training.traffic_plan import plan_traffic
 
 RECENT_VERSION_COUNT = 32
 """Of the phone stream, which has about two rounds in the duration of a step."""
@@ -131,7 +130,7 @@ class GrantService:
         layout = parse_layout(offer, self.settings)
         self.gate.require_open_run()
         progress = self.gate.tracker.view.progress
-        plan = plan_traffic(self.settings, self.adapter_value_count, progress)
+        plan = self.gate.plan_traffic(progress)
         return StepContext(
             layout=layout.allow_copies(compute_copy_limit(self.settings, progress, self.adapter_value_count)),
             reference=await self.references.select_reference(phone_id, offer),
