@@ -31,6 +31,7 @@ from splittune.codec.registry import build_profile, create_codec
 from splittune.codec.weights.builder import build_model_files
 from splittune.codec.weights.package import PackageWeights
 from splittune.codec.weights.package_files import write_package_files
+from splittune.codec.weights.shard_model import create_shard_model
 from splittune.config.data import DataFileSettings
 from splittune.config.loading import Settings, build_settings
 from splittune.config.model import ComputeSettings
@@ -137,7 +138,7 @@ def create_worker(
     if codec is None:
         profile = build_profile(settings.codec, spec, lambda stage, fraction: None)
         codec = create_codec(settings.codec, spec, profile, settings.training)
-    phone_model = phone_model or load_phone_model(settings, spec)
+    phone_model, repair = (phone_model, None) if phone_model else load_phone_model(settings, spec)
     shard_head = phone_model.head.replace_logit_weights(Checkpoint(spec.directory, spec.architecture))
     compute = select_shard_precision(
         settings.compute if isinstance(settings, Settings) else ComputeSettings()
@@ -147,7 +148,7 @@ def create_worker(
         phones=build_batches(messages, spec, settings),
         codec=codec,
         phone_model=phone_model,
-        shard_model=shard_model or ShardModel(spec, compute, head=shard_head),
+        shard_model=shard_model or create_shard_model(spec, compute, repair, shard_head),
     )
 
 
@@ -177,13 +178,16 @@ def train_adapters(
         return run.finish_run(), run
 
 
-def load_phone_model(settings: RunSettings, spec: ModelSpec) -> PhoneModel:
-    """Return the model with the package's quantized weights, or else with the checkpoint's."""
-    if settings.weight_noise_factor is None:
-        return PhoneModel(spec, ComputeSettings())
+def load_phone_model(settings: RunSettings, spec: ModelSpec) -> tuple[PhoneModel, bytes | None]:
+    """Return the model with the package's weights, and the shard's repair if those are quantized."""
+    if not settings.quantizes_weights:
+        return PhoneModel(spec, ComputeSettings()), None
     with use_threads(count_usable_cores()), tempfile.TemporaryDirectory() as directory:
-        files = write_package_files(build_model_files(spec, settings.weight_noise_factor), Path(directory))
-        return PhoneModel(spec, ComputeSettings(), PackageWeights(files, spec.architecture))
+        model_files = build_model_files(spec, settings)
+        weights = PackageWeights(
+            write_package_files(model_files.contents, Path(directory)), spec.architecture
+        )
+        return PhoneModel(spec, ComputeSettings(), weights), model_files.repair
 
 
 def emulate_run(

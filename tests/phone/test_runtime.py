@@ -4,12 +4,13 @@ import os
 import shutil
 import subprocess
 import sys
+import unittest.mock
 
 import pytest
 import torch
 
 from splittune import build_settings, load_phone_runtime
-from splittune.codec.weights import builder, calibration, calibration_text
+from splittune.codec.weights import builder, calibration, calibration_text, packed_matrix
 from splittune.codec.weights.package import PackageWeights
 from splittune.codec.weights.package_files import MATRIX_PREFIX
 from splittune.codec.weights.shard_model import load_shard_model
@@ -32,7 +33,9 @@ BATCH = build_token_batch(create_random_samples([6, 1, 30, 17, 40]))
 def compress_tiny_matrices():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(builder, "MIN_COMPRESSED_VALUE_COUNT", 0)
-        patch.setattr(calibration, "read_message_groups", lambda: calibration_text.read_message_groups()[::6])
+        patch.setattr(
+            builder, "read_message_groups", lambda codes: calibration_text.read_message_groups()[::6]
+        )
         yield
 
 
@@ -71,11 +74,8 @@ def test_error_and_size_follow_the_settings(tmp_path, model_directory):
     sizes = []
     for index, package in enumerate([{"noise_factor": 100}, {"noise_factor": 1}, {"quantize": False}]):
         run = create_run(tmp_path / str(index), model_directory, **package)
-        errors.append(
-            compute_largest_error(
-                load_phone_runtime(run.phone_path, FLOAT32).model, PhoneModel(spec, FLOAT32)
-            )
-        )
+        model = load_phone_runtime(run.phone_path, FLOAT32, decoded_directory=tmp_path / "decoded").model
+        errors.append(compute_largest_error(model, PhoneModel(spec, FLOAT32)))
         sizes.append(sum(path.stat().st_size for path in run.phone_path.rglob("*") if path.is_file()))
         assert run.bundle.count_download_bytes(spec) == sizes[-1]
     assert 0.3 > errors[0] > 5 * errors[1] > 5 * errors[2] > 0
@@ -122,6 +122,31 @@ def test_corrupt_or_missing_file_is_refused_by_name(tmp_path):
         path.write_bytes(content)
 
 
+def test_package_is_decoded_again_only_where_the_decoded_copy_is_damaged(tmp_path, monkeypatch):
+    run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
+    expected = compute_step(load_phone_runtime(run.phone_path).model)
+    decode_matrix = unittest.mock.Mock(wraps=packed_matrix.decode_matrix)
+    monkeypatch.setattr(packed_matrix, "decode_matrix", decode_matrix)
+    truncated, flipped, emptied, *_ = (run.phone_path / "decoded").iterdir()
+    truncated.write_bytes(truncated.read_bytes()[:-1])
+    content = bytearray(flipped.read_bytes())
+    content[20] ^= 1
+    flipped.write_bytes(content)
+    emptied.write_bytes(b"")
+    obsolete = emptied.with_name(f"{'0' * 64}.decoded")
+    obsolete.touch()
+    for _ in range(2):
+        assert all(map(torch.equal, compute_step(load_phone_runtime(run.phone_path).model), expected))
+        assert decode_matrix.call_count == 3
+    assert not obsolete.exists()
+
+
+def test_unwritable_decoded_directory_is_not_an_error(tmp_path):
+    run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
+    model = load_phone_runtime(run.phone_path, decoded_directory=run.manifest_path / "decoded").model
+    assert compute_largest_error(model, load_phone_runtime(run.phone_path).model) == 0
+
+
 def test_runtime_needs_no_checkpoint_cache_or_server_library(tmp_path):
     run = create_run(tmp_path / "server" / "run", create_tiny_model("gpt2", tmp_path / "server" / "model"))
     shutil.move(run.phone_path, tmp_path / "phone")
@@ -141,7 +166,7 @@ def test_runtime_needs_no_checkpoint_cache_or_server_library(tmp_path):
 def test_shard_combines_exact_probabilities_with_the_rows_of_the_phones_head(tmp_path, model_directory):
     run = create_run(tmp_path, model_directory, noise_factor=1000)
     spec = run.bundle.inspect_model()
-    shard, phone_head = load_shard_model(spec, FLOAT32, run.bundle.files)
+    shard, phone_head = load_shard_model(spec, FLOAT32, run.bundle.files, run.repair_path)
     exact, quantized = (
         weights.create_row_reader(f"{weights.get_head_module()}.weight")(torch.arange(spec.vocabulary_size))
         for weights in (

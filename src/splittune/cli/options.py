@@ -27,6 +27,17 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
         {"type": float, "help": "largest relative error of an activation"},
     ),
     "--pack": ("samples.pack", {"action": "store_true", "help": "join messages into full-length samples"}),
+    "--languages": (
+        "package.languages",
+        {
+            "help": "the keyboard's languages, such as en,es, for a smaller package (default: about 40)",
+            "metavar": "CODES",
+        },
+    ),
+    "--prior-file": (
+        "package.prior_file",
+        {"help": "public text like the users', one message a line, for a smaller package", "metavar": "FILE"},
+    ),
     "--seed": ("seed", {"type": int, "help": "seed of the initial adapters and the batch order"}),
     "--store": (
         "store.url",
@@ -66,6 +77,8 @@ RUN_OPTIONS = (
     "--codec",
     "--error-bound",
     "--pack",
+    "--languages",
+    "--prior-file",
     "--seed",
     "--store",
 )

@@ -37,7 +37,7 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     from splittune.phone.data.reader import normalize_user, read_messages
     from splittune.phone.download import download_phone_package
-    from splittune.phone.runtime import load_phone_runtime
+    from splittune.phone.runtime import DECODED_DIRECTORY_NAME, load_phone_runtime
     from splittune.phone.session.trainer import train_phone
     from splittune.simulation.link import create_link
 
@@ -59,7 +59,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             link=link,
         )
         print(f"Downloaded {download.downloaded_bytes:,} bytes to {bundle_directory}", flush=True)
-    runtime = load_phone_runtime(bundle_directory, settings.compute, arguments.model)
+    decoded_directory = arguments.state_dir / DECODED_DIRECTORY_NAME
+    runtime = load_phone_runtime(
+        bundle_directory, settings.compute, arguments.model, decoded_directory=decoded_directory
+    )
     run_session = functools.partial(
         train_phone,
         runtime,

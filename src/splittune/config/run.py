@@ -32,7 +32,6 @@ class RunSettings:
         return min(token_count, self.samples.max_batch_token_count)
 
     @property
-    def weight_noise_factor(self) -> float | None:
-        """`package.noise_factor`, or None if the package's weights have 16 bits."""
-        quantizes = self.codec.name != "none" if self.package.quantize is None else self.package.quantize
-        return self.package.noise_factor if quantizes else None
+    def quantizes_weights(self) -> bool:
+        """If false, the package's weights have 16 bits."""
+        return self.codec.name != "none" if self.package.quantize is None else self.package.quantize

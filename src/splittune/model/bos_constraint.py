@@ -4,19 +4,16 @@ One block amplifies that row far beyond the norm of the others. The loss is very
 that block, and with stale gradients training does not always recover from one (journal/staleness.md).
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-
 import numpy as np
 import torch
 
 from splittune.config.model import ComputeSettings
 from splittune.model.attention_plan import plan_attention
-from splittune.model.backend import Backend, select_backend, use_single_thread
+from splittune.model.backend import select_backend, use_single_thread
 from splittune.model.batch import BatchLayout
 from splittune.model.blocks import BlockStack
-from splittune.model.checkpoint import Checkpoint
-from splittune.model.linear import Linear, pad_rows
+from splittune.model.linear import pad_rows
+from splittune.model.recording import RecordingCheckpoint
 from splittune.model.spec import AdapterLayout, ModelSpec
 
 MIN_SINK_NORM_RATIO = 10.0
@@ -42,39 +39,17 @@ class BosConstraint:
         return projected.numpy()
 
 
-@dataclass(frozen=True)
-class _BosRecordingLinear:
-    linear: Linear
-    modules: Sequence[str]
-    bos_inputs: dict[str, torch.Tensor]
-
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        self.bos_inputs.update(dict.fromkeys(self.modules, torch.nn.functional.normalize(inputs[0], dim=0)))
-        return self.linear.forward(inputs)
-
-    def backward(self, output_gradient: torch.Tensor) -> torch.Tensor:
-        return self.linear.backward(output_gradient)
-
-
-class _BosRecordingCheckpoint(Checkpoint):
-    def __init__(self, spec: ModelSpec) -> None:
-        super().__init__(spec.directory, spec.architecture)
-        self.bos_inputs: dict[str, torch.Tensor] = {}
-
-    def load_linear(
-        self, modules: Sequence[str], backend: Backend, output_order: torch.Tensor | None = None
-    ) -> Linear:
-        return _BosRecordingLinear(
-            super().load_linear(modules, backend, output_order), modules, self.bos_inputs
-        )
-
-
 @use_single_thread()
 def _find_bos_inputs(spec: ModelSpec) -> list[torch.Tensor]:
     """Return the adapters' BOS inputs up to the block that amplifies that row. Loads one block at a time."""
     architecture = spec.architecture
     names = spec.architecture.names
-    checkpoint = _BosRecordingCheckpoint(spec)
+    bos_inputs: dict[str, torch.Tensor] = {}
+
+    def record_input(modules: tuple[str, ...], inputs: torch.Tensor) -> None:
+        bos_inputs.update(dict.fromkeys(modules, torch.nn.functional.normalize(inputs[0], dim=0)))
+
+    checkpoint = RecordingCheckpoint(spec, record_input)
     backend = select_backend(ComputeSettings(precision="float32"))
     plan = plan_attention(BatchLayout((1,)), architecture, backend.device)
     token_ids = [spec.bos_token_id, spec.vocabulary_size // 2]
@@ -97,7 +72,4 @@ def _find_bos_inputs(spec: ModelSpec) -> list[torch.Tensor]:
     bos_norm, other_norm = row_norms[last_index]
     if bos_norm < MIN_SINK_NORM_RATIO * other_norm:
         return []
-    return [
-        checkpoint.bos_inputs[module]
-        for module in spec.full_layout.modules[: (last_index + 1) * module_count]
-    ]
+    return [bos_inputs[module] for module in spec.full_layout.modules[: (last_index + 1) * module_count]]

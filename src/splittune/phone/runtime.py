@@ -13,6 +13,8 @@ from splittune.phone.client.transport import create_client_context
 from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 
+DECODED_DIRECTORY_NAME = "decoded"
+
 
 class PhoneRuntime:
     def __init__(
@@ -22,6 +24,7 @@ class PhoneRuntime:
         model_name: str | None = None,
         *,
         expands_weights: bool = False,
+        decoded_directory: str | Path | None = None,
     ) -> None:
         self.bundle = bundle
         self.settings = bundle.manifest.settings
@@ -29,7 +32,10 @@ class PhoneRuntime:
         if bundle.has_package:
             self.spec = bundle.apply_eos_token(read_model_spec(bundle.files, self.settings.model))
             self.tokenizer = read_tokenizer(bundle.files)
-            weights = PackageWeights(bundle.files, self.spec.architecture, is_compact=not expands_weights)
+            directory = Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
+            weights = PackageWeights(
+                bundle.files, self.spec.architecture, None if expands_weights else directory
+            )
         else:
             self.spec = bundle.inspect_model(model_name)
             self.tokenizer = load_tokenizer(self.spec)
@@ -50,6 +56,7 @@ def load_phone_runtime(
     model_name: str | None = None,
     *,
     expands_weights: bool = False,
+    decoded_directory: str | Path | None = None,
 ) -> PhoneRuntime:
     """Load the run in the `phone` directory from `init` or `download_phone_package`.
 
@@ -57,9 +64,14 @@ def load_phone_runtime(
 
     `expands_weights` holds the weights as floating point, for faster steps. It is off because that takes
     several times the memory. Set it where many phones share one runtime. See journal/phone-memory.md.
+
+    Otherwise the first call decodes the weights into `decoded_directory`, by default `decoded` in
+    `bundle_directory`. If that cannot be created, every call decodes them into temporary files.
     """
     compute = compute.compute if isinstance(compute, Settings) else compute
     if not isinstance(compute, ComputeSettings | None):
         raise ConfigurationError(f"compute has type {type(compute).__name__}; pass build_settings(...)")
     bundle = read_phone_bundle(Path(bundle_directory))
-    return PhoneRuntime(bundle, compute, model_name, expands_weights=expands_weights)
+    return PhoneRuntime(
+        bundle, compute, model_name, expands_weights=expands_weights, decoded_directory=decoded_directory
+    )

@@ -56,6 +56,10 @@ class RunDirectory:
         return self.path / "server" / "key.pem"
 
     @property
+    def repair_path(self) -> Path:
+        return self.path / "server" / "repair.safetensors"
+
+    @property
     def admin_secret_path(self) -> Path:
         return self.path / "admin" / "admin.secret"
 
@@ -82,7 +86,12 @@ class RunDirectory:
         if get_partial_path(self.manifest_path).exists():
             return
         for path in (
-            *(self.server_configuration_path, self.certificate_path, self.certificate_key_path),
+            *(
+                self.server_configuration_path,
+                self.certificate_path,
+                self.certificate_key_path,
+                self.repair_path,
+            ),
             *(self.admin_secret_path, self.authority_key_path, self.token_key_path, self.enrolment_path),
             *self.phone_path.rglob("*"),
         ):

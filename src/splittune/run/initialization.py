@@ -1,6 +1,5 @@
 """Creation of a run: its phone package, first adapter version, secrets and certificates."""
 
-import math
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -19,7 +18,7 @@ from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
-from splittune.processes import count_usable_cores
+from splittune.processes import select_thread_count
 from splittune.protocol.enrolment_file import require_http_url, write_enrolment_file
 from splittune.protocol.manifest import (
     FILES_DIRECTORY_NAME,
@@ -39,9 +38,6 @@ from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory, ServerConfiguration
 from splittune.run.previous_run import PreviousRun
 from splittune.store.ledger import Ledger, create_run
-
-MIN_COLUMNS_PER_THREAD = 64
-"""In calibration. On a narrow model, more threads only wait for each other."""
 
 
 @dataclass(frozen=True)
@@ -113,7 +109,7 @@ def initialize_run(
     if previous is None:
         spec = inspect_model(settings.model)
         start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
-        profile, model_files = {}, {}
+        profile, model_files = {}, None
     else:
         spec = previous.inspect_model(settings.model)
         start_weights = previous.weights
@@ -122,10 +118,12 @@ def initialize_run(
     run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates, previous)
 
-    with use_threads(min(count_usable_cores(), math.ceil(spec.hidden_size / MIN_COLUMNS_PER_THREAD))):
+    with use_threads(select_thread_count(spec.hidden_size)):
+        model_files = model_files or build_model_files(spec, settings, on_progress)
         contents = profile or {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
-        contents |= model_files or build_model_files(spec, settings.weight_noise_factor, on_progress)
-    files = write_package_files(contents, run.phone_path / FILES_DIRECTORY_NAME)
+    files = write_package_files(contents | model_files.contents, run.phone_path / FILES_DIRECTORY_NAME)
+    if model_files.repair is not None:
+        replace_file(run.repair_path, model_files.repair)
     manifest = RunManifest(
         run_id=secrets.token_hex(16),
         model_digest=spec.digest.hex(),

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 from cryptography import x509
 
+from splittune.codec.weights.builder import ModelFiles
 from splittune.codec.weights.package_files import PROFILE_FILE
+from splittune.codec.weights.shard_model import read_repair
 from splittune.config.loading import Settings, flatten_table
 from splittune.config.model import ModelSettings
 from splittune.config.run import RunSettings
@@ -61,10 +63,11 @@ class PreviousRun:
         is_reusable = bundle.has_package and settings.codec == self.settings.codec
         return {PROFILE_FILE: bundle.read_profile()} if is_reusable else {}
 
-    def read_model_files(self, settings: RunSettings) -> dict[str, bytes]:
-        """Return the package's other files, or nothing if `settings` need others."""
+    def read_model_files(self, settings: RunSettings) -> ModelFiles | None:
+        """Return the package's other files, or None if `settings` need others."""
         own = self.settings
-        if (settings.package, settings.weight_noise_factor) != (own.package, own.weight_noise_factor):
-            return {}
+        if (settings.package, settings.quantizes_weights) != (own.package, own.quantizes_weights):
+            return None
         files = self.directory.bundle.files
-        return {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
+        contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
+        return ModelFiles(contents, read_repair(files, self.directory.repair_path))

@@ -56,7 +56,9 @@ class ShardComponents:
         self._options = options
         self._settings = run.bundle.manifest.settings
         self._spec = run.bundle.inspect_model(options.model_name)
-        self._model, self._phone_head = load_shard_model(self._spec, options.compute, run.bundle.files)
+        self._model, self._phone_head = load_shard_model(
+            self._spec, options.compute, run.bundle.files, run.repair_path
+        )
         self._keyring = Keyring(run.server_configuration, run.bundle.run_id)
         self._signer = self._keyring.signer
         self._store = StoreClient(run.open_ledger())

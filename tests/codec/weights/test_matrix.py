@@ -11,6 +11,7 @@ from splittune.codec.weights.matrix_format import decode_matrix, encode_matrix
 from splittune.codec.weights.packed_matrix import PackedMatrix
 from splittune.codec.weights.quantizer import Sensitivity, quantize_matrix
 from splittune.errors import FrameError
+from tests.codec.weights.test_golden_matrix import CONTENT as GOLDEN_CONTENT
 
 
 def create_matrix(*shape, seed=0):
@@ -21,20 +22,43 @@ def create_uniform_sensitivity(matrix):
     return Sensitivity(torch.ones(len(matrix)), torch.eye(matrix.shape[1]))
 
 
-def round_trip_matrix(matrix, sensitivity, nats_per_value):
+def round_trip_matrix(matrix, sensitivity, nats_per_value, predicts_rows=False):
     """Return the error, and the bits of one value."""
-    data = encode_matrix(*quantize_matrix(matrix, sensitivity, nats_per_value))
+    data = encode_matrix(*quantize_matrix(matrix, sensitivity, nats_per_value, predicts_rows))
     return PackedMatrix(data).read_rows(torch.arange(len(matrix))) - matrix, 8 * len(data) / matrix.numel()
 
 
-@pytest.mark.parametrize("error_energy", [0.2, 0.03, 0.001])
-def test_gaussian_matrix_is_smaller_than_with_any_unbiased_scalar_quantizer(error_energy):
+@pytest.mark.parametrize("error_energy", [0.5, 0.2, 0.03, 0.001])
+def test_gaussian_matrix_keeps_its_energy_and_is_smaller_than_with_any_scalar_quantizer(error_energy):
     matrix = create_matrix(4000, 256)
     error, bit_count = round_trip_matrix(matrix, create_uniform_sensitivity(matrix), error_energy / 2)
-    assert error.square().mean() == pytest.approx(error_energy, rel=0.15)
-    assert abs((error * matrix).mean()) < 0.01
-    # A scalar quantizer exceeds this bound by 0.25 bit, before any side information.
-    assert bit_count < math.log2(1 + 1 / error.square().mean()) / 2 + 0.13
+    decoded = matrix + error
+    unexplained_energy = 1 - (decoded * matrix).mean() ** 2 / decoded.square().mean() / matrix.square().mean()
+    assert unexplained_energy == pytest.approx(error_energy * math.sqrt(1 - unexplained_energy), rel=0.15)
+    assert decoded.square().mean() == pytest.approx(1, abs=0.01 + 0.1 * error_energy)
+    # A scalar quantizer exceeds this bound by up to 0.25 bit, before any side information.
+    assert bit_count < -math.log2(unexplained_energy) / 2 + 0.13
+
+
+def test_axes_below_the_water_level_get_few_bits():
+    matrix = create_matrix(4000, 256)
+    axes = torch.linalg.qr(create_matrix(256, 256, seed=1)).Q
+    eigenvalues = torch.tensor([1.0] * 64 + [0.002] * 192)
+    sensitivity = Sensitivity(torch.ones(len(matrix)), axes * eigenvalues @ axes.T)
+    error, bit_count = round_trip_matrix(matrix, sensitivity, 0.005)
+    assert (error @ axes[:, :64]).square().mean() == pytest.approx(0.01, rel=0.2)
+    # A decoder that knew the axes would need 0.83 bit a value.
+    assert bit_count < 1.15
+
+
+def test_rows_that_resemble_more_frequent_ones_take_fewer_bits():
+    rows = create_matrix(3000, 384)
+    matrix = torch.cat([rows, rows - rows.roll(1, 0) / 2 + create_matrix(3000, 384, seed=1) / 4]).flip(0)
+    sensitivity = Sensitivity(torch.linspace(1, 1.01, len(matrix)), torch.eye(384))
+    plain_error, plain_bit_count = round_trip_matrix(matrix, sensitivity, 0.002)
+    error, bit_count = round_trip_matrix(matrix, sensitivity, 0.002, predicts_rows=True)
+    assert error.square().mean(1).max() < 1.1 * plain_error.square().mean(1).max()
+    assert bit_count < plain_bit_count - 0.85
 
 
 def test_loss_meets_its_target_with_correlated_inputs_and_uneven_rows():
@@ -63,12 +87,19 @@ def test_any_rows_of_any_shape_decode_to_their_symbols(row_count, column_count, 
 
 @given(st.data())
 def test_truncated_or_corrupt_file_raises_only_frame_errors(data):
-    matrix = create_matrix(40, 12)
-    content = bytearray(encode_matrix(*quantize_matrix(matrix, create_uniform_sensitivity(matrix), 0.01)))
+    content = bytearray(GOLDEN_CONTENT)
     index = data.draw(st.integers(0, len(content) - 1))
     with pytest.raises(FrameError):
-        list(decode_matrix(bytes(content[:index]))[1])
+        PackedMatrix(bytes(content[:index]))
     content[index] ^= data.draw(st.integers(1, 255))
     # The file's digest, not the format, protects the mean row.
     with contextlib.suppress(FrameError):
-        assert np.concatenate(list(decode_matrix(bytes(content))[1])).shape == matrix.shape
+        assert PackedMatrix(bytes(content)).shape == (15, 5)
+
+
+def test_parent_in_the_same_stage_is_refused():
+    grid, _ = decode_matrix(GOLDEN_CONTENT)
+    row = grid.row_stages.argmax()
+    grid.parents[row] = row
+    with pytest.raises(FrameError, match="earlier stage"):
+        decode_matrix(encode_matrix(grid, np.zeros(grid.shape, np.float32)))

@@ -1,7 +1,5 @@
 """Builds a model's codec profile, and caches it on disk."""
 
-import contextlib
-import hashlib
 from pathlib import Path
 
 import torch
@@ -10,19 +8,20 @@ from splittune.codec.calibrated.basis_fit import fit_basis
 from splittune.codec.calibrated.calibration_text import (
     build_calibration_batches,
     generate_messages,
+    read_public_messages,
 )
-from splittune.codec.calibrated.profile import PROFILE_FORMAT_VERSION, serialize_profile, validate_profile
+from splittune.codec.calibrated.profile import PROFILE_FORMAT_VERSION, serialize_profile
 from splittune.codec.calibrated.statistics import TensorStatistics, measure_statistics
+from splittune.codec.calibration_cache import load_or_calibrate
 from splittune.codec.interface import ProgressCallback, TensorKind
 from splittune.config.calibrated import CalibratedSettings
 from splittune.config.model import ComputeSettings
-from splittune.errors import DataError, FrameError
-from splittune.files import get_cache_directory, read_text_file, replace_file
+from splittune.errors import DataError
 from splittune.model.backend import use_threads
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
 
-_CALIBRATION_VERSION = 2
+_CALIBRATION_VERSION = 3
 """Part of the cache key. It changes whenever the same inputs would give another profile."""
 _TOKENS_PER_DIMENSION = 32
 _TOKEN_COUNT_RANGE = (3072, 40960)
@@ -34,25 +33,18 @@ _MAX_THREAD_COUNT = 12
 def load_or_build_profile(
     settings: CalibratedSettings, spec: ModelSpec, on_progress: ProgressCallback
 ) -> bytes:
-    """Return the cached profile if it is intact. A cache that cannot be written only costs time."""
     file_name = settings.calibration_file
-    messages = None if file_name is None else _read_messages(Path(file_name))
-    path = _get_cache_path(spec, messages)
-    with contextlib.suppress(OSError, FrameError):
-        profile = path.read_bytes()
-        validate_profile(profile, spec.hidden_size)
-        return profile
-    with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
-        statistics = measure_model(spec, messages, on_progress)
-    profile = fit_profile(spec, statistics, on_progress)
-    with contextlib.suppress(OSError):
-        path.parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, profile, is_durable=False)
-    return profile
+    messages = None if file_name is None else read_public_messages(Path(file_name))
 
+    def calibrate_profile() -> bytes:
+        with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
+            statistics = measure_model(spec, messages, on_progress)
+        return fit_profile(spec, statistics, on_progress)
 
-def _read_messages(path: Path) -> list[str]:
-    return [line for line in read_text_file(path).splitlines() if line.strip()]
+    model = spec.settings
+    adapters = (model.cut_block, model.lora_rank, model.lora_alpha, spec.lora_targets)
+    key = (PROFILE_FORMAT_VERSION, _CALIBRATION_VERSION, spec.digest, adapters, messages)
+    return load_or_calibrate("profiles", key, calibrate_profile)
 
 
 def measure_model(
@@ -82,12 +74,3 @@ def fit_profile(
         bases[kind] = fit_basis(kind, statistics[kind])
         on_progress("Fitting bases", len(bases) / len(TensorKind))
     return serialize_profile(bases)
-
-
-def _get_cache_path(spec: ModelSpec, messages: list[str] | None) -> Path:
-    model = spec.settings
-    versions = (PROFILE_FORMAT_VERSION, _CALIBRATION_VERSION)
-    key = repr((versions, spec.digest, model.cut_block, model.lora_rank, model.lora_alpha, messages))
-    if model.lora_targets != "default":
-        key += repr(spec.lora_targets)
-    return get_cache_directory() / "profiles" / hashlib.sha256(key.encode()).hexdigest()

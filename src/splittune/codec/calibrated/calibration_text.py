@@ -3,12 +3,19 @@
 import math
 import re
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import torch
+from torch.nn import functional
+from torch.nn.utils.rnn import pad_sequence
 
 from splittune.config.model import ComputeSettings
+from splittune.errors import DataError
+from splittune.files import read_text_file
 from splittune.model.backend import flush_denormals, select_backend
 from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.head import OutputHead
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.model.task_pool import map_tasks
 
@@ -28,9 +35,19 @@ _PROMPTS = (
 )
 """Model-written openings that steer the samples towards chat. Only the continuations are used."""
 _CONTINUATION_TOKEN_COUNT = 32
+_TASK_SEQUENCE_COUNT = 96
+"""With fewer sequences, reading the weights takes longer than multiplying by them."""
 _BATCH_TOKEN_COUNT = 1024
 _SAMPLE_TOKEN_COUNT = 128
 _MESSAGE_BOUNDARY = re.compile(r"\n|(?<=[.!?]) ")
+
+
+def read_public_messages(path: Path) -> list[str]:
+    """Return the lines of a text file that are not blank."""
+    messages = [message for line in read_text_file(path).splitlines() if (message := line.strip())]
+    if not messages:
+        raise DataError(f"{path} holds no text; expected one message a line")
+    return messages
 
 
 @torch.no_grad()
@@ -42,43 +59,54 @@ def generate_messages(
     from transformers.utils import logging
 
     logging.disable_progress_bar()
-    dtype = select_backend(ComputeSettings()).matrix_dtype
-    model = AutoModelForCausalLM.from_pretrained(spec.directory, dtype=dtype).eval()
-    head = model.get_output_embeddings().weight
-    # Without its mean row the head gives the same softmax, and logits that bfloat16 can resolve.
-    head = (head.float() - head.float().mean(0)).to(dtype)
+    backend = select_backend(ComputeSettings())
+    # For one query a sequence, the fused attention is the slower one on the CPU.
+    model = AutoModelForCausalLM.from_pretrained(
+        spec.directory, dtype=backend.matrix_dtype, attn_implementation="eager"
+    ).base_model.eval()
+    head = OutputHead(Checkpoint(spec.directory, spec.architecture), backend)
     tokenizer = load_tokenizer(spec)
-    generator = torch.Generator().manual_seed(0)
-    sequence_count = math.ceil(token_count / _CONTINUATION_TOKEN_COUNT / len(prompts))
-    all_quantiles = torch.rand(
-        len(prompts), _CONTINUATION_TOKEN_COUNT, sequence_count, 1, generator=generator
-    )
+    prompt_ids = [
+        torch.tensor([spec.bos_token_id, *tokenizer.encode(prompt).ids][: spec.max_position_count // 2])
+        for prompt in prompts
+    ]
+    continuation_length = min(_CONTINUATION_TOKEN_COUNT, spec.max_position_count // 2)
+    sequence_count = math.ceil(token_count / continuation_length)
+    prompt_indices = torch.arange(sequence_count) * len(prompts) // sequence_count
+    quantiles = torch.rand(continuation_length, sequence_count, 1, generator=torch.Generator().manual_seed(0))
 
     @torch.no_grad()
     @flush_denormals()
-    def sample_continuations(prompt_index: int) -> list[list[int]]:
-        prompt = prompts[prompt_index]
-        quantiles = all_quantiles[prompt_index]
-        prompt_ids = [spec.bos_token_id, *tokenizer.encode(prompt).ids][: spec.max_position_count // 2]
-        output = model.base_model(torch.tensor([prompt_ids]), use_cache=True)
-        cache = output.cache
-        hidden = output.last_hidden_state[:, -1].expand(sequence_count, -1)
-        cache.batch_repeat_interleave(sequence_count)
+    def sample_continuations(sequence_indices: torch.Tensor) -> list[list[int]]:
+        distinct_indices, inverse = prompt_indices[sequence_indices].unique(return_inverse=True)
+        padded = pad_sequence([prompt_ids[index] for index in distinct_indices], True, -1, "left")
+        mask = (padded >= 0).long()
+        output = model(
+            padded.relu(), attention_mask=mask, position_ids=(mask.cumsum(1) - 1).relu(), use_cache=True
+        )
+        cache, hidden, mask = output.cache, output.last_hidden_state[inverse, -1], mask[inverse]
+        cache.batch_select_indices(inverse)
         columns = []
-        for quantile in quantiles[: spec.max_position_count - len(prompt_ids)]:
-            logits = (hidden @ head.T).float()
+        for quantile in quantiles[:, sequence_indices]:
+            logits = head.compute_logits(hidden)
             logits[:, spec.eos_token_id] = -math.inf
-            totals = logits.softmax(1).cumsum_(1)
+            totals = logits.sub_(logits.amax(1, keepdim=True)).exp_().cumsum(1)
             columns.append(torch.searchsorted(totals, quantile * totals[:, -1:]))
-            hidden = model.base_model(columns[-1], cache=cache, use_cache=True).last_hidden_state[:, -1]
+            positions = mask.sum(1, keepdim=True)
+            mask = functional.pad(mask, (0, 1), value=1)
+            output = model(
+                columns[-1], attention_mask=mask, position_ids=positions, cache=cache, use_cache=True
+            )
+            hidden = output.last_hidden_state[:, -1]
         return torch.cat(columns, dim=1).tolist()
 
     messages = []
-    with map_tasks(sample_continuations, range(len(prompts))) as results:
-        for prompt_index, sequences in enumerate(results):
+    tasks = torch.arange(sequence_count).split(_TASK_SEQUENCE_COUNT)
+    with map_tasks(sample_continuations, tasks) as results:
+        for task_index, sequences in enumerate(results):
             for token_ids in sequences:
                 messages += _MESSAGE_BOUNDARY.split(tokenizer.decode(token_ids))
-            on_progress((prompt_index + 1) / len(prompts))
+            on_progress((task_index + 1) / len(tasks))
     return messages
 
 

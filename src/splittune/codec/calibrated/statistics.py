@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import torch
 
-from splittune.codec.calibrated.products import multiply_transposed
 from splittune.codec.interface import TensorKind
+from splittune.codec.row_moments import RowMoments
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch
 from splittune.model.parts import PhoneModel, ShardModel
@@ -15,36 +15,6 @@ from splittune.model.task_pool import map_tasks
 _PERTURBATION_DEVIATION = 0.01
 _MAX_NORM_RATIO = 3.0
 """Rows are shortened to this multiple of the median norm. A few activations are 100 times as large."""
-
-
-class RowMoments:
-    """Accumulates the first and second moments of a tensor's rows. The BOS row is kept apart."""
-
-    def __init__(self, hidden_size: int) -> None:
-        self._row_count = 0
-        self._row_sum = torch.zeros(hidden_size, dtype=torch.float64)
-        self._product_sum = torch.zeros(hidden_size, hidden_size, dtype=torch.float64)
-        self.bos_rows: list[torch.Tensor] = []
-
-    def add(self, tensor: torch.Tensor) -> None:
-        norms = tensor[1:].norm(dim=1, keepdim=True)
-        rows = tensor[1:] * (_MAX_NORM_RATIO * norms.median() / norms).nan_to_num().clamp(max=1)
-        # The product is centered on the batch, because float32 cannot resolve a variance beside a huge mean.
-        mean = rows.mean(0)
-        columns = (rows - mean).T.contiguous().numpy()
-        self._product_sum += torch.from_numpy(multiply_transposed(columns, columns))
-        self._product_sum += len(rows) * torch.outer(mean.double(), mean.double())
-        self._row_sum += len(rows) * mean.double()
-        self._row_count += len(rows)
-        self.bos_rows.append(tensor[0].double())
-
-    @property
-    def mean(self) -> torch.Tensor:
-        return self._row_sum / self._row_count
-
-    @property
-    def second_moment(self) -> torch.Tensor:
-        return self._product_sum / self._row_count
 
 
 @dataclass(frozen=True)
@@ -62,9 +32,9 @@ def measure_statistics(
     phone: PhoneModel, shard: ShardModel, batches: Sequence[TokenBatch], on_progress: Callable[[float], None]
 ) -> dict[TensorKind, TensorStatistics]:
     spec = shard.spec
-    values = {kind: RowMoments(spec.hidden_size) for kind in TensorKind}
-    activation_changes = RowMoments(spec.hidden_size)
-    hidden_changes = RowMoments(spec.hidden_size)
+    values = {kind: RowMoments() for kind in TensorKind}
+    activation_changes = RowMoments()
+    hidden_changes = RowMoments()
     side_sizes = [spec.phone_layout.value_count, spec.shard_layout.value_count]
     generator = torch.Generator().manual_seed(0)
     perturbed_adapters = [initialize_adapters(spec, seed=index) for index in range(len(batches))]
@@ -90,7 +60,7 @@ def measure_statistics(
     with map_tasks(compute_tensors, range(len(batches))) as results:
         for index, tensors in enumerate(results):
             for moments, tensor in zip(all_moments, tensors, strict=True):
-                moments.add(tensor)
+                moments.add_rows(_limit_row_norms(tensor))
             on_progress((index + 1) / len(batches))
     sensitivities = {
         TensorKind.CUT_ACTIVATION: values[TensorKind.CUT_GRADIENT],
@@ -99,3 +69,10 @@ def measure_statistics(
         TensorKind.CUT_GRADIENT: activation_changes,
     }
     return {kind: TensorStatistics(values[kind], sensitivities[kind]) for kind in TensorKind}
+
+
+def _limit_row_norms(tensor: torch.Tensor) -> torch.Tensor:
+    norms = tensor.norm(dim=1, keepdim=True)
+    factors = (_MAX_NORM_RATIO * norms[1:].median() / norms).nan_to_num().clamp(max=1)
+    factors[0] = 1
+    return tensor * factors

@@ -1,34 +1,78 @@
 """Extracts from a checkpoint everything that a phone needs of it."""
 
 import lzma
-from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 import safetensors.torch
 import torch
 
+from splittune.codec.calibrated.calibration_text import read_public_messages
+from splittune.codec.calibration_cache import load_or_calibrate
+from splittune.codec.interface import ProgressCallback
+from splittune.codec.weights.calibration_text import read_message_groups
 from splittune.codec.weights.package import ModelDescription
-from splittune.codec.weights.package_files import MATRIX_PREFIX, MODEL_FILE, TENSOR_FILE, TOKENIZER_FILE
+from splittune.codec.weights.package_files import MODEL_FILE, TENSOR_FILE, TOKENIZER_FILE, FileEntry
+from splittune.config.run import RunSettings
+from splittune.model.backend import use_threads
 from splittune.model.checkpoint import Checkpoint, read_json_object
 from splittune.model.spec import ModelSpec
 
 MIN_COMPRESSED_VALUE_COUNT = 100_000
 """A smaller tensor keeps its stored type. A model that has no larger one needs no calibration."""
+_CALIBRATION_VERSION = 5
+"""Part of the cache key. It changes whenever the same inputs would give other files."""
+_MAX_THREAD_COUNT = 8
+"""A thread holds up to 2 GB for a 1B model."""
+
+
+class ModelFiles(msgspec.Struct, frozen=True):
+    contents: dict[str, bytes]
+    """The package's files by logical name, less the codec profile."""
+    repair: bytes | None
+    """For the shards, if any matrix is quantized. See `CutRepair`."""
 
 
 def build_model_files(
-    spec: ModelSpec,
-    noise_factor: float | None,
-    on_progress: Callable[[str, float], None] = lambda task, fraction: None,
-) -> dict[str, bytes]:
-    """Return the package's files by logical name, less the profile. Without `noise_factor`, use 16 bits."""
+    spec: ModelSpec, settings: RunSettings, on_progress: ProgressCallback = lambda task, fraction: None
+) -> ModelFiles:
+    tensor_file, modules = _extract_tensors(spec, settings.quantizes_weights)
+    package = settings.package
+    groups = read_message_groups(package.language_codes)
+    public_messages = [] if package.prior_file is None else read_public_messages(Path(package.prior_file))
+    if not modules:
+        return _assemble_files(spec, tensor_file, {}, None)
+
+    def calibrate_package() -> bytes:
+        # Imported on use, because numba takes time and memory that a 16-bit package does not need.
+        from splittune.codec.weights.calibration import PackageCalibration
+
+        with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
+            calibration = PackageCalibration(spec, groups, public_messages, on_progress)
+            matrices, repair = calibration.build_matrices(modules, tensor_file, package.noise_factor)
+        return msgspec.msgpack.encode(_assemble_files(spec, tensor_file, matrices, repair))
+
+    key = (
+        _CALIBRATION_VERSION,
+        spec.digest,
+        spec.settings.cut_block,
+        modules,
+        package.noise_factor,
+        groups,
+        public_messages,
+    )
+    return msgspec.msgpack.decode(load_or_calibrate("weights", key, calibrate_package), type=ModelFiles)
+
+
+def _extract_tensors(spec: ModelSpec, quantizes_weights: bool) -> tuple[bytes, list[str]]:
+    """Return the file of the tensors that are not quantized, and the modules whose weights are."""
     checkpoint = Checkpoint(spec.directory, spec.architecture)
     tensors = {}
     quantized_modules = []
     for module in _list_phone_modules(spec, checkpoint):
         weight = checkpoint.map_tensor(f"{module}.weight")
         is_large = weight.ndim == 2 and weight.numel() >= MIN_COMPRESSED_VALUE_COUNT
-        if is_large and noise_factor is not None:
+        if is_large and quantizes_weights:
             quantized_modules.append(module)
         else:
             tensors[f"{module}.weight"] = (
@@ -36,23 +80,24 @@ def build_model_files(
             )
         if f"{module}.bias" in checkpoint:
             tensors[f"{module}.bias"] = checkpoint.map_tensor(f"{module}.bias")
+    return safetensors.torch.save(tensors), quantized_modules
+
+
+def _assemble_files(
+    spec: ModelSpec, tensor_file: bytes, matrices: dict[str, bytes], repair: bytes | None
+) -> ModelFiles:
     description = ModelDescription(
         config=read_json_object(spec.directory / "config.json"),
         digest=spec.digest.hex(),
         phone_weight_bytes=spec.phone_weight_bytes,
+        repair=None if repair is None else FileEntry.from_content(repair),
     )
-    files = {
+    contents = {
         MODEL_FILE: msgspec.json.encode(description),
         TOKENIZER_FILE: lzma.compress((spec.directory / "tokenizer.json").read_bytes()),
-        TENSOR_FILE: safetensors.torch.save(tensors),
+        TENSOR_FILE: tensor_file,
     }
-    if quantized_modules and noise_factor is not None:
-        # Imported on use, because numba takes time and memory that a 16-bit package does not need.
-        from splittune.codec.weights.calibration import load_or_quantize_matrices
-
-        matrices = load_or_quantize_matrices(spec, quantized_modules, noise_factor, on_progress)
-        files |= {f"{MATRIX_PREFIX}{module}.weight": content for module, content in matrices.items()}
-    return files
+    return ModelFiles(contents | matrices, repair)
 
 
 def _list_phone_modules(spec: ModelSpec, checkpoint: Checkpoint) -> list[str]:

@@ -1,90 +1,138 @@
-"""Quantizes the phone's matrices by their measured effect on the loss, and caches the result on disk."""
+"""Quantizes the phone's matrices by their measured effect on the loss, checks the result and refines it."""
 
-import contextlib
-import hashlib
-from collections.abc import Callable, Sequence
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
 
-import msgspec
 import torch
 
 from splittune.codec.calibrated.calibration_text import build_calibration_batches
-from splittune.codec.weights.calibration_text import continue_message_groups, read_message_groups
-from splittune.codec.weights.matrix_format import MATRIX_FORMAT_VERSION, encode_matrix
+from splittune.codec.interface import ProgressCallback
+from splittune.codec.weights.calibration_text import continue_message_groups
+from splittune.codec.weights.matrix_format import encode_matrix
+from splittune.codec.weights.measurement import (
+    MIN_FREQUENT_SHARE,
+    compute_cut_activations,
+    measure_divergence,
+    measure_frequent_rows,
+)
+from splittune.codec.weights.package import PackageWeights
+from splittune.codec.weights.package_files import MATRIX_PREFIX, TENSOR_FILE, write_package_files
+from splittune.codec.weights.prior import estimate_token_frequencies
 from splittune.codec.weights.quantizer import quantize_matrix
-from splittune.codec.weights.sensitivity import compute_sensitivity, estimate_token_frequencies
+from splittune.codec.weights.repair import CutRepair, fit_repair
+from splittune.codec.weights.sensitivity import compute_sensitivity
 from splittune.codec.weights.statistics import measure_weight_statistics
+from splittune.config.model import ComputeSettings
 from splittune.errors import ModelError
-from splittune.files import get_cache_directory, replace_file
-from splittune.model.backend import use_threads
 from splittune.model.checkpoint import Checkpoint
-from splittune.model.spec import ModelSpec, load_tokenizer
+from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.spec import ModelSpec
 from splittune.model.task_pool import map_tasks
 
-ProgressCallback = Callable[[str, float], None]
-
-_CALIBRATION_VERSION = 3
-"""Part of the cache key. It changes whenever the same inputs would give other matrices."""
-_NOISE_NATS_PER_VALUE = 1.9e-10
-"""The weighted rise of the loss from one value's error, in any model (journal/phone-package.md)."""
-_MAX_TOKEN_COUNT = 32768
-_MAX_THREAD_COUNT = 8
-"""A thread holds up to 2 GB for a 1B model."""
-_CHECKSUM_BYTES = 32
-
-
-def load_or_quantize_matrices(
-    spec: ModelSpec, modules: Sequence[str], noise_factor: float, on_progress: ProgressCallback
-) -> dict[str, bytes]:
-    """Return each module's encoded weight, from the cache if it is intact.
-
-    The result depends on the processor's rounding, so another machine needs the cache for the same files.
-    """
-    key = repr((MATRIX_FORMAT_VERSION, _CALIBRATION_VERSION, spec.digest, list(modules), noise_factor))
-    path = get_cache_directory() / "weights" / hashlib.sha256(key.encode()).hexdigest()
-    with contextlib.suppress(OSError):
-        cached = memoryview(path.read_bytes())
-        if hashlib.sha256(cached[_CHECKSUM_BYTES:]).digest() == cached[:_CHECKSUM_BYTES]:
-            return msgspec.msgpack.decode(cached[_CHECKSUM_BYTES:], type=dict[str, bytes])
-    with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
-        matrices = _quantize_matrices(spec, modules, noise_factor, on_progress)
-    with contextlib.suppress(OSError):
-        path.parent.mkdir(parents=True, exist_ok=True)
-        content = msgspec.msgpack.encode(matrices)
-        replace_file(path, [hashlib.sha256(content).digest(), content], is_durable=False)
-    return matrices
+_NOISE_NATS_PER_VALUE = 5.5e-10
+"""The weighted rise of the loss from one value's error (journal/phone-package.md)."""
+_MAX_DIVERGENCE_NATS = 0.05
+_MAX_FREQUENT_ROW_ERROR = 0.05
+_MAX_ATTEMPT_COUNT = 4
+_REFINEMENT_MARGIN = 1.3
+_TOKENS_PER_DIMENSION = 16
+_TOKEN_COUNT_RANGE = (3072, 32768)
+_HELD_OUT_BATCH_COUNT = 2
 
 
-def _quantize_matrices(
-    spec: ModelSpec, modules: Sequence[str], noise_factor: float, on_progress: ProgressCallback
-) -> dict[str, bytes]:
-    groups = read_message_groups()
-    written = [message for group in groups for message in group]
-    generated = continue_message_groups(spec, groups, lambda done: on_progress("Sampling languages", done))
-    batches = build_calibration_batches(spec, generated + written, _MAX_TOKEN_COUNT)
-    statistics = measure_weight_statistics(spec, batches, lambda done: on_progress("Measuring weights", done))
-    if not statistics.embedding_gradient.second_moment.isfinite().all():
-        raise ModelError(f"cannot use model {spec.settings.name!r}: its gradients are not finite")
-    token_ids = [
-        token_id for encoding in map(load_tokenizer(spec).encode, written) for token_id in encoding.ids
-    ]
-    token_frequencies = estimate_token_frequencies(spec, statistics, token_ids)
-
-    checkpoint = Checkpoint(spec.directory, spec.architecture)
-    nats_per_value = noise_factor * _NOISE_NATS_PER_VALUE
-
-    def encode_module(module: str) -> bytes:
-        is_in_block = module in statistics.module_inputs
-        matrix = (
-            checkpoint.read_linear_weight(module)
-            if is_in_block
-            else checkpoint.map_tensor(f"{module}.weight")
+class PackageCalibration:
+    def __init__(
+        self,
+        spec: ModelSpec,
+        groups: list[list[str]],
+        public_messages: list[str],
+        on_progress: ProgressCallback,
+    ) -> None:
+        """Measure the model on the messages, and on its own continuations of each of `groups`."""
+        self._spec = spec
+        self._on_progress = on_progress
+        self._checkpoint = Checkpoint(spec.directory, spec.architecture)
+        self._tables = {spec.architecture.names.token_embedding, self._checkpoint.get_head_module()}
+        min_token_count, max_token_count = _TOKEN_COUNT_RANGE
+        token_count = min(max(_TOKENS_PER_DIMENSION * spec.hidden_size, min_token_count), max_token_count)
+        written = [message for group in groups for message in group]
+        generated = continue_message_groups(
+            spec, groups, token_count, lambda done: on_progress("Sampling languages", done)
         )
-        sensitivity = compute_sensitivity(checkpoint, module, statistics, token_frequencies)
-        return encode_matrix(*quantize_matrix(matrix, sensitivity, nats_per_value))
+        public_sample = public_messages[:: max(1, len(public_messages) // len(generated))]
+        batches = build_calibration_batches(spec, generated + written + public_sample, token_count + 4096)
+        self._held_out_batches, self._batches = (
+            batches[:_HELD_OUT_BATCH_COUNT],
+            batches[_HELD_OUT_BATCH_COUNT:],
+        )
+        self._shard = ShardModel(spec, ComputeSettings())
+        self._statistics = measure_weight_statistics(
+            self._shard, self._batches, lambda done: on_progress("Measuring weights", done)
+        )
+        if not self._statistics.embedding_gradient.second_moment.isfinite().all():
+            raise ModelError(f"cannot use model {spec.settings.name!r}: its gradients are not finite")
+        self._token_frequencies = estimate_token_frequencies(
+            spec, self._statistics.predicted_frequencies, written + public_messages
+        )
 
-    matrices: dict[str, bytes] = {}
-    with map_tasks(encode_module, modules) as results:
-        for module, content in zip(modules, results, strict=True):
-            matrices[module] = content
-            on_progress("Quantizing weights", len(matrices) / len(modules))
-    return matrices
+    def build_matrices(
+        self, modules: Sequence[str], tensor_file: bytes, noise_factor: float
+    ) -> tuple[dict[str, bytes], bytes]:
+        """Return the files of the modules' weights by logical name, and the shard's repair."""
+        spec, held_out = self._spec, self._held_out_batches
+        exact = compute_cut_activations(PhoneModel(spec, ComputeSettings()), held_out + self._batches)
+        nats_per_value = noise_factor * _NOISE_NATS_PER_VALUE
+        tolerance = max(noise_factor, 1)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            matrices = self._quantize_modules(modules, nats_per_value)
+            with tempfile.TemporaryDirectory() as directory:
+                files = write_package_files(matrices | {TENSOR_FILE: tensor_file}, Path(directory))
+                weights = PackageWeights(files, spec.architecture)
+                phone = PhoneModel(spec, ComputeSettings(), weights)
+                activations = compute_cut_activations(phone, held_out + self._batches)
+                errors = [
+                    measure_frequent_rows(self._checkpoint, weights, table, held_out)
+                    for table in self._tables
+                ]
+            repair = fit_repair(exact[len(held_out) :], activations[len(held_out) :])
+            repaired = list(
+                map(CutRepair(repair, phone.backend).repair_activation, activations[: len(held_out)])
+            )
+            divergence = measure_divergence(self._shard, held_out, exact, repaired)
+            excess = divergence / (tolerance * _MAX_DIVERGENCE_NATS)
+            row_excesses = torch.stack(errors).amax(0) / (tolerance * _MAX_FREQUENT_ROW_ERROR)
+            if excess <= 1 and row_excesses.max() <= 1:
+                return matrices, repair
+            if excess > 1:
+                nats_per_value /= _REFINEMENT_MARGIN * excess
+            refined_frequencies = (
+                self._token_frequencies.clamp(min=MIN_FREQUENT_SHARE) * _REFINEMENT_MARGIN * row_excesses
+            )
+            self._token_frequencies = refined_frequencies.where(row_excesses > 1, self._token_frequencies)
+        raise ModelError(
+            f"the quantized weights of {spec.settings.name!r} stay too coarse, with a divergence of "
+            f"{divergence:.2g} nats; set package.quantize = false"
+        )
+
+    def _quantize_modules(self, modules: Sequence[str], nats_per_value: float) -> dict[str, bytes]:
+        checkpoint = self._checkpoint
+
+        def encode_module(module: str) -> bytes:
+            is_in_block = module in self._statistics.module_inputs
+            matrix = (
+                checkpoint.read_linear_weight(module)
+                if is_in_block
+                else checkpoint.map_tensor(f"{module}.weight")
+            )
+            sensitivity = compute_sensitivity(checkpoint, module, self._statistics, self._token_frequencies)
+            return encode_matrix(
+                *quantize_matrix(matrix, sensitivity, nats_per_value, module in self._tables)
+            )
+
+        matrices: dict[str, bytes] = {}
+        with map_tasks(encode_module, modules) as results:
+            for module, content in zip(modules, results, strict=True):
+                matrices[f"{MATRIX_PREFIX}{module}.weight"] = content
+                self._on_progress("Quantizing weights", len(matrices) / len(modules))
+        return matrices

@@ -1,7 +1,9 @@
 """Reads the model description, the tokenizer and the weights of a phone package."""
 
+import contextlib
 import lzma
 from collections.abc import Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -9,10 +11,12 @@ import torch
 from tokenizers import Tokenizer
 
 from splittune.codec.weights.package_files import (
+    DECODED_SUFFIX,
     MATRIX_PREFIX,
     MODEL_FILE,
     TENSOR_FILE,
     TOKENIZER_FILE,
+    FileEntry,
     PackageFiles,
 )
 from splittune.config.model import ModelSettings
@@ -31,11 +35,17 @@ class ModelDescription(msgspec.Struct, frozen=True, kw_only=True):
     """The checkpoint's `config.json`."""
     digest: str
     phone_weight_bytes: int
+    repair: FileEntry | None = None
+    """Identifies the file with which shards repair this package's cut activations."""
+
+
+def read_description(files: PackageFiles) -> ModelDescription:
+    return msgspec.json.decode(files.read_file(MODEL_FILE), type=ModelDescription)
 
 
 def read_model_spec(files: PackageFiles, settings: ModelSettings) -> ModelSpec:
     """The result's `directory` is the package's, which holds no checkpoint."""
-    description = msgspec.json.decode(files.read_file(MODEL_FILE), type=ModelDescription)
+    description = read_description(files)
     return build_model_spec(
         settings,
         description.config,
@@ -52,9 +62,17 @@ def read_tokenizer(files: PackageFiles) -> Tokenizer:
 class PackageWeights(Weights):
     """Decodes each quantized matrix on its first use. All are stored as [output_size, input_size]."""
 
-    def __init__(self, files: PackageFiles, architecture: Architecture, is_compact: bool = False) -> None:
+    def __init__(
+        self, files: PackageFiles, architecture: Architecture, decoded_directory: Path | None = None
+    ) -> None:
+        """With `decoded_directory`, the weights stay compact, and are kept there for later processes."""
         super().__init__([files.verify_file(TENSOR_FILE)], architecture)
-        self.is_compact = is_compact and any(name.startswith(MATRIX_PREFIX) for name in files.entries)
+        has_matrices = any(name.startswith(MATRIX_PREFIX) for name in files.entries)
+        self.is_compact = has_matrices and decoded_directory is not None
+        if decoded_directory is not None:
+            with contextlib.suppress(OSError):
+                PackageFiles(decoded_directory, files.entries).delete_unlisted_files()
+        self._decoded_directory = decoded_directory
         self._files = files
         self._matrices: dict[str, PackedMatrix] = {}
 
@@ -89,5 +107,9 @@ class PackageWeights(Weights):
         from splittune.codec.weights.packed_matrix import PackedMatrix
 
         if name not in self._matrices:
-            self._matrices[name] = PackedMatrix(self._files.read_file(MATRIX_PREFIX + name))
+            path = self._files.verify_file(MATRIX_PREFIX + name)
+            decoded_path = (
+                self._decoded_directory and self._decoded_directory / f"{path.name}{DECODED_SUFFIX}"
+            )
+            self._matrices[name] = PackedMatrix(path.read_bytes(), decoded_path)
         return self._matrices[name]

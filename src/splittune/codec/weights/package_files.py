@@ -18,12 +18,18 @@ TENSOR_FILE = "tensors.safetensors"
 PROFILE_FILE = "profile.bin"
 MATRIX_PREFIX = "matrices/"
 """Precedes the tensor name of a quantized matrix."""
+DECODED_SUFFIX = ".decoded"
+"""Follows the digest of a quantized matrix in the name of its decoded copy."""
 DIGEST_PATTERN = "[0-9a-f]{64}"
 
 
 class FileEntry(msgspec.Struct, frozen=True):
     digest: Annotated[str, msgspec.Meta(pattern=rf"\A{DIGEST_PATTERN}\Z")]
     byte_count: Annotated[int, msgspec.Meta(ge=0)]
+
+    @classmethod
+    def from_content(cls, content: bytes) -> "FileEntry":
+        return cls(hashlib.sha256(content).hexdigest(), len(content))
 
     def matches_file(self, path: Path) -> bool:
         try:
@@ -56,7 +62,8 @@ class PackageFiles:
         """Delete partial files and those of other packages."""
         digests = {entry.digest for entry in self.entries.values()}
         for path in self.directory.iterdir():
-            if re.fullmatch(rf"{DIGEST_PATTERN}(\.partial)?", path.name) and path.name not in digests:
+            name = path.name.removesuffix(DECODED_SUFFIX)
+            if re.fullmatch(rf"{DIGEST_PATTERN}(\.partial)?", name) and name not in digests:
                 path.unlink()
 
 
@@ -65,7 +72,7 @@ def write_package_files(contents: Mapping[str, bytes], directory: Path) -> Packa
     directory.mkdir(parents=True, exist_ok=True)
     entries = {}
     for name, content in contents.items():
-        entries[name] = FileEntry(hashlib.sha256(content).hexdigest(), len(content))
+        entries[name] = FileEntry.from_content(content)
         replace_file(directory / entries[name].digest, content)
         # A static HTTP server usually runs under another account, and these files hold no secret.
         (directory / entries[name].digest).chmod(0o644)

@@ -1,11 +1,17 @@
-"""A decoded matrix, bit-packed in a temporary file from which any rows can be expanded quickly."""
+"""A decoded matrix, bit-packed in a file from which any rows can be expanded quickly."""
 
-import itertools
+import contextlib
+import fcntl
 import os
+import struct
 import tempfile
 import weakref
+import zlib
+from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
+import safetensors.numpy
 import torch
 
 from splittune.codec.weights.matrix_format import decode_matrix
@@ -15,69 +21,141 @@ from splittune.model.linear import round_up
 
 _OUTLIER_BYTES = 8
 _MAX_PLANE_COUNT = 16
+_MAGIC = b"STP1"
+_HEADER = struct.Struct("<4sIQ")
+"""Magic, the CRC-32 of the rest of the file, and the size of the index, which follows the records."""
+_READ_BYTES = 1 << 20
 
 
 class PackedMatrix:
     """Safe to share between threads and forked processes.
 
-    A row's record holds `k` bit planes of its symbols plus `2^k // 2`, then an int32 (column, symbol) pair
-    for each symbol that does not fit. With planes of `n` bytes, bit `b` of byte `i` belongs to column
+    A row's record holds `k` bit planes of its multiples plus `2^k // 2`, then an int32 (column, multiple)
+    pair for each one that does not fit. With planes of `n` bytes, bit `b` of byte `i` belongs to column
     `b * n + i`, which lets the compiler vectorize the expansion.
 
-    The file has no name, so a killed process leaves nothing behind. It is not mapped, so it stays out of the
-    resident set.
+    The file is not mapped, so it stays out of the resident set.
     """
 
-    def __init__(self, data: bytes) -> None:
-        """Decode a file of `encode_matrix`."""
-        grid, tiles = decode_matrix(data)
-        self.shape = grid.shape
-        self._mean_row = grid.mean_row
-        self._row_steps = grid.row_steps
-        self._column_steps = grid.column_steps
-        self._plane_bytes = round_up(grid.shape[1], 8 * _OUTLIER_BYTES) // 8
-        plane_counts = []
-        record_sizes = []
+    def __init__(self, data: bytes, path: Path | None = None) -> None:
+        """Decode a file of `encode_matrix` into `path`, unless that holds the result already.
+
+        If `path` is None or cannot be opened, the file has no name, and ends with the process.
+        """
         try:
-            with tempfile.TemporaryFile() as file:
-                for symbols in itertools.chain.from_iterable(tiles):
-                    plane_count, record = _pack_row(symbols, self._plane_bytes)
-                    plane_counts.append(plane_count)
-                    record_sizes.append(file.write(record))
+            with _open_file(path) as file:
                 self._descriptor = os.dup(file.fileno())
                 weakref.finalize(self, os.close, self._descriptor)
+                fcntl.flock(file, fcntl.LOCK_EX)
+                try:
+                    self._index = safetensors.numpy.load(_read_index(file) or self._write_records(data, file))
+                finally:
+                    fcntl.flock(file, fcntl.LOCK_UN)
         except OSError as error:
+            directory = path.parent if path else "TMPDIR"
             raise ConfigurationError(
-                f"cannot write the decoded weights to a temporary file: {error.strerror}; "
-                "set TMPDIR to a directory with free space"
+                f"cannot write the decoded weights to {directory}: {error.strerror}"
             ) from error
-        self._plane_counts = np.array(plane_counts, np.int8)
-        self._row_offsets = np.cumsum([0, *record_sizes])
+        self.shape = (len(self._index["row_steps"]), len(self._index["column_steps"]))
 
     def read_rows(self, indices: torch.Tensor) -> torch.Tensor:
-        """Return float32 rows. Each run of consecutive indices takes one read."""
-        row_indices = indices.numpy()
-        distinct, inverse = np.unique(row_indices, return_inverse=True)
-        run_starts = self._row_offsets[distinct[np.diff(distinct, prepend=-2) != 1]]
-        run_ends = self._row_offsets[distinct[np.diff(distinct, append=-2) != 1] + 1]
+        """Return float32 rows."""
+        return self._expand_records(indices.numpy(), **self._index)
+
+    def _expand_records(
+        self,
+        indices: np.ndarray,
+        *,
+        record_starts: np.ndarray,
+        record_sizes: np.ndarray,
+        plane_counts: np.ndarray,
+        row_steps: np.ndarray,
+        column_steps: np.ndarray,
+        mean_row: np.ndarray,
+    ) -> torch.Tensor:
+        """Each run of adjacent records takes one read."""
+        starts, sizes = record_starts[indices], record_sizes[indices]
+        ends = starts + sizes
+        run_starts, run_ends = (
+            starts[starts != np.append(-1, ends)[:-1]],
+            ends[ends != np.append(starts, -1)[1:]],
+        )
         data = b"".join(
             os.pread(self._descriptor, end - start, start)
             for start, end in zip(run_starts.tolist(), run_ends.tolist(), strict=True)
         )
-        record_sizes = self._row_offsets[distinct + 1] - self._row_offsets[distinct]
-        rows = torch.empty(len(indices), self.shape[1])
+        rows = torch.empty(len(indices), len(mean_row))
         _expand_rows(
             np.frombuffer(data, np.uint8),
-            record_sizes.cumsum()[inverse],
-            record_sizes[inverse],
-            self._plane_counts[row_indices],
-            self._plane_bytes,
-            self._row_steps[row_indices],
-            self._column_steps,
-            self._mean_row,
+            sizes.cumsum(),
+            sizes,
+            plane_counts[indices],
+            _count_plane_bytes(len(mean_row)),
+            row_steps[indices],
+            column_steps,
+            mean_row,
             rows.numpy(),
         )
         return rows
+
+    def _write_records(self, data: bytes, file: BinaryIO) -> bytes:
+        """Replace the content of `file` with the decoded matrix, and return its index."""
+        grid, tiles = decode_matrix(data)
+        starts, sizes = np.zeros((2, grid.shape[0]), np.int64)
+        plane_counts = np.zeros(grid.shape[0], np.int8)
+        records: dict[str, np.ndarray] = {
+            "record_starts": starts,
+            "record_sizes": sizes,
+            "plane_counts": plane_counts,
+        }
+        scales = {"row_steps": grid.row_steps, "column_steps": grid.column_steps, "mean_row": grid.mean_row}
+        unit_scales = {name: np.full_like(vector, name != "mean_row") for name, vector in scales.items()}
+
+        def read_multiples(indices: np.ndarray) -> np.ndarray:
+            file.flush()
+            return self._expand_records(indices, **records, **unit_scales).numpy()
+
+        checksum = 0
+        offset = file.seek(_HEADER.size)
+        for indices, symbols in tiles:
+            for row, multiples in zip(
+                indices, grid.compute_multiples(indices, symbols, read_multiples), strict=True
+            ):
+                plane_counts[row], record = _pack_row(multiples, _count_plane_bytes(len(multiples)))
+                starts[row], sizes[row] = offset, len(record)
+                offset += file.write(record.data)
+                checksum = zlib.crc32(record.data, checksum)
+        index = safetensors.numpy.save(records | scales)
+        file.write(index)
+        file.truncate()
+        file.seek(0)
+        file.write(_HEADER.pack(_MAGIC, zlib.crc32(index + len(index).to_bytes(8), checksum), len(index)))
+        file.flush()
+        return index
+
+
+def _count_plane_bytes(column_count: int) -> int:
+    return round_up(column_count, 8 * _OUTLIER_BYTES) // 8
+
+
+def _open_file(path: Path | None) -> BinaryIO:
+    if path is not None:
+        with contextlib.suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b")
+    return tempfile.TemporaryFile()
+
+
+def _read_index(file: BinaryIO) -> bytes | None:
+    """Return None unless the file is complete and intact."""
+    magic, expected_checksum, index_bytes = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size))
+    checksum = 0
+    while chunk := file.read(_READ_BYTES):
+        checksum = zlib.crc32(chunk, checksum)
+    if magic != _MAGIC or zlib.crc32(index_bytes.to_bytes(8), checksum) != expected_checksum:
+        return None
+    file.seek(-index_bytes, os.SEEK_END)
+    return file.read()
 
 
 @compile_kernel()

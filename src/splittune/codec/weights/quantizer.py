@@ -9,11 +9,15 @@ from dataclasses import dataclass
 import numpy as np
 import torch
 
-from splittune.codec.weights.matrix_format import MatrixGrid, encode_steps
+from splittune.codec.weights.matrix_format import COEFFICIENT_STEP, MatrixGrid, encode_steps
+from splittune.codec.weights.row_prediction import ParentSearch
 from splittune.codec.weights.trellis import count_tile_rows, estimate_error_energies, round_column
+from splittune.codec.weights.water_filling import WaterFilling
 
-_SYMBOL_DEVIATION_RANGE = (1.0, 512.0)
-"""Of a row: from 1.2 bits a value, below which rounding is biased towards zero, to 10 bits."""
+_MAX_SYMBOL_DEVIATION = 512.0
+"""It limits a row to 10 bits a value."""
+_SAMPLE_ROW_COUNT = 10_000
+_STAGE_ROW_COUNT = 3072
 _LEAF_COLUMN_COUNT = 16
 
 
@@ -27,40 +31,61 @@ class Sensitivity:
 
 
 def quantize_matrix(
-    matrix: torch.Tensor, sensitivity: Sensitivity, nats_per_value: float
+    matrix: torch.Tensor, sensitivity: Sensitivity, nats_per_value: float, predicts_rows: bool = False
 ) -> tuple[MatrixGrid, np.ndarray]:
-    """Return the grid, and the symbols as float32 integers."""
-    columns = matrix.T.to(torch.float32, memory_format=torch.contiguous_format, copy=True)
-    mean_row = columns.mean(1)
-    columns -= mean_row[:, None]
-    # `factor` is lower triangular, and `factor.T @ factor` is the moment.
-    factor = (
-        torch.linalg.cholesky(sensitivity.column_moment.flip(0, 1).double(), upper=True).flip(0, 1).float()
-    )
-    column_steps = 1 / factor.diag()
-    tile_row_count = count_tile_rows(*matrix.shape)
-    error_energies = torch.from_numpy(estimate_error_energies(len(matrix), tile_row_count)).float()
-    row_steps = (2 * nats_per_value / error_energies / sensitivity.row_weights).sqrt()
-    row_deviations = (factor.diag().square() @ columns.square() / len(columns)).sqrt()
-    # A constant row has no deviation, and needs a positive step too.
-    row_deviations.clamp_(min=1e-20)
-    min_deviation, max_deviation = _SYMBOL_DEVIATION_RANGE
-    row_steps = row_steps.clamp(row_deviations / max_deviation, row_deviations / min_deviation)
+    """Return the grid, and the symbols as float32 integers.
+
+    With `predicts_rows`, rows are coded in stages of falling weight, each as a difference from earlier rows.
+    """
+    row_count, column_count = matrix.shape
+    distortions = 2 * nats_per_value / sensitivity.row_weights
+    sample = slice(None, None, 1 + row_count // _SAMPLE_ROW_COUNT)
+    mean_row = matrix[sample].mean(0, dtype=torch.float32)
+    filling = WaterFilling(matrix[sample] - mean_row, distortions[sample], sensitivity.column_moment)
+    # `factor` is lower triangular, and `factor.T @ factor` is the metric.
+    factor = torch.linalg.cholesky(filling.metric.flip(0, 1), upper=True).flip(0, 1).float()
+    search = ParentSearch((row_count, column_count))
+    stage_row_count = min(_STAGE_ROW_COUNT, row_count) if predicts_rows and search.parent_count else row_count
+    parent_count = search.parent_count if stage_row_count < row_count else 0
+    ranks = sensitivity.row_weights.argsort(descending=True, stable=True).argsort()
     grid = MatrixGrid(
         mean_row=mean_row.numpy(),
-        row_step_indices=encode_steps(row_steps.numpy()),
-        column_step_indices=encode_steps(column_steps.numpy()),
-        tile_row_count=tile_row_count,
+        row_step_indices=np.zeros(row_count, np.int32),
+        column_step_indices=encode_steps(1 / factor.diag().numpy()),
+        tile_row_count=count_tile_rows(stage_row_count, column_count),
+        row_stages=(ranks // stage_row_count).numpy(),
+        parents=np.zeros((row_count, parent_count), np.int32),
+        coefficients=np.zeros((row_count, parent_count), np.int32),
     )
-
-    values = columns.numpy()
-    values /= grid.column_steps[:, None]
-    values /= grid.row_steps
     feedback = factor.numpy() * grid.column_steps
     feedback /= feedback.diagonal().copy()[:, None]
-    symbols = values.copy()
-    _round_columns(values, symbols, feedback, grid.tile_row_count)
-    return grid, symbols.T
+    symbols, multiples = np.empty((2, row_count, column_count), np.float32)
+    for stage_index, indices in enumerate(grid.list_stages()):
+        rows = (matrix[indices] - mean_row).contiguous()
+        prediction = np.zeros(rows.shape)
+        if stage_index:
+            grid.parents[indices], coefficients = search.select_parents(rows / filling.column_scales)
+            grid.coefficients[indices] = (coefficients / COEFFICIENT_STEP).round().clamp(-1000, 1000)
+            prediction = grid.predict_rows(indices, multiples.__getitem__)
+        predicted = prediction.astype(np.float32)
+        residuals, energies = filling.attenuate_rows(
+            rows - torch.from_numpy(predicted * grid.column_steps), distortions[indices]
+        )
+        values = residuals.numpy() / grid.column_steps + predicted
+        steps = np.sqrt(energies.numpy() / estimate_error_energies(len(rows), grid.tile_row_count))
+        min_steps = np.sqrt(np.square(values).mean(1)) / _MAX_SYMBOL_DEVIATION
+        grid.row_step_indices[indices] = encode_steps(np.maximum(steps, min_steps) / grid.symbol_stride)
+        row_steps = grid.row_steps[indices, None]
+        offsets = np.rint(prediction / row_steps).astype(np.float32)
+        columns = np.ascontiguousarray(((values / row_steps - offsets) / grid.symbol_stride).T)
+        rounded = columns.copy()
+        _round_columns(columns, rounded, feedback, grid.tile_row_count)
+        symbols[indices] = rounded.T
+        if parent_count:
+            multiples[indices] = offsets + grid.symbol_stride * symbols[indices]
+            decoded = torch.from_numpy(multiples[indices] * row_steps * grid.column_steps)
+            search.add_rows(torch.from_numpy(indices), decoded / filling.column_scales)
+    return grid, symbols
 
 
 def _round_columns(

@@ -7,39 +7,17 @@ from dataclasses import dataclass
 
 import torch
 
-from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.row_moments import RowMoments
 from splittune.config.model import ComputeSettings
-from splittune.model.backend import Backend
 from splittune.model.batch import TokenBatch
-from splittune.model.checkpoint import Checkpoint
-from splittune.model.linear import Linear
 from splittune.model.parts import PhoneModel, ShardModel
-from splittune.model.spec import ModelSpec
+from splittune.model.recording import RecordingCheckpoint
 from splittune.model.task_pool import map_tasks
 
 _PREDICTION_ROW_COUNT = 128
 
 _Modules = tuple[str, ...]
 """Modules that share an input, and are computed as one product."""
-
-
-class RowMoments:
-    """Accumulates the second moment of a tensor's rows. The BOS row is kept apart."""
-
-    def __init__(self) -> None:
-        self._product_sum = torch.tensor(0.0)
-        self._row_count = 0
-        self.bos_row = torch.tensor(0.0)
-
-    def add_rows(self, tensor: torch.Tensor) -> None:
-        columns = tensor[1:].T.float().contiguous().numpy()
-        self._product_sum = torch.from_numpy(multiply_transposed(columns, columns)).add_(self._product_sum)
-        self._row_count += len(tensor) - 1
-        self.bos_row = tensor[0].to(torch.float32, copy=True)
-
-    @property
-    def second_moment(self) -> torch.Tensor:
-        return self._product_sum / self._row_count
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -61,49 +39,20 @@ class _Recording(threading.local):
         self.inputs: dict[_Modules, torch.Tensor] = {}
         self.gradient_energies: dict[str, torch.Tensor] = {}
 
+    def record_input(self, modules: _Modules, inputs: torch.Tensor) -> None:
+        self.inputs[modules] = inputs.clone()
 
-@dataclass(frozen=True)
-class _RecordingLinear:
-    linear: Linear
-    output_indices: dict[str, torch.Tensor]
-    """For each module, the indices of its outputs among those of `linear`."""
-    recording: _Recording
-
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        self.recording.inputs[tuple(self.output_indices)] = inputs.clone()
-        return self.linear.forward(inputs)
-
-    def backward(self, output_gradient: torch.Tensor) -> torch.Tensor:
-        energies = output_gradient[1:].float().square().sum(0)
-        for module, indices in self.output_indices.items():
-            self.recording.gradient_energies[module] = energies[indices]
-        return self.linear.backward(output_gradient)
-
-
-class _RecordingCheckpoint(Checkpoint):
-    def __init__(self, spec: ModelSpec, recording: _Recording) -> None:
-        super().__init__(spec.directory, spec.architecture)
-        self._recording = recording
-
-    def load_linear(
-        self, modules: Sequence[str], backend: Backend, output_order: torch.Tensor | None = None
-    ) -> Linear:
-        sizes = [len(self.read_linear_weight(module)) for module in modules]
-        indices = torch.arange(sum(sizes)) if output_order is None else output_order.argsort()
-        output_indices = dict(zip(modules, indices.split(sizes), strict=True))
-        return _RecordingLinear(
-            super().load_linear(modules, backend, output_order), output_indices, self._recording
-        )
+    def record_gradient(self, module: str, gradient: torch.Tensor) -> None:
+        self.gradient_energies[module] = gradient[1:].float().square().sum(0)
 
 
 def measure_weight_statistics(
-    spec: ModelSpec, batches: Sequence[TokenBatch], on_progress: Callable[[float], None]
+    shard: ShardModel, batches: Sequence[TokenBatch], on_progress: Callable[[float], None]
 ) -> WeightStatistics:
+    spec = shard.spec
     recording = _Recording()
-    phone = PhoneModel(
-        spec, ComputeSettings(), _RecordingCheckpoint(spec, recording), needs_embedding_gradient=True
-    )
-    shard = ShardModel(spec, ComputeSettings(), head=phone.head)
+    checkpoint = RecordingCheckpoint(spec, recording.record_input, recording.record_gradient)
+    phone = PhoneModel(spec, ComputeSettings(), checkpoint, needs_embedding_gradient=True)
 
     def run_step(
         batch: TokenBatch,

@@ -14,8 +14,8 @@ from splittune.config.run import RunSettings
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.evaluation.coding import decode_activation, encode_activation, encode_adapters
 from splittune.evaluation.schedule import select_candidate
-from splittune.evaluation.scoring import compute_excess_loss
 from splittune.model.batch import BatchLayout
+from splittune.model.divergence import compute_excess_loss
 from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel
 from splittune.protocol.evaluation import (

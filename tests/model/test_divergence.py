@@ -3,8 +3,8 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from splittune.evaluation.scoring import compute_excess_loss
 from splittune.model.batch import BatchLayout
+from splittune.model.divergence import compute_excess_loss
 
 
 def create_head(weight):
