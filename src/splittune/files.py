@@ -40,6 +40,16 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def lock_descriptor(descriptor: int, busy_message: str) -> None:
+    """Hold an exclusive lock until `descriptor` is closed, or raise a retryable ConfigurationError."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        busy_error = ConfigurationError(busy_message)
+        busy_error.is_retryable = True
+        raise busy_error from None
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory` and exclude other processes from it."""
@@ -49,12 +59,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
     except OSError as error:
         raise ConfigurationError(f"cannot use the directory {directory}: {error.strerror}") from error
     with file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            busy_error = ConfigurationError(f"another process uses {directory}; stop it first")
-            busy_error.is_retryable = True
-            raise busy_error from None
+        lock_descriptor(file.fileno(), f"another process uses {directory}; stop it first")
         yield
 
 

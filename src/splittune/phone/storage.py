@@ -1,12 +1,12 @@
 """Exclusive access to a directory that a phone shares with its app."""
 
 import contextlib
-import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from splittune.errors import ConfigurationError, PhoneStorageError
+from splittune.files import lock_descriptor
 
 
 @contextlib.contextmanager
@@ -27,12 +27,7 @@ def lock_phone_directory(directory: Path) -> Iterator[None]:
             directory.mkdir(parents=True, exist_ok=True)
             descriptor = os.open(directory, os.O_RDONLY)
             stack.callback(os.close, descriptor)
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                busy_error = ConfigurationError(f"another download or session uses {directory}")
-                busy_error.is_retryable = True
-                raise busy_error from None
+            lock_descriptor(descriptor, f"another download or session uses {directory}")
         yield
 
 
