@@ -34,7 +34,9 @@ def check_only_current_text_offered(record: Record) -> Comparisons:
 def check_deleted_text_erased(record: Record) -> Comparisons:
     """After a session, the search of a phone's directory finds all current messages and no deleted one."""
     for session, result in record.list_results("is_finished"):
-        expected = (len(session["row_counts"]), 0)
+        # A closed run's text is erased too, except in a record of 0.2.0, which lacks `is_evaluating`.
+        is_erased = result["is_run_closed"] and "is_evaluating" in result
+        expected = (0 if is_erased else len(session["row_counts"]), 0)
         yield (result["stored_count"], result["undeleted_count"]) == expected, (session["phone"], result)
     for session, result in record.list_results("is_withdrawn"):
         yield result["stored_count"] == result["undeleted_count"] == 0, (session["phone"], result)
