@@ -6,11 +6,11 @@ bootstrap:
   initdb: [data-checksums, encoding: UTF8, locale: C]
   # Patroni reads this section only when it creates the store. Later, use `patronictl edit-config`.
   dcs:
-    # One named standby confirms every commit, and only that one is promoted. In quorum mode, a deposed
-    # primary could still get commits confirmed by the standby that lost the election.
+    # All running standbys confirm each commit, so the promoted one stops a deposed primary's commits, which
+    # quorum mode does not. Both are candidates, so the newer one wins and the other can follow it.
     synchronous_mode: true
     synchronous_mode_strict: true
-    synchronous_node_count: 1
+    synchronous_node_count: 2
     # The shortest lease that Patroni allows, with loop_wait + 2 * retry_timeout <= ttl.
     ttl: 20
     loop_wait: 2

@@ -51,7 +51,7 @@ class PatroniStore(ReplicatedStore):
         primary = self.find_primary(timeout_seconds)
         with contextlib.suppress(StoreUnavailableError):
             return super().wait_until_healthy(10)
-        for index in {0, 1, 2} - {primary} - self._find_streaming_standbys(primary):
+        for index in {0, 1, 2} - {primary} - self._find_counted_standbys(primary):
             wait_until(functools.partial(self.run_patronictl, primary, "reinit", f"member{index}"))
         return super().wait_until_healthy(timeout_seconds)
 
@@ -125,12 +125,12 @@ class PatroniStore(ReplicatedStore):
         return False
 
     def _count_quorum_standbys(self, index):
-        if not self.has_role(index, "primary") or self.find_synchronous_standby() is None:
+        if not self.has_role(index, "primary"):
             return 0
-        return len(self._find_streaming_standbys(index))
+        return len(self._find_counted_standbys(index))
 
-    def _find_streaming_standbys(self, index):
-        query = "SELECT application_name FROM pg_stat_replication WHERE state = 'streaming'"
+    def _find_counted_standbys(self, index):
+        query = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'"
         try:
             with psycopg.connect(**build_superuser_options(self.members[index])) as connection:
                 names = {name for (name,) in connection.execute(query)}
@@ -139,5 +139,5 @@ class PatroniStore(ReplicatedStore):
         return {
             standby
             for standby in self._supervisors.keys() - self._paused_indices
-            if f"member{standby}" in names
+            if f"member{standby}" in names and self.has_role(standby, "synchronous")
         }
