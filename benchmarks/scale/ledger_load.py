@@ -1,174 +1,76 @@
-"""Load the ledger with the shards' own committers and trackers, while two aggregators commit rounds.
+"""Load the commit path with real vectors, while timers stand in for the gradient passes.
 
-    python -m benchmarks.scale.ledger_load --store replicated --shards 16 --shape pythia-1b
+    python -m benchmarks.scale.ledger_load --store replicated --shards 16 --shape pythia-1b \\
+        --pass-seconds 0.01 --computing-tokens 155000
     python -m benchmarks.scale.ledger_load --store sqlite:///a.sqlite --shards 2 --rounds-per-second 4
 
-Each shard is a process whose gradient passes end at random times; no model runs. `--store replicated` starts
-the three members on this machine. The output is one JSON object. The script fails if `verify` finds a
-violation, or if the ledger's updates are not the acknowledged ones.
+Each shard and each aggregator is a process. With `--pass-seconds`, the loop is closed: a pass starts whenever
+the limit allows. Otherwise passes end at random times. `--store replicated` starts three members on this
+machine. The output is one JSON object. The script fails if `verify` finds a violation, or if the ledger's
+updates are not the acknowledged ones.
+
+On several machines, give each the same `--run-name`, and its own `--local-shards` and `--aggregators`. Each
+then reports the receipts of its own shards.
 """
 
 import argparse
-import asyncio
 import contextlib
-import itertools
+import gc
+import hashlib
 import json
 import math
 import multiprocessing
 import secrets
+import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import sqlalchemy as sa
+import uvloop
 
-from splittune.aggregator.service import Aggregator
+from benchmarks.scale.loaded_shard import PHONES_PER_SHARD, Load, LoadedShard, ShardTimes, create_gradients
+from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
 from splittune.config.run import RunSettings
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
-from splittune.shard.run_tracker import RunTracker
-from splittune.shard.step.group_commit import GroupCommitter
-from splittune.shard.store_client import StoreClient
+from splittune.processes import configure_allocator, raise_open_file_limit
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store.creation import open_database
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run
-from splittune.store.records import PhoneUpdate, RunState, ShardLease, ShardUpdate, Stream
+from splittune.store.records import RunState, Stream
 from splittune.training.stream_optimizer import StreamOptimizer
 
 SHAPES = {"pythia-14m": (128, 6), "distilgpt2": (768, 6), "pythia-1b": (2048, 16)}
 """Hidden size and block count."""
 RANK = 8
 PHONE_BLOCK_COUNT = 2
-PHONES_PER_SHARD = 32
-STEPS_PER_PHONE_UPDATE = 4
 SHARD_ROUNDS_PER_PHONE_ROUND = 8
-VERSION_SAMPLE_SECONDS = 0.002
-
-
-@dataclass(frozen=True, kw_only=True)
-class Load:
-    store: StoreSettings
-    run_id: bytes
-    training: TrainingSettings
-    shapes: dict[Stream, list[tuple[int, int]]]
-    steps_per_second: float
-    """Of one shard."""
-    duration_seconds: float
-
-    def count_values(self, stream: Stream) -> int:
-        return sum(map(math.prod, self.shapes[stream]))
-
-
-@dataclass
-class ShardTimes:
-    """Times on the monotonic clock, which the processes of one machine share."""
-
-    pass_end_times: dict[tuple[bytes, int], float] = field(default_factory=dict)
-    acknowledgement_seconds: list[float] = field(default_factory=list)
-    adoption_times: list[float] = field(default_factory=list)
-    """For each shard version, when the shard first held it or a later one."""
-
-
-class LoadedShard:
-    def __init__(self, load: Load, shard_index: int) -> None:
-        self._load = load
-        self._times = ShardTimes()
-        self._random_generator = np.random.default_rng(shard_index)
-        self._gradients = {
-            stream: self._random_generator.standard_normal((5, load.count_values(stream)), np.float32)
-            for stream in Stream
-        }
-        self._phone_ids = list_phone_ids(shard_index)
-        self._lease = ShardLease(shard_id=str(shard_index), url="", load=0)
-        ledger = Ledger(load.store, load.run_id)
-        self._tracker = RunTracker(StoreClient(ledger), lambda phone_id: None)
-        self._committer = GroupCommitter(ledger, self._lease.shard_id, lambda: self._tracker.shard_count)
-
-    async def commit_steps(self) -> ShardTimes:
-        async with asyncio.TaskGroup() as group:
-            coroutines = (self._tracker.follow_ledger(lambda: self._lease), self._committer.run())
-            background_tasks = list(map(group.create_task, coroutines))
-            while not self._tracker.has_view:
-                await asyncio.sleep(VERSION_SAMPLE_SECONDS)
-            background_tasks.append(group.create_task(self._record_adoptions()))
-            await self._start_steps()
-            for task in background_tasks:
-                task.cancel()
-        return self._times
-
-    async def _start_steps(self) -> None:
-        """The arrivals do not wait for acknowledgements, so a slow store cannot hide behind a lower load."""
-        pass_end_time = time.monotonic()
-        end_time = pass_end_time + self._load.duration_seconds
-        async with asyncio.TaskGroup() as group:
-            for first_index in itertools.count(0, STEPS_PER_PHONE_UPDATE):
-                if pass_end_time > end_time:
-                    break
-                phone_id = self._phone_ids[self._random_generator.zipf(1.5) % PHONES_PER_SHARD]
-                steps = {}
-                for index in range(first_index, first_index + STEPS_PER_PHONE_UPDATE):
-                    pass_end_time += self._random_generator.exponential(1 / self._load.steps_per_second)
-                    await asyncio.sleep(pass_end_time - time.monotonic())
-                    steps[index] = group.create_task(self._commit_step(phone_id, index, pass_end_time))
-                group.create_task(self._commit_phone_update(phone_id, steps))
-
-    async def _commit_step(self, phone_id: bytes, step_index: int, pass_end_time: float) -> None:
-        update = ShardUpdate(
-            phone_id=phone_id,
-            attempt_id=secrets.token_bytes(8),
-            step_index=step_index,
-            batch_id=secrets.token_bytes(16),
-            epoch_index=0,
-            sample_count=80,
-            token_count=NOMINAL_STEP_TOKEN_COUNT,
-            loss_sum=3000.0,
-            version_number=self._tracker.shard_version.number,
-            gradient=self._gradients[Stream.SHARD][step_index % 5],
-        )
-        await self._committer.commit_shard_update(update)
-        self._times.pass_end_times[phone_id, step_index] = pass_end_time
-        self._times.acknowledgement_seconds.append(time.monotonic() - pass_end_time)
-
-    async def _commit_phone_update(self, phone_id: bytes, steps: dict[int, asyncio.Task[None]]) -> None:
-        await asyncio.gather(*steps.values())
-        update = PhoneUpdate(
-            phone_id=phone_id,
-            attempt_id=secrets.token_bytes(8),
-            step_indices=tuple(steps),
-            token_count=len(steps) * NOMINAL_STEP_TOKEN_COUNT,
-            version_number=self._tracker.phone_version.number,
-            gradient=self._gradients[Stream.PHONE][min(steps) % 5],
-        )
-        await self._committer.commit_phone_update(update)
-
-    async def _record_adoptions(self) -> None:
-        times = self._times.adoption_times
-        while True:
-            times += [time.monotonic()] * (self._tracker.shard_version.number + 1 - len(times))
-            await asyncio.sleep(VERSION_SAMPLE_SECONDS)
-
-
-def list_phone_ids(shard_index: int) -> list[bytes]:
-    return [(shard_index * PHONES_PER_SHARD + index).to_bytes(16) for index in range(PHONES_PER_SHARD)]
+WARM_UP_SECONDS = 2.0
+"""A closed loop is measured after this time plus two passes."""
 
 
 def run_shard(load: Load, shard_index: int) -> ShardTimes:
-    return asyncio.run(LoadedShard(load, shard_index).commit_steps())
+    return uvloop.run(LoadedShard(load, shard_index).commit_steps())
 
 
 def run_aggregator(load: Load) -> None:
     def quantize(weights: np.ndarray, previous: bytes) -> bytes:
         return weights.astype(np.float16).tobytes()
 
+    async def serve() -> None:
+        server = AggregatorServer(ledger, load.training, optimizers, quantize, threading.Event())
+        await server.serve(AggregatorAddress(), load.run_id)
+
+    ledger = Ledger(load.store, load.run_id)
     optimizers = {stream: StreamOptimizer(load.training, shapes) for stream, shapes in load.shapes.items()}
-    Aggregator(Ledger(load.store, load.run_id), load.training, optimizers, quantize).run(threading.Event())
+    uvloop.run(serve())
 
 
 def read_postgresql_bytes(settings: StoreSettings) -> np.ndarray:
@@ -181,12 +83,15 @@ def read_postgresql_bytes(settings: StoreSettings) -> np.ndarray:
         return np.array(connection.execute(query).one(), np.float64)
 
 
-def measure_version_delays(ledger: Ledger, shards: list[ShardTimes]) -> list[float]:
+def measure_version_delays(ledger: Ledger, shard_indices: range, shards: list[ShardTimes]) -> list[float]:
     """Return the seconds from the end of each pass until its shard held the version of its round."""
     numbers = {key: record.number for record in ledger.list_rounds(Stream.SHARD) for key in record.group_ids}
     step_numbers = {
-        (step.phone_id, step.step_index): numbers[step.group_id] for step in ledger.iterate_updates()
+        (step.phone_id, step.step_index): numbers[step.group_id]
+        for step in ledger.iterate_updates()
+        if int.from_bytes(step.phone_id) // PHONES_PER_SHARD in shard_indices
     }
+    assert step_numbers.keys() == {key for times in shards for key in times.pass_end_times}
     return [
         times.adoption_times[step_numbers[key]] - pass_end_time
         for times in shards
@@ -197,11 +102,13 @@ def measure_version_delays(ledger: Ledger, shards: list[ShardTimes]) -> list[flo
 
 def compute_quantiles(seconds: list[float]) -> dict[str, float]:
     return {
-        f"p{percent}": round(1000 * float(np.percentile(seconds, percent)), 1) for percent in (50, 99, 100)
+        f"p{percent}": round(1000 * float(np.percentile(seconds, percent)), 1)
+        for percent in (50, 99, 100)
+        if seconds
     }
 
 
-def create_loaded_run(load: Load, shard_count: int) -> None:
+def create_loaded_run(load: Load) -> None:
     phone_weights = np.zeros(load.count_values(Stream.PHONE), np.float32)
     create_run(
         load.store,
@@ -212,43 +119,63 @@ def create_loaded_run(load: Load, shard_count: int) -> None:
         shard_weights=np.zeros(load.count_values(Stream.SHARD), np.float32),
         phone_canonical=bytes(2 * phone_weights.size),
     )
-    with Ledger(load.store, load.run_id) as ledger:
-        for phone_id in itertools.chain.from_iterable(map(list_phone_ids, range(shard_count))):
-            ledger.enrol_phone(phone_id, planned_token_count=2**31)
 
 
-def run_load(load: Load, shard_count: int) -> dict[str, Any]:
-    create_loaded_run(load, shard_count)
+def summarize_receipts(load: Load, shards: list[ShardTimes]) -> dict[str, Any]:
+    latencies = [seconds for times in shards for seconds in times.acknowledgement_seconds]
+    counter_names = [name for name in shards[0].counters if name.endswith("_total")]
+    return {
+        "step_count": len(latencies),
+        "acknowledged_tokens_per_second": round(
+            len(latencies) * NOMINAL_STEP_TOKEN_COUNT / load.duration_seconds
+        ),
+        "acknowledgement_milliseconds": compute_quantiles(latencies),
+        "shard_counters": {name: sum(times.counters[name] for times in shards) for name in counter_names},
+    }
+
+
+def summarize_rounds(ledger: Ledger) -> dict[str, Any]:
+    rounds = {stream: ledger.list_rounds(stream) for stream in Stream}
+    # The last round waits for the end of the load.
+    round_seconds = np.diff([record.committed_at for record in rounds[Stream.SHARD][:-1]])
+    return {
+        "shard_rounds_per_second": round(len(round_seconds) / (round_seconds.sum() or 1), 2),
+        "round_counts": {stream: len(records) for stream, records in rounds.items()},
+        "group_count": sum(len(record.group_ids) for record in rounds[Stream.SHARD]),
+        "mean_staleness": round(np.mean([record.mean_staleness for record in rounds[Stream.SHARD]]), 2),
+        "round_interval_milliseconds": compute_quantiles(round_seconds.tolist()),
+    }
+
+
+def run_load(load: Load, shard_indices: range, aggregator_count: int) -> dict[str, Any]:
+    create_loaded_run(load)
     is_postgresql = not load.store.url.startswith(SQLITE_PREFIX)
     initial_bytes = read_postgresql_bytes(load.store) if is_postgresql else None
+    for stream in Stream:
+        create_gradients(load.count_values(stream))
+    gc.freeze()
     context = multiprocessing.get_context("fork")
-    aggregators = [context.Process(target=run_aggregator, args=(load,), daemon=True) for _ in range(2)]
-    for aggregator in aggregators:
-        aggregator.start()
-    with ProcessPoolExecutor(shard_count, context) as pool:
-        shards = list(pool.map(run_shard, [load] * shard_count, range(shard_count)))
-    latencies = [seconds for times in shards for seconds in times.acknowledgement_seconds]
+    for _ in range(aggregator_count):
+        context.Process(target=run_aggregator, args=(load,), daemon=True).start()
+    with ProcessPoolExecutor(max(len(shard_indices), 1), context) as pool:
+        shards = list(pool.map(run_shard, [load] * len(shard_indices), shard_indices))
     with Ledger(load.store, load.run_id) as ledger:
-        status = ledger.read_status()
-        ledger.set_run_state(RunState.DRAINING)
-        for aggregator in aggregators:
-            aggregator.join()
+        while (status := ledger.read_status()).state not in (RunState.SEALED, RunState.HALTED):
+            if shards and not status.shards:
+                ledger.set_run_state(RunState.DRAINING)
+            time.sleep(0.5)
         findings = verify_run(ledger, RunSettings(), [], allows_subset=True)
         assert not findings.violation_counts, findings.format_report()
-        assert findings.update_counts[Stream.SHARD] == len(latencies)
-        round_times = [record.committed_at for record in ledger.list_rounds(Stream.SHARD)]
-        round_seconds = np.diff(round_times[: status.version_number])
-        result = {
-            "step_count": len(latencies),
-            "shard_rounds_per_second": round(1 / round_seconds.mean(), 2),
-            "round_counts": {"shard": status.version_number, "phone": status.phone_stream.version_number},
-            "round_interval_milliseconds": compute_quantiles(round_seconds.tolist()),
-            "acknowledgement_milliseconds": compute_quantiles(latencies),
-            "version_delay_milliseconds": compute_quantiles(measure_version_delays(ledger, shards)),
-        }
+        result = summarize_rounds(ledger)
+        if shards:
+            delays = measure_version_delays(ledger, shard_indices, shards)
+            result |= summarize_receipts(load, shards) | {
+                "version_delay_milliseconds": compute_quantiles(delays)
+            }
     if initial_bytes is not None:
         log_bytes, database_bytes = read_postgresql_bytes(load.store) - initial_bytes
-        result["log_megabytes_per_second"] = round(log_bytes / 1e6 / load.duration_seconds, 1)
+        loaded_seconds = load.warm_up_seconds + load.duration_seconds
+        result["log_megabytes_per_second"] = round(log_bytes / 1e6 / loaded_seconds, 1)
         result["database_megabytes"] = round(database_bytes / 1e6)
     return result
 
@@ -262,6 +189,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds-per-second", type=float, default=1.25, help="sets the shard round's size")
     parser.add_argument("--seconds", type=float, default=60.0)
     parser.add_argument("--write-budget", type=float, default=StoreSettings.write_budget_bytes_per_second)
+    parser.add_argument("--pass-seconds", type=float, help="duration of a pass; closes the loop")
+    parser.add_argument("--computing-tokens", type=int, default=155_000, help="the limit of a closed loop")
+    parser.add_argument("--workers", type=int, default=sys.maxsize, help="of each shard (default: no limit)")
+    parser.add_argument("--aggregators", type=int, default=2, help="on this machine")
+    parser.add_argument("--local-shards", type=int, nargs=2, metavar=("START", "END"), help="default: all")
+    parser.add_argument("--run-name", default=secrets.token_hex(), help="default: a new run")
     return parser.parse_args()
 
 
@@ -271,6 +204,12 @@ def main() -> None:
     block_shapes = [(RANK, hidden_size), (3 * hidden_size, RANK)]
     round_step_count = arguments.shards * arguments.steps_per_second / arguments.rounds_per_second
     round_token_count = math.ceil(round_step_count * NOMINAL_STEP_TOKEN_COUNT)
+    limits: dict[str, Any] = {"round_token_count": round_token_count}
+    if arguments.pass_seconds:
+        limits = {"computing_token_count": arguments.computing_tokens}
+        round_token_count = math.ceil(arguments.computing_tokens / 2)
+    configure_allocator()
+    raise_open_file_limit()
     with contextlib.ExitStack() as stack:
         url = arguments.store
         if url == "replicated":
@@ -278,9 +217,9 @@ def main() -> None:
             url = stack.enter_context(ReplicatedStore(directory)).url
         load = Load(
             store=StoreSettings(url=url, write_budget_bytes_per_second=arguments.write_budget),
-            run_id=secrets.token_bytes(16),
+            run_id=hashlib.sha256(arguments.run_name.encode()).digest()[:16],
             training=TrainingSettings(
-                round_token_count=round_token_count,
+                **limits,
                 phone_round_token_count=SHARD_ROUNDS_PER_PHONE_ROUND * round_token_count,
                 learning_rate=1e-3,
             ),
@@ -289,9 +228,14 @@ def main() -> None:
                 Stream.SHARD: block_shapes * (block_count - PHONE_BLOCK_COUNT),
             },
             steps_per_second=arguments.steps_per_second,
+            shard_count=arguments.shards,
+            pass_seconds=arguments.pass_seconds,
+            worker_count=arguments.workers,
+            warm_up_seconds=WARM_UP_SECONDS + 2 * arguments.pass_seconds if arguments.pass_seconds else 0,
             duration_seconds=arguments.seconds,
         )
-        print(json.dumps(run_load(load, arguments.shards)))
+        shard_indices = range(*arguments.local_shards or [arguments.shards])
+        print(json.dumps(run_load(load, shard_indices, arguments.aggregators)))
 
 
 if __name__ == "__main__":

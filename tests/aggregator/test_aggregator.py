@@ -133,9 +133,11 @@ def test_large_stream_saves_weights_and_average_in_every_round_and_momentum_in_s
 ):
     monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
     heads = []
+    aggregator = create_aggregator(sqlite_ledger)
     for start in range(0, 6, 3):
         commit_steps(sqlite_ledger, range(start, start + 3))
-        assert create_aggregator(sqlite_ledger).poll_ledger()
+        assert aggregator.poll_ledger()
+        aggregator.state_saver.finish_writes()
         heads.append(sqlite_ledger.peek_head(Stream.SHARD))
     first, second = heads
     assert first.optimizer.momentum.any()

@@ -40,14 +40,17 @@ SETTINGS = {
 
 
 class FaultCluster(contextlib.ExitStack):
-    """Phones reach each shard through a proxy. With `store`, servers reach each member through one too."""
+    """Shards and aggregators are reached through proxies. With `store`, so is each of its members."""
 
-    def __init__(self, directory, values=None, *, shard_count=2, aggregator_count=2, store=None):
+    def __init__(
+        self, directory, values=None, *, shard_count=2, aggregator_count=2, store=None, model_sizes=None
+    ):
         super().__init__()
         self.shard_count = shard_count
         self.aggregator_count = aggregator_count
         self.shards = {}
         self.aggregators = {}
+        self.aggregator_proxies = {}
         self.phones = {}
         self.running_phone_count = 0
         """While the test waits, new phones are started to keep this many running."""
@@ -62,7 +65,7 @@ class FaultCluster(contextlib.ExitStack):
         self.shard_proxies = [self._open_proxy(port) for port in self._shard_ports]
         values = (
             SETTINGS
-            | {"model.name": str(create_tiny_model("gpt_neox", directory / "model"))}
+            | {"model.name": str(create_tiny_model("gpt_neox", directory / "model", **model_sizes or {}))}
             | (values or {})
         )
         self.settings = build_settings(values | ({"store.url": store.url} if store else {}))
@@ -111,7 +114,11 @@ class FaultCluster(contextlib.ExitStack):
         name = f"aggregator-{index}"
         if index in self.aggregators:
             self.aggregators[index].kill()
-        self.aggregators[index] = self._start_process(name, processes.serve_aggregator, self._route_run(name))
+        port = self.enter_context(reserve_port())
+        proxy = self.aggregator_proxies[index] = self._open_proxy(port)
+        self.aggregators[index] = self._start_process(
+            name, processes.serve_aggregator, self._route_run(name), port, proxy.port
+        )
 
     def start_phone(self, index, *, max_epochs=None, breakpoint_at=None, link_name="wifi"):
         if index in self.phones:

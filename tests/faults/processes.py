@@ -14,7 +14,8 @@ import threading
 import psutil
 import torch
 
-from splittune.aggregator.process import run_aggregator
+from splittune.aggregator.combiner import CommitCombiner
+from splittune.aggregator.process import AggregatorAddress, run_aggregator
 from splittune.config.store import StoreSettings
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.hooks import PhoneHooks
@@ -24,7 +25,9 @@ from splittune.processes import exit_with_parent
 from splittune.run.directory import RunDirectory
 from splittune.shard.process import ShardOptions, run_shard
 from splittune.simulation.link import create_link
+from splittune.simulation.local_cluster import LOOPBACK_HOST
 from splittune.store import ledger
+from splittune.store.groups import GroupCommit
 from tests.faults.recording import install_recorders
 
 ROLLBACK_EXIT_CODE = 3
@@ -38,6 +41,16 @@ class RoundStage(enum.StrEnum):
     BEFORE_TRANSACTION = "before_transaction"
     IN_TRANSACTION = "in_transaction"
     AFTER_TRANSACTION = "after_transaction"
+
+
+class CommitStage(enum.StrEnum):
+    """The points of an aggregator's combined commit."""
+
+    RECEIVED = "submission_received"
+    SUMMED = "sums_combined"
+    LOCKED = "phones_locked"
+    WRITTEN = "updates_written"
+    CONFIRMED = "commit_confirmed"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -113,16 +126,22 @@ class _Breakpoint:
         self._skip_count = 0
 
     def observe_stage(self, stage):
-        with self._lock:
+        # Another thread may be inside a transaction, whose lock on the embedded store would stop all servers.
+        while not self._lock.acquire(timeout=0.01):
+            if self._skip_count < 0 and isinstance(stage, RoundStage | CommitStage):
+                return
+        try:
             while self._pipe.poll():
                 self._stage, self._skip_count = self._pipe.recv()
             self._skip_count -= stage == self._stage
             if self._skip_count < 0:
-                self._stage = None
-                self._skip_count = 0
+                next_breakpoint = (None, 0)
                 self._pipe.send(stage)
                 while message := self._pipe.recv():
-                    self._stage, self._skip_count = message
+                    next_breakpoint = message
+                self._stage, self._skip_count = next_breakpoint
+        finally:
+            self._lock.release()
 
 
 def _run_child(pipe, log_path, recording_directory, function, arguments):
@@ -139,23 +158,35 @@ def serve_shard(observe_stage, run, options):
     run_shard(run, ShardOptions(**options, observe_stage=observe_stage))
 
 
-def serve_aggregator(observe_stage, run):
-    run_transaction = ledger.Ledger.commit_round
-    run_statements = ledger.commit_round
+def serve_aggregator(observe_stage, run, port, proxy_port):
+    def observe_call(owner, name, before=None, after=None):
+        function = getattr(owner, name)
 
-    def run_observed_transaction(*arguments):
-        observe_stage(RoundStage.BEFORE_TRANSACTION)
-        is_committed = run_transaction(*arguments)
-        observe_stage(RoundStage.AFTER_TRANSACTION)
-        return is_committed
+        def call_and_observe(*arguments):
+            if before:
+                observe_stage(before)
+            result = function(*arguments)
+            for transaction in (item for item in arguments if isinstance(item, ledger.RunTransaction)):
+                # This sends the deferred statements.
+                transaction.connection.exec_driver_sql("SELECT 1")
+            if after:
+                observe_stage(after)
+            return result
 
-    def run_observed_statements(*arguments):
-        run_statements(*arguments)
-        observe_stage(RoundStage.IN_TRANSACTION)
+        setattr(owner, name, call_and_observe)
 
-    ledger.Ledger.commit_round = run_observed_transaction
-    ledger.commit_round = run_observed_statements
-    run_aggregator(run)
+    observe_call(ledger.Ledger, "commit_round", RoundStage.BEFORE_TRANSACTION, RoundStage.AFTER_TRANSACTION)
+    observe_call(ledger, "commit_round", after=RoundStage.IN_TRANSACTION)
+    observe_call(CommitCombiner, "commit_submission", before=CommitStage.RECEIVED)
+    observe_call(GroupCommit, "__init__", after=CommitStage.SUMMED)
+    observe_call(GroupCommit, "_read_excerpt", after=CommitStage.LOCKED)
+    observe_call(GroupCommit, "write_updates", after=CommitStage.WRITTEN)
+    observe_call(ledger.Ledger, "commit_submissions", after=CommitStage.CONFIRMED)
+    renew_lease = ledger.Ledger.renew_aggregator_lease
+    ledger.Ledger.renew_aggregator_lease = lambda self, lease: renew_lease(
+        self, dataclasses.replace(lease, url=f"https://{LOOPBACK_HOST}:{proxy_port}")
+    )
+    run_aggregator(run, address=AggregatorAddress(port=port))
 
 
 def run_phone(observe_stage, run, messages, directory, settings, max_epochs, link_name):

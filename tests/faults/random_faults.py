@@ -61,6 +61,11 @@ def pause_aggregator(cluster, index):
     return cluster.aggregators[index].resume
 
 
+def partition_aggregator(cluster, index):
+    cluster.aggregator_proxies[index].start_partition()
+    return cluster.aggregator_proxies[index].heal_partition
+
+
 def kill_phone(cluster, index):
     running_indices = cluster.list_running_phones() or list(cluster.phones)
     cluster.start_phone(running_indices[index % len(running_indices)])

@@ -2,6 +2,7 @@
 
 Every process saves the tensors that it encodes and decodes, and every shard the gradients that it tries to
 commit. The checks compare the two ends of each frame, and recompute the final weights from the gradients.
+Each round's sum is checked too, which alone is possible if the weights depend on 16-bit sums or secret noise.
 """
 
 import dataclasses
@@ -17,13 +18,18 @@ from splittune.phone.history import JoinEvent, PhoneReceiptEvent, PhoneUpdateEve
 from splittune.protocol.manifest import PhoneBundle
 from splittune.store.ledger import Ledger
 from splittune.store.records import Stream
+from splittune.store.schema import LARGE_STREAM_VALUE_COUNT
 from splittune.training.stream_optimizer import RoundSum
+
+SAMPLE_STRIDE = 101
+BFLOAT16_ERROR = 2**-8
 
 
 def install_recorders(directory):
     """Patch the codec and the ledger of this process to save their tensors under `directory`."""
     create_codec = PhoneBundle.create_codec
     commit_group = Ledger.commit_group
+    commit_round = Ledger.commit_round
 
     def create_recorded_codec(bundle, *arguments):
         codec = create_codec(bundle, *arguments)
@@ -31,13 +37,24 @@ def install_recorders(directory):
         codec.open_step = lambda context: _open_recorded_step(open_step, context, directory)
         return codec
 
-    def commit_recorded_group(ledger, shard_id, updates):
+    def commit_recorded_group(ledger, shard_id, updates, submit):
         for update in updates:
-            _save_arrays(directory, f"{update.stream}-{update.attempt_id.hex()}", gradient=update.gradient)
-        return commit_group(ledger, shard_id, updates)
+            name = f"{update.stream}-{update.attempt_id.hex()}"
+            _save_arrays(directory, name, gradient=_sample_values(update.gradient))
+        return commit_group(ledger, shard_id, updates, submit)
+
+    def commit_recorded_round(ledger, proposal):
+        name = f"round-{proposal.head.version.digest.hex()}"
+        _save_arrays(directory, name, gradient_sum=_sample_values(proposal.gradient_sum))
+        return commit_round(ledger, proposal)
 
     PhoneBundle.create_codec = create_recorded_codec
     Ledger.commit_group = commit_recorded_group
+    Ledger.commit_round = commit_recorded_round
+
+
+def _sample_values(vector):
+    return vector[::SAMPLE_STRIDE] if vector.size >= LARGE_STREAM_VALUE_COUNT else vector
 
 
 def _save_arrays(directory, name, **arrays):
@@ -145,20 +162,27 @@ def _check_stream(directory, ledger, optimizer, initial_head, acknowledged_ids):
 
     weights = initial_head.version.weights
     state = initial_head.optimizer
+    round_paths = _group_files(directory, "round")
+    is_replayable = weights.size < LARGE_STREAM_VALUE_COUNT and ledger.run_constants.clip_norm is None
     for record in ledger.list_rounds(stream):
-        gradient_sum = np.zeros(weights.size)
-        token_count = weighted_token_count = 0
-        for update in (update for group_id in record.group_ids for update in updates_by_group[group_id]):
+        updates = [update for group_id in record.group_ids for update in updates_by_group[group_id]]
+        terms = []
+        for update in updates:
             acknowledged_ids.remove(update.attempt_id.hex())
-            gradient_sum += (
-                update.weight * _load_arrays(gradient_paths[update.attempt_id.hex()][0])["gradient"]
-            )
-            token_count += update.token_count
-            weighted_token_count += update.weight * update.token_count
+            terms.append(update.weight * _load_arrays(gradient_paths[update.attempt_id.hex()][0])["gradient"])
+        gradient_sum = np.sum(terms, axis=0, dtype=np.float64)
+        # The shard and the aggregator each round a sum once.
+        relative_error = 2.01 * BFLOAT16_ERROR if ledger.run_constants.rounds_sums(stream) else 1e-5
+        applied_sum = _load_arrays(round_paths[record.digest.hex()][0])["gradient_sum"]
+        assert np.all(
+            np.abs(applied_sum - gradient_sum) <= relative_error * np.abs(terms).sum(axis=0) + 1e-30
+        )
+        if not is_replayable:
+            continue
         total = RoundSum(
             gradient_sum=gradient_sum,
-            token_count=token_count,
-            weighted_token_count=weighted_token_count,
+            token_count=sum(update.token_count for update in updates),
+            weighted_token_count=sum(update.weight * update.token_count for update in updates),
             mean_staleness=record.mean_staleness,
         )
         step = optimizer.apply_round(weights, state, total, record.progress)
@@ -166,4 +190,5 @@ def _check_stream(directory, ledger, optimizer, initial_head, acknowledged_ids):
         state = step.state
     assert not acknowledged_ids, "acknowledged attempts are in no round"
     change = np.linalg.norm(weights - initial_head.version.weights)
-    assert np.linalg.norm(ledger.read_version(stream).weights - weights) < 1e-4 * change
+    if is_replayable:
+        assert np.linalg.norm(ledger.read_version(stream).weights - weights) < 1e-4 * change

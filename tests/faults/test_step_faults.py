@@ -43,9 +43,11 @@ def test_only_shard_killed_after_commit_keeps_its_references(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("fault", "codec"), [("pause", "calibrated"), ("partition", "calibrated"), ("partition", "svd")]
+    ("fault", "codec", "audit_fraction"),
+    [("pause", "calibrated", 1), ("partition", "calibrated", 1), ("partition", "svd", 0.5)],
 )
-def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec):
+def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec, audit_fraction):
+    """Under `calibrated`, only an audit makes a later visit commit in a request of its own."""
     stages = [
         StepStage.ADMITTED,
         StepStage.FORWARD_DONE,
@@ -53,7 +55,7 @@ def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec):
         StepStage.COMMITTED,
         StepStage.BEFORE_PHONE_UPDATE,
     ]
-    with FaultCluster(tmp_path, {"codec.name": codec}) as cluster:
+    with FaultCluster(tmp_path, {"codec.name": codec, "shard.audit_fraction": audit_fraction}) as cluster:
         cluster.running_phone_count = 2
         shard = cluster.shards[0]
         proxy = cluster.shard_proxies[0]
@@ -69,9 +71,24 @@ def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec):
             proxy.heal_partition()
         cluster.finish_and_check()
         failures = [event for index in cluster.phones for event in cluster.read_events(index, FailureEvent)]
-        # Under `calibrated`, the commit of a later visit is part of `forward`.
-        commit_request = "backward" if codec == "svd" else "forward"
-        assert {"admit", "forward", commit_request} <= {failure.request for failure in failures}
+        assert {"admit", "forward", "backward"} <= {failure.request for failure in failures}
+
+
+@pytest.mark.parametrize("stage", [StepStage.BEFORE_COMMIT, StepStage.COMMITTED])
+def test_shard_silent_at_a_commit_within_the_forward_request(tmp_path, stage):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME | {"shard.audit_fraction": 0}) as cluster:
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_for_phones()
+        shard = cluster.shards[cluster.find_current_shard(0)]
+        shard.set_breakpoint(stage)
+        cluster.start_phone(0)
+        cluster.wait_until(shard.is_held)
+        cluster.pause_process(shard)
+        shard.release()
+        cluster.wait_for_progress()
+        shard.resume()
+        cluster.finish_and_check()
+        assert "forward" in {failure.request for failure in cluster.read_events(0, FailureEvent)}
 
 
 def test_phone_killed_at_every_stage(tmp_path):

@@ -5,8 +5,9 @@ import threading
 import pytest
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.step import group_commit
-from splittune.shard.step.group_commit import MAX_INTERVAL_SECONDS, GroupCommitter, compute_commit_interval
+from splittune.shard.step.group_commit import GroupCommitter
 from splittune.store.records import RunState, Stream
 from tests.ledger_fixtures import (  # noqa: F401
     PHONE_IDS,
@@ -22,7 +23,7 @@ from tests.ledger_fixtures import (  # noqa: F401
 
 def run_scenario(ledger, scenario):
     async def run_with_committer():
-        committer = GroupCommitter(ledger, "s", lambda: 1)
+        committer = GroupCommitter(ledger, "s", AggregatorClient(ledger, b"key").commit_submission)
         task = asyncio.create_task(committer.run())
         try:
             return await scenario(committer, task)
@@ -69,20 +70,6 @@ def test_updates_that_arrive_during_a_commit_form_one_bounded_group(sqlite_ledge
 
     assert run_scenario(sqlite_ledger, scenario) == [build_receipt()] * 3
     assert sorted(group.update_count for group in sqlite_ledger.peek_backlog().groups[Stream.SHARD]) == [1, 2]
-
-
-def test_only_commits_after_a_burst_wait_for_the_interval(sqlite_ledger, monkeypatch):
-    monkeypatch.setattr(group_commit, "compute_commit_interval", lambda *arguments: 3600)
-
-    async def scenario(committer, _):
-        async with asyncio.timeout(60):
-            for index in range(3):
-                await committer.commit_shard_update(build_update(index))
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(committer.commit_shard_update(build_update(3)), 0.5)
-
-    run_scenario(sqlite_ledger, scenario)
-    assert len(sqlite_ledger.peek_backlog().groups[Stream.SHARD]) == 3
 
 
 def test_updates_of_both_streams_share_a_transaction(sqlite_ledger):
@@ -160,13 +147,3 @@ def test_stopping_refuses_pending_and_later_updates(sqlite_ledger):
         may_proceed.set()
 
     run_scenario(sqlite_ledger, scenario)
-
-
-def test_interval_keeps_all_shards_within_the_budget():
-    for shard_count in (1, 8, 32):
-        interval_seconds = compute_commit_interval(shard_count, 4_000_000, 50e6)
-        assert shard_count * 4_000_000 / interval_seconds == pytest.approx(50e6)
-    assert compute_commit_interval(1000, 4_000_000, 50e6) == MAX_INTERVAL_SECONDS
-    assert 64 / compute_commit_interval(64, 100, 50e6) == pytest.approx(
-        group_commit.MAX_FLEET_COMMITS_PER_SECOND
-    )

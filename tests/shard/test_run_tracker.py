@@ -5,6 +5,7 @@ import pytest
 
 from splittune.errors import RefusalError
 from splittune.shard import run_tracker
+from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
 from splittune.store import schema
@@ -35,7 +36,7 @@ async def wait_for_condition(condition):
 
 def run_scenario(ledger, scenario, delete_references=lambda phone_id: None):
     async def run_with_tracker():
-        tracker = RunTracker(StoreClient(ledger), delete_references)
+        tracker = RunTracker(StoreClient(ledger), AggregatorClient(ledger, b"key"), delete_references)
         task = asyncio.create_task(tracker.follow_ledger(lambda: ShardLease(shard_id="a", url="", load=0)))
         try:
             await wait_for_condition(lambda: tracker.has_view)
@@ -52,14 +53,10 @@ def commit_rounds(ledger, step_index):
         assert ledger.commit_round(propose_round(ledger, stream=stream))
 
 
-def test_versions_of_both_streams_are_adopted_between_lease_renewals(sqlite_ledger, monkeypatch):
-    monkeypatch.setattr(run_tracker, "MIN_RENEWAL_SECONDS", 3600)
-    monkeypatch.setattr(run_tracker, "MAX_RENEWAL_SECONDS", 3600)
-
+def test_versions_of_both_streams_are_read_from_the_store_while_no_aggregator_runs(sqlite_ledger):
     async def scenario(tracker):
         commit_rounds(sqlite_ledger, 0)
         await wait_for_condition(lambda: tracker.shard_version.number == tracker.phone_version.number == 1)
-        assert set(tracker.view.version_numbers.values()) == {0}
         assert tracker.get_canonical(0) == b"canonical"
         assert tracker.get_canonical(1) == sqlite_ledger.read_version(Stream.PHONE).canonical
         await tracker.refresh_view()

@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError, RefusalCode
 from splittune.store import schema, steps
@@ -122,8 +123,9 @@ def test_large_stream_stores_16_bit_sums_and_accounts_for_their_rounding(ledger,
     stored = read_unclaimed_sum(ledger)
     np.testing.assert_allclose(stored, gradient, rtol=2**-8)
     assert np.abs(stored - gradient).max() > 0.01
-    column_type = schema.unclaimed_groups.c.gradient_sum.type
-    assert len(column_type.process_bind_param(stored, None)) == 2 * VALUE_COUNT + 1
+    stored_bytes = sa.func.length(schema.unclaimed_groups.c.gradient_sum)
+    with ledger._open_transaction() as transaction:
+        assert transaction.read_value(schema.unclaimed_groups, stored_bytes) == 2 * VALUE_COUNT + 1
     ledger.commit_round(propose_round(ledger))
     assert_applied_exactly_once(ledger)
 

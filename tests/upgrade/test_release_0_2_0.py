@@ -1,11 +1,10 @@
 """A run that release 0.2.0 began, and that was killed while it trained, opens whole and resumes."""
 
-import threading
 from pathlib import Path
 
-from splittune.aggregator.process import create_aggregator
 from splittune.audit.findings import Check
 from splittune.store.records import RunState, Stream
+from tests.cluster_harness import run_command
 from tests.upgrade.old_run import assert_simulation_resumes, verify_directory
 
 FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_2_0.tar.xz")
@@ -37,7 +36,7 @@ def test_unclaimed_updates_enter_a_round_and_the_run_verifies(run, old_tables):
     assert old_tables["unclaimed_groups"]
     with run.open_ledger() as ledger:
         ledger.set_run_state(RunState.DRAINING)
-        create_aggregator(run, ledger).run(threading.Event())
+        assert run_command("aggregator", run.path).returncode == 0
         assert ledger.read_status().state is RunState.SEALED
 
     findings = verify_directory(run)

@@ -1,6 +1,5 @@
 """A run that release 0.1.0 began, and that was killed while it trained, opens whole and resumes."""
 
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -8,11 +7,11 @@ import numpy as np
 import pytest
 import sqlalchemy as sa
 
-from splittune.aggregator.process import create_aggregator
 from splittune.audit.findings import Check
 from splittune.errors import StoreUnavailableError
 from splittune.store.migrations import two_streams
 from splittune.store.records import RunState, Stream
+from tests.cluster_harness import run_command
 from tests.ledger_fixtures import execute_statement
 from tests.upgrade.old_run import assert_simulation_resumes, verify_directory
 
@@ -56,7 +55,7 @@ def test_unclaimed_updates_enter_one_round_of_each_stream_and_the_run_verifies(r
         np.testing.assert_allclose(np.concatenate(sums), expected_sum, atol=1e-5 * np.abs(expected_sum).max())
         assert not verify_directory(run).violation_counts
         ledger.set_run_state(RunState.DRAINING)
-        create_aggregator(run, ledger).run(threading.Event())
+        assert run_command("aggregator", run.path).returncode == 0
         assert ledger.read_status().state is RunState.SEALED
 
     findings = verify_directory(run)

@@ -1,17 +1,18 @@
 """An aggregator process."""
 
+import gc
 import signal
 import threading
 
 import numpy as np
 import torch
+import uvloop
 
-from splittune.aggregator.service import Aggregator
+from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.codec.registry import create_adapter_codec
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import collect_process_metrics, serve_monitoring
 from splittune.run.directory import RunDirectory
-from splittune.store.ledger import Ledger
 from splittune.store.records import Stream
 from splittune.training.stream_optimizer import StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import create_traffic_planner
@@ -28,17 +29,6 @@ def create_run_optimizers(run: RunDirectory, spec: ModelSpec) -> dict[Stream, St
     return {Stream.SHARD: optimizers.shard, Stream.PHONE: optimizers.phone}
 
 
-def create_aggregator(run: RunDirectory, ledger: Ledger, model_name: str | None = None) -> Aggregator:
-    spec = run.bundle.inspect_model(model_name)
-    settings = run.bundle.manifest.settings
-    adapter_codec = create_adapter_codec(settings.codec, spec)
-
-    def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
-        return adapter_codec.quantize(torch.tensor(weights), previous)
-
-    return Aggregator(ledger, settings.training, create_run_optimizers(run, spec), quantize_phone_adapters)
-
-
 def install_stop_handlers() -> threading.Event:
     """Return an event that SIGTERM and SIGINT set."""
     stop = threading.Event()
@@ -49,18 +39,34 @@ def install_stop_handlers() -> threading.Event:
 
 
 def run_aggregator(
-    run: RunDirectory, model_name: str | None = None, monitoring_address: tuple[str, int] | None = None
+    run: RunDirectory,
+    model_name: str | None = None,
+    monitoring_address: tuple[str, int] | None = None,
+    address: AggregatorAddress | None = None,
 ) -> None:
-    """Commit rounds until the run is sealed or halted, or until SIGTERM or SIGINT."""
+    """Serve shards and commit rounds until the run is sealed or halted, or until SIGTERM or SIGINT."""
     torch.set_num_threads(1)
-    aggregator = create_aggregator(run, run.open_ledger(), model_name)
+    spec = run.bundle.inspect_model(model_name)
+    settings = run.bundle.manifest.settings
+    adapter_codec = create_adapter_codec(settings.codec, spec)
+    optimizers = create_run_optimizers(run, spec)
     stop = install_stop_handlers()
 
-    def collect_metrics() -> dict[str, float]:
-        metrics = collect_process_metrics() | aggregator.collect_metrics()
-        return metrics | {"store_contact": float(aggregator.has_store_contact)}
+    def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
+        return adapter_codec.quantize(torch.tensor(weights), previous)
 
-    with serve_monitoring(
-        monitoring_address, "aggregator", collect_metrics, lambda: aggregator.has_store_contact
-    ):
-        aggregator.run(stop)
+    async def serve() -> None:
+        server = AggregatorServer(
+            run.open_ledger(), settings.training, optimizers, quantize_phone_adapters, stop
+        )
+        with serve_monitoring(
+            monitoring_address,
+            "aggregator",
+            lambda: collect_process_metrics() | server.collect_metrics(),
+            server.has_store_contact,
+        ):
+            await server.serve(address or AggregatorAddress(), run.server_configuration.signing_key)
+
+    # A full collection of the objects that torch creates on import would stall every commit for 0.1 s.
+    gc.freeze()
+    uvloop.run(serve())

@@ -5,17 +5,23 @@ import math
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 
+import numpy as np
+
 from splittune.aggregator.open_round import OpenRound, Quantize, RoundNoise
+from splittune.aggregator.state_saver import StateSaver
+from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.monitoring import create_counters
+from splittune.store.column_types import decode_compact_vector
 from splittune.store.ledger import Ledger
 from splittune.store.polling import RoundPace
 from splittune.store.records import Backlog, RunState, ShardLease, Stream
 from splittune.training.differential_privacy import compute_noise_deviations
-from splittune.training.round_plan import plan_rounds
+from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
 from splittune.training.stream_optimizer import StreamOptimizer
 
 logger = logging.getLogger(__name__)
@@ -24,6 +30,7 @@ LEASE_POLL_SECONDS = 0.25
 TAKEOVER_SECONDS = 1.0
 RETRY_SECONDS = 0.25
 MAX_FETCH_BYTES = 16 * 2**20
+MAX_LOCAL_SUM_COUNT = 32
 BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
 COUNTER_NAMES = ("committed_rounds_total", "round_conflicts_total", "store_errors_total")
 
@@ -45,7 +52,7 @@ class ConditionTimer:
 
 
 class Aggregator:
-    """Any number may run at once: the round transaction lets only one extend a version.
+    """Commits the rounds of the streams in `optimizers`. Only one instance can extend a version.
 
     One that sees another's version becomes a standby, so that the store serves each sum once. It takes over
     when a due round has stayed uncommitted for TAKEOVER_SECONDS. Correctness does not depend on that timing.
@@ -58,8 +65,12 @@ class Aggregator:
         optimizers: Mapping[Stream, StreamOptimizer],
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
+        feeds: Mapping[Stream, VersionFeed] | None = None,
     ) -> None:
-        self.has_store_contact = False
+        self._feeds = feeds
+        self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
+        self._has_new_groups = threading.Event()
+        self.state_saver = StateSaver(ledger, clock)
         self._ledger = ledger
         self._settings = settings
         self._optimizers = optimizers
@@ -91,24 +102,34 @@ class Aggregator:
             "is_standby": int(self._is_standby),
         }
 
+    def receive_groups(self, groups: Mapping[Stream, tuple[bytes, bytes]]) -> None:
+        """Poll at once, and keep the sums that this process has committed, by group ID. Thread-safe."""
+        for stream in groups.keys() & self._optimizers.keys():
+            self._local_sums.append(groups[stream])
+            self._has_new_groups.set()
+
     def run(self, stop: threading.Event) -> None:
         """Commit rounds until the run is sealed or halted, or until `stop` is set."""
         pace = RoundPace(self._clock())
+        has_failed = False
         while not self._has_run_ended and not stop.is_set():
+            self._has_new_groups.clear()
+            version_numbers = dict(self._version_numbers)
             try:
                 has_committed = self.poll_ledger()
             except StoreUnavailableError as error:
-                if self.has_store_contact or not self._metrics["store_errors_total"]:
+                if not has_failed:
                     logger.warning("retrying: %s", error)
-                self.has_store_contact = False
+                has_failed = True
                 self._metrics["store_errors_total"] += 1
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
-            self.has_store_contact = True
-            if has_committed:
+            has_failed = False
+            if self._version_numbers != version_numbers:
                 pace.record_round(self._clock())
-            else:
-                stop.wait(pace.get_poll_seconds(self._clock()))
+            if not has_committed:
+                self._has_new_groups.wait(pace.get_poll_seconds(self._clock()))
+        self.state_saver.finish_writes()
 
     def poll_ledger(self) -> bool:
         """Collect new groups, and commit each stream's round if it is due. Return whether any was."""
@@ -123,13 +144,23 @@ class Aggregator:
         if is_cooling_down and (backlog.progress.is_cooled_down or is_idle):
             self._ledger.set_run_state(RunState.DRAINING)
         self._update_round_sizes(backlog)
+        if self.noise_deviations:
+            timeout_seconds = compute_private_idle_timeout_seconds(self._settings, backlog.progress)
+            is_idle = self._idle_timer.has_lasted(True, timeout_seconds)
         due_streams = self._find_due_streams(backlog, is_idle)
         self._update_role(backlog, has_due_round=bool(due_streams))
+        for stream, number in self._version_numbers.items():
+            if self._feeds:
+                self._feeds[stream].follow_store(number)
         if self._is_standby:
             return False
         has_committed = False
         # The shard stream's latency is staleness, but its last version must name the last phone version.
         for stream in reversed(Stream) if is_draining else Stream:
+            if stream not in self._optimizers:
+                if is_draining and backlog.groups[stream]:
+                    break
+                continue
             open_round = self._collect_groups(stream, backlog)
             if open_round is None or (stream in due_streams and not self._commit_round(open_round, backlog)):
                 # Another aggregator has committed a round, or a failover has lost one.
@@ -163,7 +194,8 @@ class Aggregator:
     def _find_due_streams(self, backlog: Backlog, is_idle: bool) -> set[Stream]:
         full_streams = set()
         expired_streams = set()
-        for stream, groups in backlog.groups.items():
+        for stream in self._optimizers:
+            groups = backlog.groups[stream]
             token_count = sum(group.token_count for group in groups)
             self._metrics[BACKLOG_METRIC_NAMES[stream]] = token_count
             if token_count >= self._round_token_counts[stream]:
@@ -172,7 +204,7 @@ class Aggregator:
                 expired_streams.add(stream)
         # With noise, a short round wastes its updates, and a phone's next step waits for both streams.
         if backlog.run_state is RunState.DRAINING or (self.noise_deviations and (full_streams or is_idle)):
-            return {stream for stream, groups in backlog.groups.items() if groups}
+            return {stream for stream in self._optimizers if backlog.groups[stream]}
         return set() if self.noise_deviations else full_streams | expired_streams
 
     def _update_role(self, backlog: Backlog, has_due_round: bool) -> None:
@@ -181,7 +213,7 @@ class Aggregator:
             for stream, number in self._version_numbers.items()
             if number != backlog.version_numbers[stream]
         ]
-        self._version_numbers = dict(backlog.version_numbers)
+        self._version_numbers = {stream: backlog.version_numbers[stream] for stream in self._optimizers}
         for stream in foreign_streams:
             self._round_timers[stream].reset()
         if foreign_streams:
@@ -202,12 +234,20 @@ class Aggregator:
         fetch_count = max(MAX_FETCH_BYTES // open_round.parent.version.weights.nbytes, 1)
         for start in range(0, len(selected), fetch_count):
             groups = selected[start : start + fetch_count]
-            gradient_sums = self._ledger.peek_gradient_sums([group.group_id for group in groups])
+            gradient_sums = self._fetch_sums({group.group_id for group in groups})
             if len(gradient_sums) < len(groups):
                 return None
             for group in groups:
                 open_round.add_group(group, gradient_sums[group.group_id])
         return open_round
+
+    def _fetch_sums(self, group_ids: set[bytes]) -> dict[bytes, np.ndarray]:
+        sums = {
+            key: decode_compact_vector(total) for key, total in self._local_sums.copy() if key in group_ids
+        }
+        if foreign_ids := group_ids - sums.keys():
+            sums |= self._ledger.peek_gradient_sums(list(foreign_ids))
+        return sums
 
     def _commit_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
         stream = open_round.parent.version.stream
@@ -230,4 +270,7 @@ class Aggregator:
         self._rounds[stream] = OpenRound(proposal.head)
         self._round_timers[stream].reset()
         self._version_numbers[stream] = proposal.head.version.number
+        if self._feeds:
+            self._feeds[stream].add_committed_round(proposal)
+        self.state_saver.save_when_due(proposal.head)
         return True

@@ -1,16 +1,29 @@
-"""Turn acknowledged updates into adapter versions. Run two or more."""
+"""Commit the shards' updates, and turn them into adapter versions. Run two or more."""
 
 import argparse
 
 from splittune.cli import options
+from splittune.processes import configure_allocator
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_server_options(parser)
+    parser.add_argument(
+        "--address",
+        type=options.parse_address,
+        default=("", 0),
+        metavar="HOST:PORT",
+        help="where shards reach it (default: a free port of the address that reaches the store)",
+    )
+    parser.add_argument("--listen", metavar="HOST", help="default: the host of the address")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    from splittune.aggregator.process import run_aggregator
+    configure_allocator()
+
+    from splittune.aggregator.process import AggregatorAddress, run_aggregator
     from splittune.run.directory import RunDirectory
 
-    run_aggregator(RunDirectory(arguments.run_directory), arguments.model, arguments.metrics)
+    host, port = arguments.address
+    address = AggregatorAddress(host=host.strip("[]"), port=port, listen_host=arguments.listen)
+    run_aggregator(RunDirectory(arguments.run_directory), arguments.model, arguments.metrics, address)

@@ -164,7 +164,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
 def add_metrics_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--metrics",
-        type=_parse_address,
+        type=parse_address,
         metavar="HOST:PORT",
         help="serve /metrics and /health over plain HTTP",
     )
@@ -191,7 +191,7 @@ def _parse_version(text: str) -> int | str:
     return int(text)
 
 
-def _parse_address(text: str) -> tuple[str, int]:
+def parse_address(text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     if not host or not port.isdecimal() or int(port) > 65535:
         raise argparse.ArgumentTypeError(f"{text!r} is not HOST:PORT")

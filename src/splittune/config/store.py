@@ -19,8 +19,8 @@ class StoreSettings:
     """Deadline of one transaction. After it, the outcome is unknown and the connection is replaced."""
     lease_seconds: float = 5.0
     """A shard that has not renewed its lease for this long gets no phones, and no share of the limits."""
-    write_budget_bytes_per_second: float = 50e6
-    """Rate at which all shards together write gradient sums. It paces the group commits."""
+    write_budget_bytes_per_second: float = 200e6
+    """Limit on the rate at which all aggregators together write gradient sums."""
 
     def __post_init__(self) -> None:
         if not self.url.startswith((SQLITE_PREFIX, *POSTGRESQL_PREFIXES)) or self.url == SQLITE_PREFIX:

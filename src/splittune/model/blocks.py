@@ -91,6 +91,10 @@ class BlockStack:
         self._has_frozen_input = block_indices.start == 0 and not needs_embedding_gradient
         self._spec = spec
 
+    @property
+    def operand_bytes(self) -> int:
+        return max(block.attention.dtype.itemsize for block in self._blocks)
+
     def estimate_pass_bytes(self, layout: BatchLayout) -> int:
         """Return an upper estimate of the memory that a pass holds between forward and backward."""
         architecture = self._spec.architecture
@@ -113,8 +117,7 @@ class BlockStack:
         head_count = architecture.head_count
         for size in architecture.attention_input_sizes[: len(names.query_key_norms)]:
             normalized_size += size + head_count
-        operand_bytes = max(block.attention.dtype.itemsize for block in self._blocks)
-        block_bytes = operand_bytes * operand_count
+        block_bytes = self.operand_bytes * operand_count
         block_bytes += 4 * row_count * (normalized_size + 4)
         plan_bytes = slot_count * (4 * (bin_width + architecture.rotary_size) + 64 * architecture.head_count)
         pass_bytes = len(self._blocks) * block_bytes + plan_bytes + 12 * row_count * hidden_size
@@ -122,7 +125,7 @@ class BlockStack:
             # No final norm follows. The first block keeps no input, and a parallel one no MLP state.
             pass_bytes -= 4 * (1 + (names.attention_norm is not None)) * row_count * hidden_size
             if architecture.has_parallel_residual and not other_targets:
-                pass_bytes -= operand_bytes * row_count * mlp_size
+                pass_bytes -= self.operand_bytes * row_count * mlp_size
         return pass_bytes
 
     def forward(

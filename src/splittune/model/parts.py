@@ -194,6 +194,7 @@ class ShardModel:
         block_indices = range(spec.settings.cut_block, spec.block_count)
         self._blocks = BlockStack(spec, checkpoint, block_indices, spec.shard_layout, self.backend)
         self._final_norm = FrozenNorm(checkpoint, spec.architecture.names.final_norm, self.backend)
+        self.uses_bfloat16_adapters = self._blocks.operand_bytes == torch.bfloat16.itemsize
 
     def forward(self, cut_activation: torch.Tensor, layout: BatchLayout, adapters: torch.Tensor) -> ShardPass:
         return self._run_blocks(cut_activation, layout, adapters, keeps_state=True)

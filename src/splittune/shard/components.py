@@ -16,6 +16,7 @@ from splittune.run.directory import RunDirectory
 from splittune.run.keyring import Keyring
 from splittune.shard.admission.capacity import FleetLimits, ShardLimits, compute_token_fraction
 from splittune.shard.admission.service import Admission
+from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.api.authentication import Authenticator
 from splittune.shard.api.held_records import RecordChecker
 from splittune.shard.api.listener import enforce_connection_limits
@@ -69,8 +70,13 @@ class ShardComponents:
         self.reference_cache = ReferenceCache(
             options.directory / "references", options.settings.reference_budget_bytes
         )
+        self._aggregators = AggregatorClient(
+            self._store.ledger,
+            run.server_configuration.signing_key,
+            rounds_weights=self._model.uses_bfloat16_adapters,
+        )
         self.tracker = RunTracker(
-            self._store, self.reference_cache.delete_phone, self._keyring.apply_rotations
+            self._store, self._aggregators, self.reference_cache.delete_phone, self._keyring.apply_rotations
         )
         planner = create_traffic_planner(self._settings, self._spec)
         self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)
@@ -119,6 +125,7 @@ class ShardComponents:
             **self._evaluation.collect_metrics(),
             **self._api.package_files.collect_metrics(),
             **self._api.writer.collect_metrics(),
+            **self._aggregators.counters,
             "version": tracker.shard_version.number if tracker.has_view else 0,
             "phone_version": tracker.phone_version.number if tracker.has_view else 0,
             "run_halted": float(tracker.is_halted),
@@ -172,7 +179,7 @@ class ShardComponents:
                 signer=self._signer,
                 tracker=self.tracker,
                 committer=GroupCommitter(
-                    self._store.ledger, options.resolved_shard_id, lambda: self.tracker.shard_count
+                    self._store.ledger, options.resolved_shard_id, self._aggregators.commit_submission
                 ),
                 adapter_codec=codec.adapters,
                 weighers={stream: UpdateWeigher(self._settings.training) for stream in Stream},

@@ -6,11 +6,12 @@ import logging
 import math
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn, TypeVar
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.store_client import StoreClient
 from splittune.store.polling import RoundPace
@@ -18,12 +19,13 @@ from splittune.store.records import AdapterVersion, RunState, RunView, ShardLeas
 from splittune.store.rotations import Rotation
 
 MAX_FLEET_RENEWALS_PER_SECOND = 50
-MAX_FLEET_POLLS_PER_SECOND = 400
 MIN_RENEWAL_SECONDS = 0.1
 MAX_RENEWAL_SECONDS = 1.0
 MIN_REFRESH_SECONDS = 0.02
 """Between two renewals that `refresh_view` requests."""
 RETRY_SECONDS = 0.25
+PUSH_WAIT_SECONDS = 0.25
+"""A version that a phone has seen is read from the store if no aggregator delivers it within this time."""
 MAX_VIEW_AGE_SECONDS = 4.0
 START_DELAY_SECONDS = 1.5
 """The time in which shards that start together take their leases."""
@@ -43,11 +45,13 @@ class RunTracker:
     def __init__(
         self,
         store: StoreClient,
+        aggregators: AggregatorClient,
         delete_references: Callable[[bytes], None],
         apply_rotations: Callable[[tuple[Rotation, ...]], None] = lambda rotations: None,
     ) -> None:
         self.revoked_phone_ids: set[bytes] = set()
         self.store = store
+        self._aggregators = aggregators
         self._ledger = store.ledger
         self._delete_references = delete_references
         self._apply_rotations = apply_rotations
@@ -60,6 +64,8 @@ class RunTracker:
         self._revocation_count = 0
         self._view_time = -math.inf
         """When the last successful renewal began."""
+        self._refresh_time = -math.inf
+        """When `refresh_view` was last called."""
         self._first_view_time = math.inf
         self._pace = RoundPace(time.monotonic())
         self._has_failed = False
@@ -101,16 +107,37 @@ class RunTracker:
 
     async def follow_ledger(
         self, build_lease: Callable[[], ShardLease], on_view: Callable[[], None] = lambda: None
-    ) -> NoReturn:
-        """Renew the lease, and between renewals look for new versions with a read that writes nothing."""
+    ) -> None:
+        """Renew the lease at the store, and receive the versions of both streams from an aggregator."""
+        async with self._aggregators.open_connections():
+            coroutines = (self._hold_lease(build_lease, on_view), *map(self._follow_versions, Stream))
+            tasks = list(map(asyncio.create_task, coroutines))
+            try:
+                await asyncio.gather(*tasks)
+            finally:
+                for task in tasks:
+                    task.cancel()
+
+    async def _follow_versions(self, stream: Stream) -> NoReturn:
+        async with self._polled:
+            await self._polled.wait_for(lambda: self.has_view)
         while True:
             try:
-                if self._is_renewal_due():
-                    self._refresh_requested.clear()
-                    await self._renew_lease(build_lease())
-                    on_view()
-                else:
-                    await self._adopt_versions(await self._call_ledger(self._ledger.peek_version_numbers))
+                if version := await self._aggregators.wait_for_descendant(self._versions[stream]):
+                    self._adopt_version(version)
+                    async with self._polled:
+                        self._polled.notify_all()
+            except LedgerRollbackError as error:
+                with contextlib.suppress(RefusalError):
+                    await self.halt_run(str(error))
+
+    async def _hold_lease(
+        self, build_lease: Callable[[], ShardLease], on_view: Callable[[], None]
+    ) -> NoReturn:
+        while True:
+            try:
+                await self._renew_lease(build_lease())
+                on_view()
                 self._has_failed = False
             except StoreUnavailableError as error:
                 if not self._has_failed:
@@ -122,24 +149,16 @@ class RunTracker:
                     await self.halt_run(str(error))
             async with self._polled:
                 self._polled.notify_all()
-            await self._wait_for_next_poll()
+            await self._wait_for_next_renewal()
 
-    def _is_renewal_due(self) -> bool:
-        if self._has_failed or self._refresh_requested.is_set():
-            return True
-        interval_seconds = max(self.shard_count / MAX_FLEET_RENEWALS_PER_SECOND, MIN_RENEWAL_SECONDS)
-        return time.monotonic() - self._view_time >= min(interval_seconds, MAX_RENEWAL_SECONDS)
-
-    async def _wait_for_next_poll(self) -> None:
+    async def _wait_for_next_renewal(self) -> None:
         if self._has_failed:
             await asyncio.sleep(RETRY_SECONDS)
             return
-        interval_seconds = max(
-            self._pace.get_poll_seconds(time.monotonic()),
-            min(self.shard_count / MAX_FLEET_POLLS_PER_SECOND, MAX_RENEWAL_SECONDS),
-        )
+        interval_seconds = max(self.shard_count / MAX_FLEET_RENEWALS_PER_SECOND, MIN_RENEWAL_SECONDS)
+        due_time = self._view_time + min(interval_seconds, MAX_RENEWAL_SECONDS)
         try:
-            await asyncio.wait_for(self._refresh_requested.wait(), interval_seconds)
+            await asyncio.wait_for(self._refresh_requested.wait(), due_time - time.monotonic())
         except TimeoutError:
             return
         await asyncio.sleep(self._view_time + MIN_REFRESH_SECONDS - time.monotonic())
@@ -150,9 +169,14 @@ class RunTracker:
 
     async def _renew_lease(self, lease: ShardLease) -> None:
         start_time = time.monotonic()
+        is_refresh = self._refresh_time >= self._view_time
+        self._refresh_requested.clear()
+        earlier_numbers = {stream: version.number for stream, version in self._versions.items()}
         view = await self._call_ledger(self._ledger.renew_lease, lease)
+        self._aggregators.follow_view(view, lease.shard_id)
         self._adopt_rotations(view.rotations)
-        await self._adopt_versions(view.version_numbers)
+        for stream, number in view.version_numbers.items():
+            await self._reconcile_version(stream, number, earlier_numbers.get(stream, 0), is_refresh)
         if view.revocation_count > self._revocation_count:
             for entry in await self._call_ledger(self._ledger.list_revocations, self._revocation_count):
                 if entry.is_revoked:
@@ -171,16 +195,26 @@ class RunTracker:
             self._rotations = rotations
             self._apply_rotations(rotations)
 
-    async def _adopt_versions(self, version_numbers: Mapping[Stream, int]) -> None:
-        for stream, number in version_numbers.items():
-            held = self._versions.get(stream)
-            if held is None:
-                self._adopt_version(await self._call_ledger(self._ledger.read_version, stream))
-            # After a failure, the store may hold another version under the same number.
-            elif number != held.number or self._has_failed:
-                self._adopt_version(await self._call_ledger(self._ledger.read_latest_descendant, held))
+    async def _reconcile_version(
+        self, stream: Stream, stored_number: int, earlier_number: int, is_refresh: bool
+    ) -> None:
+        """Read a version that no aggregator delivers in time. `earlier_number` predates the renewal."""
+        held = self._versions.get(stream)
+        if held is None:
+            self._adopt_version(await self._call_ledger(self._ledger.read_version, stream))
+            return
+        is_behind = stored_number > held.number and (is_refresh or not self._aggregators.has_aggregator)
+        # After a failure, the store may hold another version under the same number.
+        is_contradicted = stored_number < earlier_number or (
+            self._has_failed
+            and held.digest != await self._call_ledger(self._ledger.read_version_digest, stream, held.number)
+        )
+        if is_behind or is_contradicted:
+            self._adopt_version(await self._call_ledger(self._ledger.read_latest_descendant, held))
 
     def _adopt_version(self, version: AdapterVersion) -> None:
+        if version.stream in self._versions and version.number <= self._versions[version.stream].number:
+            return
         self._versions[version.stream] = version
         _insert_bounded(self._digests[version.stream], version.number, version.digest)
         if version.stream is Stream.SHARD:
@@ -215,7 +249,7 @@ class RunTracker:
     async def refresh_view(self) -> None:
         """Return once the shard holds every version that was committed before this call."""
         self.require_current()
-        call_time = time.monotonic()
+        call_time = self._refresh_time = time.monotonic()
         self._refresh_requested.set()
         while self._view_time <= call_time:
             with contextlib.suppress(TimeoutError):
@@ -227,6 +261,10 @@ class RunTracker:
     async def confirm_version(self, stream: Stream, number: int, digest: bytes) -> None:
         """Reach a version that a phone has seen, or halt the run if the ledger contradicts it."""
         self.require_current()
+        if number > self._versions[stream].number and self._aggregators.has_aggregator:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PUSH_WAIT_SECONDS), self._polled:
+                    await self._polled.wait_for(lambda: number <= self._versions[stream].number)
         if number > self._versions[stream].number:
             await self.refresh_view()
         stored_digest = self._digests[stream].get(number) or await self.store.call_ledger(

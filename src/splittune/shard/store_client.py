@@ -38,7 +38,8 @@ class StoreClient:
                 await self._free_threads.acquire()
                 call = asyncio.get_running_loop().run_in_executor(self._executor, method, *arguments)
                 call.add_done_callback(self._finish_call)
-                return await asyncio.shield(call)
+                await asyncio.wait([call])
+                return call.result()
         except (StoreUnavailableError, TimeoutError) as error:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from error
         except LedgerRollbackError as error:

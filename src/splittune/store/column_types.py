@@ -25,28 +25,32 @@ class Vector(sa.TypeDecorator[np.ndarray]):
 
 
 class CompactVector(Vector):
-    """A lossless float32 vector that takes 2 bytes a value if all of its values are bfloat16 numbers.
-
-    The last byte is the number of bytes for each value.
-    """
+    """A vector in the form of `encode_compact_vector`. It takes that form, or an array to store exactly."""
 
     cache_ok = True
 
     def process_bind_param(self, value: Any, dialect: sa.Dialect) -> bytes:
-        bits = np.ascontiguousarray(value, "<f4").view("<u4")
-        stored = bits if np.bitwise_or.reduce(bits) & 0xFFFF else (bits >> 16).astype("<u2")
-        return b"".join([stored.data, bytes([stored.itemsize])])
+        return value if isinstance(value, bytes) else encode_compact_vector(value, is_rounded=False)
 
     def process_result_value(self, value: Any, dialect: sa.Dialect) -> np.ndarray:
-        item_bytes = value[-1]
-        bits = np.frombuffer(memoryview(value)[:-1], f"<u{item_bytes}").astype(np.uint32)
-        bits <<= 32 - 8 * item_bytes
-        return bits.view(np.float32)
+        return decode_compact_vector(value)
 
 
-def round_to_bfloat16(vector: np.ndarray) -> np.ndarray:
-    """Return, as float32, the nearest bfloat16 numbers. Ties round away from zero."""
-    return ((vector.view(np.uint32) + np.uint32(0x8000)) & np.uint32(0xFFFF0000)).view(np.float32)
+def encode_compact_vector(vector: np.ndarray, *, is_rounded: bool) -> bytes:
+    """Return float32 values or the nearest bfloat16 values, and then one byte with the size of each."""
+    bits = np.ascontiguousarray(vector, "<f4").view("<u4")
+    if is_rounded:
+        rounded = bits + np.uint32(0x8000)
+        rounded >>= 16
+        bits = rounded.astype("<u2")
+    return b"".join([bits.data, bytes([bits.itemsize])])
+
+
+def decode_compact_vector(encoded: bytes) -> np.ndarray:
+    item_bytes = encoded[-1]
+    bits = np.frombuffer(memoryview(encoded)[:-1], f"<u{item_bytes}").astype(np.uint32)
+    bits <<= 32 - 8 * item_bytes
+    return bits.view(np.float32)
 
 
 class GroupIdList(sa.TypeDecorator[tuple[bytes, ...]]):

@@ -3,14 +3,18 @@
 import abc
 import contextlib
 import enum
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import sqlalchemy as sa
 
 from splittune.errors import LedgerRollbackError, StoreUnavailableError
 
-POOL_SIZE = 4
+POOL_SIZE = 6
+"""An aggregator has five threads that use the store. A shard opens at most four connections."""
+
+FetchRows = Callable[[], Sequence[Any]]
+"""Returns the rows of a deferred statement. The first such call sends all statements that are deferred."""
 
 
 class Access(enum.Enum):
@@ -48,12 +52,29 @@ class Database(abc.ABC):
         except OSError as error:
             raise StoreUnavailableError(f"cannot use the store: {error}") from None
 
+    def defer_statement(
+        self, connection: sa.Connection, statement: sa.Executable, parameters: Any = None
+    ) -> FetchRows:
+        """Execute `statement` in order. A remote store receives it in the round trip of a later one."""
+        result = connection.execute(statement, parameters)
+        rows = result.all() if result.returns_rows else []
+        return lambda: rows
+
+    def find_local_address(self) -> str:
+        """Return the IP address from which this machine reaches the store."""
+        return "127.0.0.1"
+
     def close(self) -> None:
         self.engine.dispose()
 
-    @abc.abstractmethod
     def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         """Hold a named reader-writer lock until the end of a WRITE transaction."""
+        self.defer_lock(connection, name, shared=shared)
+        connection.exec_driver_sql("SELECT 1")
+
+    @abc.abstractmethod
+    def defer_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
+        """Like `acquire_lock`, but the lock is held only once the next statement runs."""
 
     @abc.abstractmethod
     def build_insert(self, table: sa.Table) -> Any:

@@ -1,4 +1,4 @@
-"""Shard leases. They guide routing and round sizes; no promise depends on them.
+"""Leases of shards and aggregators. They guide routing and round sizes; no promise depends on them.
 
 Every renewal writes a new random ID. A lease expires when another process has seen the same ID for
 `lease_seconds` on its own monotonic clock, so the clocks of two machines are never compared.
@@ -7,12 +7,12 @@ Every renewal writes a new random ID. A lease expires when another process has s
 import dataclasses
 import functools
 import secrets
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import sqlalchemy as sa
 
-from splittune.store.records import ShardLease
-from splittune.store.schema import shard_leases
+from splittune.store.records import AggregatorLease, ShardLease
+from splittune.store.schema import aggregator_leases, shard_leases
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 
 MAX_OBSERVATION_GAP_SECONDS = 1.25
@@ -24,6 +24,11 @@ _SELECT_LEASES = (
     .add_columns(shard_leases.c.renewal_id)
     .where(~shard_leases.c.is_expired)
     .order_by(shard_leases.c.shard_id)
+)
+_SELECT_AGGREGATOR_LEASES = (
+    select_records(aggregator_leases, AggregatorLease)
+    .add_columns(aggregator_leases.c.renewal_id)
+    .order_by(aggregator_leases.c.url)
 )
 
 
@@ -60,7 +65,7 @@ def _build_upsert(current_time: sa.ColumnElement[float]) -> sa.TextClause:
 
 def write_lease(transaction: RunTransaction, lease: ShardLease) -> None:
     statement = _build_upsert(transaction.database.current_time)
-    transaction.execute_statement(statement, renewal_id=secrets.token_bytes(8), **vars(lease))
+    transaction.defer_statement(statement, renewal_id=secrets.token_bytes(8), **vars(lease))
 
 
 def read_leases(transaction: RunTransaction) -> dict[bytes, ShardLease]:
@@ -68,4 +73,25 @@ def read_leases(transaction: RunTransaction) -> dict[bytes, ShardLease]:
     return {
         row.renewal_id: ShardLease(**dict(zip(_LEASE_FIELDS, row[:-1], strict=True)))
         for row in transaction.execute_statement(_SELECT_LEASES)
+    }
+
+
+def write_aggregator_lease(transaction: RunTransaction, lease: AggregatorLease) -> None:
+    delete_aggregator_lease(transaction, url=lease.url)
+    transaction.defer_writes(
+        transaction.database.build_insert(aggregator_leases).on_conflict_do_nothing(),
+        [{"renewal_id": secrets.token_bytes(8), **vars(lease)}],
+    )
+
+
+def delete_aggregator_lease(transaction: RunTransaction, **key: str | bytes) -> None:
+    transaction.defer_statement(aggregator_leases.delete().filter_by(run_id=RUN_ID, **key))
+
+
+def request_aggregator_leases(transaction: RunTransaction) -> Callable[[], dict[bytes, AggregatorLease]]:
+    """Defer a read. Return the function that fetches the leases, by renewal ID."""
+    fetch_rows = transaction.defer_statement(_SELECT_AGGREGATOR_LEASES)
+    return lambda: {
+        renewal_id: AggregatorLease(url=url, certificate_digest=digest, access_token=token)
+        for url, digest, token, renewal_id in fetch_rows()
     }

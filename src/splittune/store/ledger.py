@@ -1,6 +1,6 @@
 """The ledger of one run: its phones, shard leases, and each stream's updates, rounds and versions.
 
-Group commits hold the run's lock in shared mode, and state changes hold it exclusively. So shards wait for
+Group commits hold the run's lock in shared mode, and state changes hold it exclusively. So commits wait for
 each other only over the same phone, and no update is accepted after a pause or the start of draining.
 """
 
@@ -15,10 +15,18 @@ from splittune.store import activity, succession
 from splittune.store.creation import create_run
 from splittune.store.database import Access
 from splittune.store.evaluations import EvaluationLedger
-from splittune.store.groups import GroupCommit, RunConstants
-from splittune.store.leases import LeaseMonitor, read_leases, write_lease
+from splittune.store.groups import GroupCommit
+from splittune.store.leases import (
+    LeaseMonitor,
+    delete_aggregator_lease,
+    read_leases,
+    request_aggregator_leases,
+    write_aggregator_lease,
+    write_lease,
+)
 from splittune.store.phones import insert_phone, write_plan
 from splittune.store.records import (
+    AggregatorLease,
     PhoneRecord,
     PhoneResumption,
     RoundProposal,
@@ -27,12 +35,14 @@ from splittune.store.records import (
     ShardLease,
     StoredReceipt,
     Stream,
+    StreamHead,
     UsedToken,
 )
 from splittune.store.rotations import Rotation, decode_rotations, encode_rotations
-from splittune.store.rounds import RoundConflictError, commit_round
+from splittune.store.rounds import RoundConflictError, commit_round, write_optimizer_state
 from splittune.store.schema import phones, revocations, runs, shard_leases, unclaimed_groups
 from splittune.store.steps import has_receipt, list_saved_steps
+from splittune.store.submissions import RunConstants, Submission, Submit, submit_updates
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.update_rules import AnyUpdate, Outcome
 
@@ -61,6 +71,10 @@ class Ledger(EvaluationLedger):
 
     @functools.cached_property
     def _lease_monitor(self) -> LeaseMonitor:
+        return LeaseMonitor(self.settings.lease_seconds)
+
+    @functools.cached_property
+    def _aggregator_lease_monitor(self) -> LeaseMonitor:
         return LeaseMonitor(self.settings.lease_seconds)
 
     def enrol_phone(
@@ -112,20 +126,36 @@ class Ledger(EvaluationLedger):
                 saved_steps=list_saved_steps(transaction, phone_id, start_index, limit),
             )
 
-    def commit_group(self, shard_id: str, updates: Sequence[AnyUpdate]) -> list[Outcome]:
-        """Return a receipt or a refusal for each update. A duplicate always gets the original receipt."""
-        commit = GroupCommit(self.run_constants, shard_id, updates)
-        with self._open_transaction(Access.WRITE, shared_lock=True) as transaction:
-            return commit.write_updates(transaction)
+    def commit_group(
+        self, shard_id: str, updates: Sequence[AnyUpdate], submit: Submit | None = None
+    ) -> list[Outcome]:
+        """Do `submit_updates`, by default with transactions of this process."""
+        return submit_updates(self.run_constants, shard_id, updates, submit or self.commit_submission)
+
+    def commit_submission(self, submission: Submission) -> list[Outcome | None]:
+        return self.commit_submissions([submission]).outcomes[0]
+
+    def commit_submissions(self, submissions: Sequence[Submission]) -> GroupCommit:
+        """Save, with one sum for each stream, every submission whose updates are all new."""
+        commit = GroupCommit(self.run_constants, submissions)
+        with self._open_transaction(Access.WRITE, shared_lock=True, defers_reads=True) as transaction:
+            commit.write_updates(transaction)
+        return commit
 
     def commit_round(self, proposal: RoundProposal) -> bool:
         """Return False, changing nothing, if the proposal is out of date or the run is halted."""
         try:
-            with self._open_transaction(Access.WRITE) as transaction:
+            with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
                 commit_round(transaction, proposal)
         except RoundConflictError:
             return False
         return True
+
+    def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> None:
+        """Save a large stream's momentum and covariances, unless `max_round_count` rounds have followed."""
+        with self._open_transaction(Access.WRITE) as transaction:
+            if transaction.version_numbers[head.version.stream] < head.version.number + max_round_count:
+                write_optimizer_state(transaction, head)
 
     def seal_run(self) -> RunState:
         """Seal the run if it is draining and nothing is unclaimed. Return the resulting state."""
@@ -200,10 +230,14 @@ class Ledger(EvaluationLedger):
             transaction.halt_run(reason)
 
     def renew_lease(self, lease: ShardLease) -> RunView:
-        with self._open_transaction(Access.WRITE) as transaction:
+        with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
             write_lease(transaction, lease)
+            transaction.defer_totals()
+            fetch_revocation_count = transaction.defer_statement(_COUNT_REVOCATIONS)
+            fetch_aggregators = request_aggregator_leases(transaction)
             leases = read_leases(transaction)
-            revocation_count = transaction.execute_statement(_COUNT_REVOCATIONS).scalar_one()
+            ((revocation_count,),) = fetch_revocation_count()
+            aggregators = tuple(fetch_aggregators().values())
             progress = transaction.progress
             unclaimed_token_counts = transaction.unclaimed_token_counts
         return RunView(
@@ -212,15 +246,32 @@ class Ledger(EvaluationLedger):
             version_numbers=transaction.version_numbers,
             unclaimed_token_counts=unclaimed_token_counts,
             shards=self._expire_leases(leases),
+            aggregators=aggregators,
             revocation_count=revocation_count,
             next_run_url=transaction.run_row.next_run_url,
             rotations=decode_rotations(transaction.run_row.rotations),
         )
 
+    def renew_aggregator_lease(self, lease: AggregatorLease) -> tuple[dict[Stream, int], int]:
+        """Return the latest version numbers and the number of aggregators. Delete expired leases."""
+        with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
+            write_aggregator_lease(transaction, lease)
+            leases = request_aggregator_leases(transaction)()
+            version_numbers = transaction.version_numbers
+        for renewal_id in self._aggregator_lease_monitor.find_expired_renewals(leases, time.monotonic()):
+            with self._open_transaction(Access.WRITE) as transaction:
+                delete_aggregator_lease(transaction, renewal_id=renewal_id)
+        return version_numbers, len(leases)
+
+    def release_aggregator_lease(self, lease: AggregatorLease) -> None:
+        with self._open_transaction(Access.WRITE) as transaction:
+            delete_aggregator_lease(transaction, access_token=lease.access_token)
+
     def observe_leases(self) -> tuple[ShardLease, ...]:
         """Return the current leases. Like `renew_lease`, repeated calls expire those that are not renewed."""
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+        with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
             leases = read_leases(transaction)
+            transaction.require_run()
         return self._expire_leases(leases)
 
     def _expire_leases(self, leases: dict[bytes, ShardLease]) -> tuple[ShardLease, ...]:

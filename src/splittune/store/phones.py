@@ -6,7 +6,7 @@ A transaction locks a phone's row before it changes anything of that phone, and 
 import dataclasses
 import zlib
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 import sqlalchemy as sa
 
@@ -24,10 +24,12 @@ _LOCK_PHONES = (
 _UPDATE_PHONE = phones.update().where(phones.c.run_id == RUN_ID, phones.c.phone_id == sa.bindparam("key"))
 
 
-def lock_phones(transaction: RunTransaction, phone_ids: Collection[bytes]) -> dict[bytes, PhoneRecord]:
-    """Return those of the phones that are enrolled, and lock them until the transaction ends."""
-    rows = transaction.execute_statement(_LOCK_PHONES, phone_ids=list(phone_ids))
-    return {row.phone_id: PhoneRecord(**row._asdict()) for row in rows}
+def lock_phones(
+    transaction: RunTransaction, phone_ids: Collection[bytes]
+) -> Callable[[], dict[bytes, PhoneRecord]]:
+    """Defer locking those of the phones that are enrolled. Return the function that fetches their rows."""
+    fetch_rows = transaction.defer_statement(_LOCK_PHONES, phone_ids=list(phone_ids))
+    return lambda: {row.phone_id: PhoneRecord(**row._asdict()) for row in fetch_rows()}
 
 
 def write_phones(
@@ -35,12 +37,10 @@ def write_phones(
 ) -> None:
     """Write those of `records` that differ from the locked rows in `stored`, and update the run's total."""
     changed = [record for record in records if record != stored[record.phone_id]]
-    if not changed:
-        return
-    rows = [{RUN_ID.key: transaction.run_id, **vars(record)} for record in changed]
+    rows = [dict(vars(record)) for record in changed]
     for row in rows:
         row["key"] = row.pop("phone_id")
-    transaction.connection.execute(_UPDATE_PHONE, rows)
+    transaction.defer_writes(_UPDATE_PHONE, rows)
     differences = Counter[int]()
     for record in changed:
         difference = record.planned_token_count - stored[record.phone_id].planned_token_count
@@ -88,7 +88,7 @@ def insert_phone(
 
 def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
     """Return the phone's updated record, or None if it is not enrolled."""
-    stored = lock_phones(transaction, [phone_id])
+    stored = lock_phones(transaction, [phone_id])()
     if not stored:
         return None
     record = stored[phone_id]

@@ -1,4 +1,4 @@
-"""How often aggregators look for new groups, and shards for new versions."""
+"""How often aggregators look for each other's groups and versions."""
 
 MIN_POLL_SECONDS = 0.005
 MAX_POLL_SECONDS = 0.1

@@ -15,10 +15,16 @@ from sqlalchemy.dialects import postgresql
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
-from splittune.store.database import POOL_SIZE, Access, Database
+from splittune.store import pipeline
+from splittune.store.database import POOL_SIZE, Access, Database, FetchRows
 
 CONNECT_TIMEOUT_SECONDS = 2
 """Per host. libpq allows no less."""
+
+_BEGIN_STATEMENTS = {
+    is_write: sa.text(f"BEGIN ISOLATION LEVEL {'READ COMMITTED' if is_write else 'REPEATABLE READ'}")
+    for is_write in (False, True)
+}
 
 # A row is visible before it is replicated if its writer's replication wait was interrupted. This statement
 # writes a WAL record without locking any row, so COMMIT waits until the standbys hold all that was read.
@@ -155,7 +161,7 @@ class PostgresqlDatabase(Database):
         self._has_confirmed = False
         self._thread_state = threading.local()
         timeout_milliseconds = int(settings.timeout_seconds * 1000)
-        self._setup_statement = _build_setup_statement(timeout_milliseconds)
+        self._setup_statement = sa.text(_build_setup_statement(timeout_milliseconds))
         self._parameters: dict[str, Any] = {
             "application_name": "splittune",
             "connect_timeout": CONNECT_TIMEOUT_SECONDS,
@@ -175,7 +181,10 @@ class PostgresqlDatabase(Database):
             pool_use_lifo=True,
             hide_parameters=True,
             use_native_hstore=False,
+            # psycopg's own BEGIN would take a round trip.
+            isolation_level="AUTOCOMMIT",
         )
+        pipeline.enable_deferral(self.engine)
 
     def _connect(self) -> psycopg.Connection[Any]:
         try:
@@ -205,13 +214,9 @@ class PostgresqlDatabase(Database):
                     driver_connection: Any = connection.connection.driver_connection
                     deadline.watch_connection(driver_connection)
                     self._thread_state.server = (driver_connection.info.host, driver_connection.info.port)
-                    driver_connection.isolation_level = (
-                        psycopg.IsolationLevel.READ_COMMITTED
-                        if access is Access.WRITE
-                        else psycopg.IsolationLevel.REPEATABLE_READ
-                    )
                     with connection.begin():
-                        connection.exec_driver_sql(self._setup_statement)
+                        self.defer_statement(connection, _BEGIN_STATEMENTS[access is Access.WRITE])
+                        self.defer_statement(connection, self._setup_statement)
                         yield connection
                         if access is not Access.UNCONFIRMED_READ:
                             self._commit_replicated(connection)
@@ -272,11 +277,23 @@ class PostgresqlDatabase(Database):
             raise StoreUnavailableError(f"the store did not confirm replication: {warnings[0]}")
         self._has_confirmed = True
 
-    def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
+    def defer_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         # Unlike FOR SHARE on a row, an advisory lock writes nothing and does not starve an exclusive waiter.
         key = int.from_bytes(hashlib.sha256(name).digest()[:8], signed=True)
         function = sa.func.pg_advisory_xact_lock_shared if shared else sa.func.pg_advisory_xact_lock
-        connection.execute(sa.select(function(sa.cast(key, sa.BigInteger))))
+        self.defer_statement(connection, sa.select(function(sa.cast(key, sa.BigInteger))))
+
+    def defer_statement(
+        self, connection: sa.Connection, statement: sa.Executable, parameters: Any = None
+    ) -> FetchRows:
+        return pipeline.defer_statement(connection, statement, parameters)
+
+    def find_local_address(self) -> str:
+        with self.open_transaction(Access.UNCONFIRMED_READ) as connection:
+            driver_connection: Any = connection.connection.driver_connection
+            with socket.socket(fileno=os.dup(driver_connection.fileno())) as duplicate:
+                is_local = duplicate.family == socket.AF_UNIX
+                return super().find_local_address() if is_local else duplicate.getsockname()[0]
 
     def build_insert(self, table: sa.Table) -> Any:
         return postgresql.insert(table)

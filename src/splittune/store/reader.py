@@ -28,6 +28,7 @@ from splittune.store.records import (
     StreamHead,
     UpdateRecord,
 )
+from splittune.store.rounds import compute_content_digest
 from splittune.store.schema import (
     optimizer_states,
     phone_updates,
@@ -46,6 +47,7 @@ from splittune.store.versions import (
     find_version,
     find_version_digest,
     list_retained_versions,
+    read_chain_ends,
     read_full_adapters,
     read_version,
 )
@@ -86,16 +88,25 @@ class LedgerReader:
 
     @contextlib.contextmanager
     def _open_transaction(
-        self, access: Access = Access.READ, *, shared_lock: bool | None = None
+        self, access: Access = Access.READ, *, shared_lock: bool | None = None, defers_reads: bool = False
     ) -> Iterator[RunTransaction]:
-        """`shared_lock` selects the mode of the run's lock, which is taken before the state is read."""
+        """`shared_lock` selects the mode of the run's lock, which is taken before the state is read.
+
+        With `defers_reads`, the run's row arrives with the caller's first reads, and the caller must use it.
+        """
         if not self._is_migrated:
             migrate_database(self._database, self.settings)
             self._is_migrated = True
         with self._database.open_transaction(access) as connection:
             if shared_lock is not None:
-                self._database.acquire_lock(connection, self.run_id, shared=shared_lock)
-            yield RunTransaction(self._database, connection, self.run_id)
+                self._database.defer_lock(connection, self.run_id, shared=shared_lock)
+            transaction = RunTransaction(self._database, connection, self.run_id)
+            if not defers_reads:
+                transaction.require_run()
+            yield transaction
+
+    def find_local_address(self) -> str:
+        return self._database.find_local_address()
 
     def read_manifest(self) -> bytes:
         with self._open_transaction() as transaction:
@@ -158,14 +169,17 @@ class LedgerReader:
 
     def read_latest_descendant(self, held: AdapterVersion) -> AdapterVersion:
         """Return the latest version of a stream. Raises LedgerRollbackError if its chain lacks `held`."""
-        with self._open_transaction() as transaction:
-            digest = find_version_digest(transaction, held.stream, held.number)
-            latest = read_version(transaction, held.stream) if digest == held.digest else None
+        with self._open_transaction(defers_reads=True) as transaction:
+            held_digest, latest, content_digest = read_chain_ends(transaction, held)
         # Outside the transaction, so that a deposed primary's answer is not taken for a rollback.
-        if latest is None:
+        if held_digest != held.digest:
             raise LedgerRollbackError(
                 f"the store lacks {held.stream} version {held.number}, which a shard has used"
             )
+        if latest.number > held.number and (
+            compute_content_digest(latest.weights, latest.canonical) != content_digest
+        ):
+            raise LedgerRollbackError(f"{held.stream} version {latest.number} does not match its digest")
         return latest
 
     def read_adapters(self, number: int | None = None) -> FullAdapters:
@@ -250,18 +264,20 @@ class LedgerReader:
             return transaction.version_numbers
 
     def peek_backlog(self) -> Backlog:
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+        with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
+            transaction.defer_totals()
             return Backlog(
+                groups=read_groups(transaction),
                 run_state=transaction.run_state,
                 progress=transaction.progress,
                 version_numbers=transaction.version_numbers,
-                groups=read_groups(transaction),
             )
 
     def peek_gradient_sums(self, group_ids: Sequence[bytes]) -> dict[bytes, np.ndarray]:
         """Return the sums of those groups that are still unclaimed."""
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+        with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
             rows = transaction.execute_statement(_SELECT_GRADIENT_SUMS, group_ids=list(group_ids))
+            transaction.require_run()
             return {row.group_id: row.gradient_sum for row in rows}
 
     def peek_head(self, stream: Stream) -> StreamHead:

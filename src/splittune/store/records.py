@@ -167,6 +167,15 @@ class ShardLease:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AggregatorLease:
+    """Where shards reach an aggregator, and how the two sides authenticate each other."""
+
+    url: str
+    certificate_digest: bytes
+    access_token: str = field(repr=False)
+
+
+@dataclass(frozen=True, kw_only=True)
 class RunView:
     """What a shard learns from renewing its lease. Confirmed by a replicated write."""
 
@@ -177,6 +186,7 @@ class RunView:
     """Acknowledged tokens that await a round."""
     shards: tuple[ShardLease, ...]
     """Shards with a current lease, the caller included."""
+    aggregators: tuple[AggregatorLease, ...] = ()
     revocation_count: int
     """Number of entries in the run's list of phones that were revoked or had their references deleted."""
     next_run_url: str
@@ -233,6 +243,7 @@ class GroupRecord:
     stream: Stream
     group_id: bytes
     shard_id: str
+    """The IDs of the shards that submitted the updates, separated by commas."""
     update_count: int
     sample_count: int
     token_count: int

@@ -2,21 +2,40 @@
 
 import hashlib
 import math
+from typing import Any
 
 import numpy as np
+import sqlalchemy as sa
 
 from splittune.store import schema
-from splittune.store.records import RoundProposal, RoundRecord, RunState, Stream
+from splittune.store.records import RoundProposal, RunState, Stream, StreamHead
 from splittune.store.schema import optimizer_states, rounds, stream_heads, unclaimed_groups, versions
 from splittune.store.sketch import compute_sketch
-from splittune.store.transaction import RunTransaction
+from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import prune_versions
 
-LARGE_STATE_ROUND_INTERVAL = 16
-"""Rounds between two writes of a large stream's momentum and covariances, which are 9 times its weights.
-
-An aggregator that takes over continues from the latest weights with a state that is older by fewer rounds.
-"""
+_STREAM_KEY: dict[str, Any] = {
+    "run_id": RUN_ID,
+    "stream": sa.bindparam("stream_key", type_=rounds.c.stream.type),
+}
+# The compare-and-swap on the parent's digest orders rounds, also across a failover that lost the parent.
+_SWAP_HEAD = (
+    stream_heads.update()
+    .filter_by(version_digest=sa.bindparam("parent_digest"), **_STREAM_KEY)
+    .returning(stream_heads.c.version_digest)
+)
+_CLAIM_GROUPS = (
+    unclaimed_groups.delete()
+    .filter_by(**_STREAM_KEY)
+    .where(unclaimed_groups.c.group_id.in_(sa.bindparam("group_ids", expanding=True)))
+    # A round that has lost the swap must not lock the groups of the winner's next round.
+    .where(sa.select(stream_heads).filter_by(version_digest=sa.bindparam("digest"), **_STREAM_KEY).exists())
+    .returning(unclaimed_groups.c.group_id)
+)
+_SELECT_ROUND_TOTALS = sa.select(
+    *rounds.c["total_update_count", "total_sample_count", "total_token_count"]
+).filter_by(number=sa.bindparam("number"), **_STREAM_KEY)
+_UPDATE_OPTIMIZER_STATE = optimizer_states.update().filter_by(**_STREAM_KEY)
 
 
 class RoundConflictError(Exception):
@@ -38,42 +57,44 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     """Claim the proposal's groups and insert its version, or raise RoundConflictError."""
     version = proposal.head.version
     optimizer = proposal.head.optimizer
-    # The compare-and-swap on the parent's digest orders rounds, also across a failover that lost the parent.
-    if transaction.run_state is RunState.HALTED or not transaction.update_rows(
-        stream_heads,
-        stream_heads.c.stream == version.stream,
-        stream_heads.c.version_digest == proposal.parent_digest,
+    fetch_heads = transaction.defer_statement(
+        _SWAP_HEAD,
+        stream_key=version.stream,
+        parent_digest=proposal.parent_digest,
         version_digest=version.digest,
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
         average=optimizer.average,
-    ):
-        raise RoundConflictError
-    claimed_count = transaction.delete_rows(
-        unclaimed_groups,
-        unclaimed_groups.c.stream == version.stream,
-        unclaimed_groups.c.group_id.in_([group.group_id for group in proposal.groups]),
     )
-    if claimed_count != len(proposal.groups):
+    group_ids = [group.group_id for group in proposal.groups]
+    fetch_claimed = transaction.defer_statement(
+        _CLAIM_GROUPS, stream_key=version.stream, group_ids=group_ids, digest=version.digest
+    )
+    fetch_parent = transaction.defer_statement(
+        _SELECT_ROUND_TOTALS, stream_key=version.stream, number=version.number - 1
+    )
+    if transaction.run_state is RunState.HALTED or not fetch_heads() or len(fetch_claimed()) < len(group_ids):
         raise RoundConflictError
-    is_large = version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT
-    if not is_large or version.number % LARGE_STATE_ROUND_INTERVAL == 1:
-        transaction.update_rows(
-            optimizer_states,
-            optimizer_states.c.stream == version.stream,
-            momentum=optimizer.momentum,
-            covariances=optimizer.covariances,
-        )
-    _insert_round(transaction, proposal)
+    if version.weights.size < schema.LARGE_STREAM_VALUE_COUNT:
+        write_optimizer_state(transaction, proposal.head)
+    _insert_round(transaction, proposal, fetch_parent()[0])
     latest_numbers = transaction.version_numbers | {version.stream: version.number}
     transaction.insert_row(versions, phone_version_number=latest_numbers[Stream.PHONE], **vars(version))
     prune_versions(transaction, version.stream, version.number)
 
 
-def _insert_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
+def write_optimizer_state(transaction: RunTransaction, head: StreamHead) -> None:
+    transaction.defer_statement(
+        _UPDATE_OPTIMIZER_STATE,
+        stream_key=head.version.stream,
+        momentum=head.optimizer.momentum,
+        covariances=head.optimizer.covariances,
+    )
+
+
+def _insert_round(transaction: RunTransaction, proposal: RoundProposal, parent: Any) -> None:
     version = proposal.head.version
     groups = proposal.groups
-    parent = transaction.find_record(rounds, RoundRecord, stream=version.stream, number=version.number - 1)
     counts = {}
     for name in ("update_count", "sample_count", "token_count"):
         counts[name] = sum(getattr(group, name) for group in groups)
@@ -81,7 +102,6 @@ def _insert_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     loss_token_count = sum(group.loss_token_count for group in groups)
     rounding_sketch = np.sum([group.rounding_sketch for group in groups], axis=0, dtype=np.float64)
     row = {
-        "run_id": transaction.run_id,
         "stream": version.stream,
         "number": version.number,
         "digest": version.digest,
@@ -96,4 +116,4 @@ def _insert_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         "group_ids": [group.group_id for group in groups],
     }
     statement = rounds.insert().values(committed_at=transaction.database.current_time)
-    transaction.connection.execute(statement, row | counts)
+    transaction.defer_writes(statement, [row | counts])

@@ -108,7 +108,7 @@ class SqliteDatabase(Database):
             fcntl.flock(descriptor, fcntl.LOCK_UN)
             os.close(descriptor)
 
-    def acquire_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
+    def defer_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         """A WRITE transaction already excludes all others."""
 
     def build_insert(self, table: sa.Table) -> Any:

@@ -3,7 +3,7 @@
 import dataclasses
 import functools
 import itertools
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 import sqlalchemy as sa
@@ -15,7 +15,7 @@ from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 STEP_KEY = ("phone_id", "step_index")
 VISIT_KEY = ("phone_id", "batch_id", "epoch_index")
 MAX_KEY_COUNT = 256
-"""Of one statement. It keeps a lookup within the parameter limits of SQLite and PostgreSQL."""
+"""The keys of one statement. It keeps a lookup within the parameter limit of SQLite."""
 
 _STEP_FIELDS = [field.name for field in dataclasses.fields(SavedStep)]
 _IS_PHONE = shard_updates.c.phone_id == sa.bindparam("phone_id")
@@ -38,38 +38,47 @@ _SELECT_ATTEMPT_ID = {
 
 
 @functools.lru_cache(maxsize=512)
-def _build_key_query(key_columns: tuple[str, ...], key_count: int, dialect_name: str) -> sa.TextClause:
-    """Both forms make the planner do one index lookup for each key, whatever its statistics."""
-    key_rows = ", ".join(
-        f"({', '.join(f':{column}_{index}' for column in key_columns)})" for index in range(key_count)
-    )
+def _build_key_query(key_columns: tuple[str, ...], key_count: int | None) -> sa.TextClause:
+    """Both forms make the planner do one index lookup for each key, whatever its statistics.
+
+    Without `key_count`, the form is PostgreSQL's, which takes one array for each column.
+    """
     selected = ", ".join(f"steps.{name}" for name in ("phone_id", *_STEP_FIELDS))
     conditions = " AND ".join(f"steps.{column} = keys.{column}" for column in key_columns)
     source = f"shard_updates AS steps WHERE steps.run_id = :{RUN_ID.key} AND {conditions}"
-    if dialect_name == "postgresql":
+    if key_count is None:
+        arrays = (
+            f"CAST(:{name} AS {'bytea' if name.endswith('_id') else 'bigint'}[])" for name in key_columns
+        )
+        keys = f"SELECT * FROM unnest({', '.join(arrays)})"
         source = f"LATERAL (SELECT * FROM {source} LIMIT 1) AS steps"
+    else:
+        keys = "VALUES " + ", ".join(
+            f"({', '.join(f':{column}_{index}' for column in key_columns)})" for index in range(key_count)
+        )
     return sa.text(
-        f"WITH keys ({', '.join(key_columns)}) AS (VALUES {key_rows}) "
-        f"SELECT {selected} FROM keys CROSS JOIN {source}"
+        f"WITH keys ({', '.join(key_columns)}) AS ({keys}) SELECT {selected} FROM keys CROSS JOIN {source}"
     )
 
 
-def read_saved_steps(
+def request_saved_steps(
     transaction: RunTransaction, key_columns: tuple[str, ...], keys: Collection[tuple[Any, ...]]
-) -> list[tuple[bytes, SavedStep]]:
-    """Return the phone ID and the saved step of each of `keys` that is stored."""
-    steps = []
+) -> Callable[[], list[tuple[bytes, SavedStep]]]:
+    """Defer a lookup. Return the function that fetches the phone ID and the step of each stored key."""
+    fetches = []
     remaining_keys = iter(keys)
     while page := list(itertools.islice(remaining_keys, MAX_KEY_COUNT)):
-        parameters = {
-            f"{column}_{index}": value
-            for index, key in enumerate(page)
-            for column, value in zip(key_columns, key, strict=True)
-        }
-        query = _build_key_query(key_columns, len(page), transaction.connection.dialect.name)
-        for row in transaction.execute_statement(query, **parameters):
-            steps.append((row.phone_id, SavedStep(**dict(zip(_STEP_FIELDS, row[1:], strict=True)))))
-    return steps
+        columns = dict(zip(key_columns, map(list, zip(*page, strict=True)), strict=True))
+        if transaction.connection.dialect.name == "postgresql":
+            fetches.append(transaction.defer_statement(_build_key_query(key_columns, None), **columns))
+        else:
+            values = {f"{name}_{index}": key for name in columns for index, key in enumerate(columns[name])}
+            fetches.append(transaction.defer_statement(_build_key_query(key_columns, len(page)), **values))
+    return lambda: [
+        (row.phone_id, SavedStep(**dict(zip(_STEP_FIELDS, row[1:], strict=True))))
+        for fetch_rows in fetches
+        for row in fetch_rows()
+    ]
 
 
 def list_saved_steps(

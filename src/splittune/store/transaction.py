@@ -1,14 +1,13 @@
 """A transaction on the rows of one run."""
 
 import dataclasses
-import functools
 from collections.abc import Iterable
 from typing import Any, TypeVar
 
 import sqlalchemy as sa
 
 from splittune.errors import LedgerRollbackError
-from splittune.store.database import Database
+from splittune.store.database import Database, FetchRows
 from splittune.store.records import RunState, Stream
 from splittune.store.schema import phone_totals, rounds, runs, unclaimed_groups
 from splittune.training.progress import RunProgress
@@ -61,20 +60,38 @@ class RunTransaction:
         self.database = database
         self.connection = connection
         self.run_id = run_id
-        run = self.execute_statement(_SELECT_RUN).first()
-        if run is None:
-            raise LedgerRollbackError(f"the store holds no run {run_id.hex()}: it is old or its url is wrong")
-        self.run_row = run
-        self.run_state = RunState(run.state)
-        self.version_numbers: dict[Stream, int] = {
-            Stream.SHARD: run.shard_version_number,
-            Stream.PHONE: run.phone_version_number,
-        }
+        self._fetch_run = self.defer_statement(_SELECT_RUN)
+        self._fetch_totals: FetchRows | None = None
 
-    @functools.cached_property
-    def _totals(self) -> sa.Row[Any]:
-        """Read at first use, since few transactions need these sums over whole tables."""
-        return self.execute_statement(_SELECT_TOTALS).one()
+    def require_run(self) -> None:
+        if not self._fetch_run():
+            raise LedgerRollbackError(
+                f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
+            )
+
+    @property
+    def run_row(self) -> Any:
+        self.require_run()
+        return self._fetch_run()[0]
+
+    @property
+    def run_state(self) -> RunState:
+        return RunState(self.run_row.state)
+
+    @property
+    def version_numbers(self) -> dict[Stream, int]:
+        run = self.run_row
+        return {Stream.SHARD: run.shard_version_number, Stream.PHONE: run.phone_version_number}
+
+    def defer_totals(self) -> FetchRows:
+        """Request the sums over whole tables, which few transactions need, unless they are requested."""
+        self._fetch_totals = self._fetch_totals or self.defer_statement(_SELECT_TOTALS)
+        return self._fetch_totals
+
+    @property
+    def _totals(self) -> Any:
+        self.require_run()
+        return self.defer_totals()()[0]
 
     @property
     def unclaimed_token_counts(self) -> dict[Stream, int]:
@@ -96,6 +113,18 @@ class RunTransaction:
     def execute_statement(self, statement: sa.Executable, **parameters: Any) -> sa.CursorResult[Any]:
         """Execute a statement that may refer to `RUN_ID`."""
         return self.connection.execute(statement, {RUN_ID.key: self.run_id, **parameters})
+
+    def defer_statement(self, statement: sa.Executable, **parameters: Any) -> FetchRows:
+        """Like `execute_statement`, but without a round trip of its own."""
+        return self.database.defer_statement(
+            self.connection, statement, {RUN_ID.key: self.run_id, **parameters}
+        )
+
+    def defer_writes(self, statement: sa.Insert | sa.Update, rows: Iterable[dict[str, Any]]) -> None:
+        """Defer one execution of `statement` for each of `rows`."""
+        run_key = "run_id" if statement.is_insert else RUN_ID.key
+        if parameters := [{run_key: self.run_id, **row} for row in rows]:
+            self.database.defer_statement(self.connection, statement, parameters)
 
     def select_rows(self, table: sa.Table, columns: Iterable[Any], *conditions: Any) -> sa.Select[Any]:
         return sa.select(*columns).select_from(table).where(table.c.run_id == self.run_id, *conditions)
@@ -122,18 +151,12 @@ class RunTransaction:
         return None if row is None else record_type(**row._asdict())
 
     def insert_row(self, table: sa.Table, **values: Any) -> None:
-        self.connection.execute(table.insert(), {"run_id": self.run_id, **values})
+        self.defer_writes(table.insert(), [values])
 
     def update_rows(self, table: sa.Table, *conditions: Any, **values: Any) -> int:
         """Return the number of updated rows."""
         statement = table.update().where(table.c.run_id == self.run_id, *conditions).values(**values)
         return self.connection.execute(statement).rowcount
-
-    def delete_rows(self, table: sa.Table, *conditions: Any) -> int:
-        """Return the number of deleted rows."""
-        return self.connection.execute(
-            table.delete().where(table.c.run_id == self.run_id, *conditions)
-        ).rowcount
 
     def halt_run(self, reason: str) -> None:
         """Halt the run, keeping the first reason."""

@@ -1,10 +1,9 @@
 """Which updates the ledger saves, which are duplicates, and which it refuses. No I/O."""
 
+import copy
 import dataclasses
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-
-import numpy as np
 
 from splittune.errors import RefusalCode
 from splittune.store.records import (
@@ -48,7 +47,7 @@ def is_storable(update: AnyUpdate, value_count: int) -> bool:
         and 0 < update.token_count <= MAX_INTEGER
         and 0 <= update.weight <= 1
         and update.gradient.shape == (value_count,)
-        and bool(np.abs(update.gradient).max() < MAX_MAGNITUDE)
+        and bool(-MAX_MAGNITUDE < update.gradient.min() <= update.gradient.max() < MAX_MAGNITUDE)
     )
 
 
@@ -68,7 +67,7 @@ class LedgerExcerpt:
     """The participation limit. It also lets a round hold only one update of a phone."""
     unclaimed_phones: set[tuple[Stream, bytes]] = field(default_factory=set)
     """Needed only with a participation limit."""
-    accepted_updates: list[AnyUpdate] = field(default_factory=list)
+    accepted_count: int = 0
     _visits: set[tuple[bytes, bytes, int]] = field(default_factory=set)
 
     def add_steps(self, steps: Iterable[tuple[bytes, SavedStep]]) -> None:
@@ -91,6 +90,26 @@ class LedgerExcerpt:
                 f"but the store ends at version {latest_number}"
             )
         return None
+
+    def decide_together(self, updates: Sequence[AnyUpdate]) -> tuple[list[Outcome | None], bool]:
+        """Accept all of `updates` or none. Return their outcomes, and whether they are accepted.
+
+        If they are not, a new update has no outcome, and neither has a later update of the same phone.
+        """
+        trial = LedgerExcerpt(**{name: copy.copy(value) for name, value in vars(self).items()})
+        outcomes: list[Outcome | None] = []
+        independent_outcomes: list[Outcome | None] = []
+        changed_phone_ids = set()
+        for update in updates:
+            previous_count = trial.accepted_count
+            outcomes.append(trial.decide_update(update))
+            if trial.accepted_count > previous_count:
+                changed_phone_ids.add(update.phone_id)
+            independent_outcomes.append(None if update.phone_id in changed_phone_ids else outcomes[-1])
+        if trial.accepted_count < self.accepted_count + len(updates):
+            return independent_outcomes, False
+        vars(self).update(vars(trial))
+        return outcomes, True
 
     def decide_update(self, update: AnyUpdate) -> Outcome:
         """Return the update's receipt, that of its original if it is a duplicate, or a refusal."""
@@ -152,7 +171,7 @@ class LedgerExcerpt:
         return saved
 
     def _accept_update(self, update: AnyUpdate) -> None:
-        self.accepted_updates.append(update)
+        self.accepted_count += 1
         self.unclaimed_phones.add((update.stream, update.phone_id))
 
     def _find_participation_refusal(self, update: AnyUpdate) -> RefusalCode | None:

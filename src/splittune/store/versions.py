@@ -16,6 +16,16 @@ MAX_SPACED_VERSION_COUNT = 16
 _VERSION_KEY: dict[str, Any] = {"stream": sa.bindparam("stream"), "number": sa.bindparam("number")}
 _SELECT_VERSION = select_records(versions, AdapterVersion).filter_by(**_VERSION_KEY)
 _SELECT_DIGEST = sa.select(rounds.c.digest).filter_by(run_id=RUN_ID, **_VERSION_KEY)
+_CONTENT_DIGEST = sa.select(rounds.c.content_digest).filter_by(
+    run_id=RUN_ID, stream=versions.c.stream, number=versions.c.number
+)
+_SELECT_LATEST_VERSION = (
+    select_records(versions, AdapterVersion)
+    .add_columns(_CONTENT_DIGEST.scalar_subquery().label("content_digest"))
+    .where(versions.c.stream == sa.bindparam("stream"))
+    .order_by(versions.c.number.desc())
+    .limit(1)
+)
 
 
 def read_full_adapters(transaction: RunTransaction, shard_version_number: int | None) -> FullAdapters:
@@ -60,6 +70,18 @@ def read_version(transaction: RunTransaction, stream: Stream, number: int | None
     return version
 
 
+def read_chain_ends(
+    transaction: RunTransaction, held: AdapterVersion
+) -> tuple[bytes | None, AdapterVersion, bytes]:
+    """Return the stored digest of `held.number`, the stream's latest version, and its content digest."""
+    fetch_latest = transaction.defer_statement(_SELECT_LATEST_VERSION, stream=held.stream)
+    held_digest = find_version_digest(transaction, held.stream, held.number)
+    transaction.require_run()
+    fields = fetch_latest()[0]._asdict()
+    content_digest = fields.pop("content_digest")
+    return held_digest, AdapterVersion(**fields), content_digest
+
+
 def list_retained_versions(transaction: RunTransaction, stream: Stream) -> list[int]:
     query = transaction.select_rows(versions, [versions.c.number], versions.c.stream == stream)
     return sorted(transaction.connection.scalars(query))
@@ -83,9 +105,11 @@ def prune_versions(transaction: RunTransaction, stream: Stream, latest_number: i
             versions, [versions.c.phone_version_number], versions.c.stream == Stream.SHARD
         )
         is_unneeded = versions.c.number.not_in(query.correlate(None))
-    transaction.delete_rows(
-        versions,
-        versions.c.stream == stream,
-        versions.c.number <= latest_number - RECENT_VERSION_COUNT,
-        is_unneeded,
+    transaction.defer_statement(
+        versions.delete().where(
+            versions.c.run_id == RUN_ID,
+            versions.c.stream == stream,
+            versions.c.number <= latest_number - RECENT_VERSION_COUNT,
+            is_unneeded,
+        )
     )

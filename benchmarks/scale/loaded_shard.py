@@ -1,0 +1,235 @@
+"""A shard whose gradient passes are timers. Everything after a pass is the product's own commit path."""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+import itertools
+import math
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from splittune.config.store import StoreSettings
+from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.errors import RefusalError
+from splittune.run.credentials import Signer
+from splittune.shard.admission.queue import Slot
+from splittune.shard.admission.workers import Job, WorkerScheduler
+from splittune.shard.aggregator_client import AggregatorClient
+from splittune.shard.drain import DrainState
+from splittune.shard.run_gate import RunGate
+from splittune.shard.run_tracker import RunTracker
+from splittune.shard.step.group_commit import GroupCommitter
+from splittune.shard.store_client import StoreClient
+from splittune.store.ledger import Ledger
+from splittune.store.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
+from splittune.training.update_weight import UpdateWeigher
+
+PHONES_PER_SHARD = 32
+STEPS_PER_PHONE_UPDATE = 4
+GRADIENT_COUNT = 5
+POLL_SECONDS = 0.01
+AVERAGED_SECONDS = 0.5
+
+
+@dataclass(frozen=True, kw_only=True)
+class Load:
+    store: StoreSettings
+    run_id: bytes
+    training: TrainingSettings
+    shapes: dict[Stream, list[tuple[int, int]]]
+    shard_count: int
+    steps_per_second: float
+    """The rate of one shard in an open loop."""
+    pass_seconds: float | None
+    """Set in a closed loop."""
+    worker_count: int
+    warm_up_seconds: float
+    duration_seconds: float
+
+    def count_values(self, stream: Stream) -> int:
+        return sum(map(math.prod, self.shapes[stream]))
+
+
+@dataclass
+class ShardTimes:
+    """Times on the shard's monotonic clock."""
+
+    pass_end_times: dict[tuple[bytes, int], float] = field(default_factory=dict)
+    acknowledgement_seconds: list[float] = field(default_factory=list)
+    """From the end of a pass to its receipt, for the receipts within the measured period."""
+    adoption_times: list[float] = field(default_factory=list)
+    """For each shard version, when the shard first held it or a later one."""
+    counters: dict[str, float] = field(default_factory=dict)
+
+
+@functools.cache
+def create_gradients(value_count: int) -> np.ndarray:
+    return np.random.default_rng(0).standard_normal((GRADIENT_COUNT, value_count), np.float32)
+
+
+class LoadedShard:
+    def __init__(self, load: Load, shard_index: int) -> None:
+        self._load = load
+        self._times = ShardTimes()
+        self._random_generator = np.random.default_rng(shard_index)
+        self._phone_ids = [
+            (shard_index * PHONES_PER_SHARD + index).to_bytes(16) for index in range(PHONES_PER_SHARD)
+        ]
+        self._lease = ShardLease(shard_id=str(shard_index), url="", load=0)
+        self._ledger = ledger = Ledger(load.store, load.run_id)
+        self._client = AggregatorClient(ledger, load.run_id, rounds_weights=True)
+        self._tracker = RunTracker(StoreClient(ledger), self._client, lambda phone_id: None)
+        self._committer = GroupCommitter(ledger, self._lease.shard_id, self._client.commit_submission)
+        self._gate = RunGate(load.training, self._tracker, DrainState(), Signer(b"", load.run_id))
+        self._workers = WorkerScheduler(load.worker_count)
+        self._weighers = {stream: UpdateWeigher(load.training) for stream in Stream}
+        self._has_capacity = asyncio.Event()
+        self._start_time = self._end_time = math.inf
+
+    async def commit_steps(self) -> ShardTimes:
+        for phone_id in self._phone_ids:
+            self._ledger.enrol_phone(phone_id, planned_token_count=2**31)
+        async with asyncio.TaskGroup() as group:
+            coroutines = (self._tracker.follow_ledger(lambda: self._lease), self._committer.run())
+            background_tasks = list(map(group.create_task, coroutines))
+            while not (
+                self._client.has_aggregator
+                and self._tracker.has_view
+                and self._tracker.shard_count == self._load.shard_count
+            ):
+                await asyncio.sleep(POLL_SECONDS)
+            background_tasks.append(group.create_task(self._sample_state()))
+            self._start_time = time.monotonic() + self._load.warm_up_seconds
+            self._end_time = self._start_time + self._load.duration_seconds
+            await self._start_steps()
+            for task in background_tasks:
+                task.cancel()
+        self._tracker.release_lease(self._lease.shard_id)
+        self._times.counters = self._committer.collect_metrics() | self._client.counters
+        return self._times
+
+    async def _start_steps(self) -> None:
+        step_indices = itertools.count()
+        steps: dict[int, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            async for job, pass_end_time in (
+                self._start_passes() if self._load.pass_seconds else self._draw_arrivals()
+            ):
+                if not steps:
+                    phone_id = self._phone_ids[self._random_generator.zipf(1.5) % PHONES_PER_SHARD]
+                index = next(step_indices)
+                steps[index] = group.create_task(self._commit_step(phone_id, index, job, pass_end_time))
+                if len(steps) == STEPS_PER_PHONE_UPDATE:
+                    group.create_task(self._commit_phone_update(phone_id, steps))
+                    steps = {}
+
+    async def _draw_arrivals(self) -> AsyncIterator[tuple[Job | None, float]]:
+        """The arrivals do not wait for acknowledgements, so a slow store cannot hide behind a lower load."""
+        pass_end_time = time.monotonic()
+        while pass_end_time < self._end_time:
+            pass_end_time += self._random_generator.exponential(1 / self._load.steps_per_second)
+            await asyncio.sleep(pass_end_time - time.monotonic())
+            yield None, pass_end_time
+
+    async def _start_passes(self) -> AsyncIterator[tuple[Job | None, float]]:
+        """Start a pass whenever the workers, the limit on computing tokens and the backlog allow one."""
+        pass_seconds = self._load.pass_seconds or 0.0
+        # The passes of a real fleet are not in phase, so the first ones start at random times.
+        share = (self._load.training.computing_token_count or 0) / self._load.shard_count
+        pass_count = min(max(round(share / NOMINAL_STEP_TOKEN_COUNT), 1), self._load.worker_count)
+        first_times = sorted(time.monotonic() + self._random_generator.uniform(0, pass_seconds, pass_count))
+        while time.monotonic() < self._end_time:
+            if first_times:
+                await asyncio.sleep(first_times.pop(0) - time.monotonic())
+            slot = Slot(
+                phone_id=b"",
+                token_count=NOMINAL_STEP_TOKEN_COUNT,
+                remaining_token_count=0,
+                sends_keyframes=False,
+            )
+            job = Job(slot, is_gradient_pass=True)
+            self._workers.add_job(job)
+            await self._wait_for_open_run()
+            while not self._workers.start_jobs(share):
+                self._has_capacity.clear()
+                await self._has_capacity.wait()
+            yield job, time.monotonic() + pass_seconds
+
+    async def _wait_for_open_run(self) -> None:
+        while True:
+            with contextlib.suppress(RefusalError):
+                return self._gate.require_open_run()
+            assert not self._tracker.is_halted
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _commit_step(
+        self, phone_id: bytes, step_index: int, job: Job | None, pass_end_time: float
+    ) -> None:
+        update = ShardUpdate(
+            phone_id=phone_id,
+            attempt_id=secrets.token_bytes(8),
+            step_index=step_index,
+            batch_id=secrets.token_bytes(16),
+            epoch_index=0,
+            sample_count=80,
+            token_count=NOMINAL_STEP_TOKEN_COUNT,
+            loss_sum=3000.0,
+            version_number=self._tracker.shard_version.number,
+            gradient=create_gradients(self._load.count_values(Stream.SHARD))[step_index % GRADIENT_COUNT],
+        )
+        if job:
+            await asyncio.sleep(pass_end_time - time.monotonic())
+            self._workers.remove_job(job)
+            self._has_capacity.set()
+        await self._save_update(update, self._committer.commit_shard_update)
+        if job:
+            self._workers.release_slot(job.slot)
+            self._has_capacity.set()
+        self._times.pass_end_times[phone_id, step_index] = pass_end_time
+        if self._start_time <= time.monotonic() < self._end_time:
+            self._times.acknowledgement_seconds.append(time.monotonic() - pass_end_time)
+
+    async def _commit_phone_update(self, phone_id: bytes, steps: dict[int, asyncio.Task[None]]) -> None:
+        await asyncio.gather(*steps.values())
+        update = PhoneUpdate(
+            phone_id=phone_id,
+            attempt_id=secrets.token_bytes(8),
+            step_indices=tuple(steps),
+            token_count=len(steps) * NOMINAL_STEP_TOKEN_COUNT,
+            version_number=self._tracker.phone_version.number,
+            gradient=create_gradients(self._load.count_values(Stream.PHONE))[min(steps) % GRADIENT_COUNT],
+        )
+        await self._save_update(update, self._committer.commit_phone_update)
+
+    async def _save_update(
+        self, update: ShardUpdate | PhoneUpdate, commit: Callable[[Any], Awaitable[object]]
+    ) -> None:
+        """Weigh and commit the update. Like a phone, retry it after a refusal that has a hint."""
+        arguments = (update.phone_id, update.gradient, update.token_count, self._tracker.view.progress)
+        weight = await asyncio.to_thread(self._weighers[update.stream].compute_weight, *arguments)
+        while True:
+            try:
+                await commit(dataclasses.replace(update, weight=weight))
+                return
+            except RefusalError as refusal:
+                if not refusal.retry_after_seconds:
+                    raise
+                await asyncio.sleep(refusal.retry_after_seconds)
+
+    async def _sample_state(self) -> None:
+        """Record new versions, and report the mean computing tokens, which determine the rounds' size."""
+        times = self._times.adoption_times
+        interval_seconds = max(POLL_SECONDS, (self._load.pass_seconds or 0) / 20)
+        weight = -math.expm1(-interval_seconds / AVERAGED_SECONDS)
+        mean_token_count = 0.0
+        while True:
+            times += [time.monotonic()] * (self._tracker.shard_version.number + 1 - len(times))
+            mean_token_count += weight * (self._workers.gradient_token_count - mean_token_count)
+            self._lease = dataclasses.replace(self._lease, computing_token_count=round(mean_token_count))
+            await asyncio.sleep(interval_seconds)

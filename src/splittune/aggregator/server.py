@@ -1,0 +1,139 @@
+"""One aggregator: its interface for shards, its lease, and the threads that commit rounds."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import TypeVar
+
+from splittune.aggregator.api import AggregatorApi
+from splittune.aggregator.combiner import CommitCombiner
+from splittune.aggregator.open_round import Quantize
+from splittune.aggregator.service import RETRY_SECONDS, Aggregator
+from splittune.aggregator.version_feed import VersionFeed
+from splittune.config.training import TrainingSettings
+from splittune.errors import SplittuneError, StoreUnavailableError
+from splittune.store.groups import GroupCommit
+from splittune.store.ledger import Ledger
+from splittune.store.records import AggregatorLease, Stream
+from splittune.training.stream_optimizer import StreamOptimizer
+
+RENEWAL_SECONDS = 0.5
+MAX_RENEWAL_AGE_SECONDS = 2.5
+"""With an older renewal, the aggregator refuses all requests, so that its shards move to another."""
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True, kw_only=True)
+class AggregatorAddress:
+    host: str | None = None
+    """Where shards reach this aggregator. Default: the address from which it reaches the store."""
+    port: int = 0
+    """Default: a free port."""
+    listen_host: str | None = None
+    """Default: `host`."""
+
+
+class AggregatorServer:
+    """Construct it inside the event loop that runs `serve`."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        settings: TrainingSettings,
+        optimizers: Mapping[Stream, StreamOptimizer],
+        quantize: Quantize,
+        stop: threading.Event,
+    ) -> None:
+        self._ledger = ledger
+        self._stop = stop
+        self._feeds = {stream: VersionFeed(ledger, stream) for stream in Stream}
+        # With differential privacy, the rounds of both streams close together.
+        parts = (
+            [optimizers]
+            if settings.differential_privacy.is_enabled
+            else [dict([item]) for item in optimizers.items()]
+        )
+        self._round_committers = [
+            Aggregator(ledger, settings, part, quantize, feeds=self._feeds) for part in parts
+        ]
+        self._combiner = CommitCombiner(ledger, self._announce_groups)
+        self._renewal_time = -math.inf
+
+    def has_store_contact(self) -> bool:
+        return time.monotonic() - self._renewal_time < MAX_RENEWAL_AGE_SECONDS
+
+    def collect_metrics(self) -> dict[str, float]:
+        metrics = Counter(self._combiner.counters)
+        for committer in self._round_committers:
+            metrics.update(committer.collect_metrics())
+        metrics["is_standby"] //= len(self._round_committers)
+        return {**metrics, "store_contact": float(self.has_store_contact())}
+
+    async def serve(self, address: AggregatorAddress, signing_key: bytes) -> None:
+        """Serve until the run is sealed or halted, or until `stop` is set."""
+        loop = asyncio.get_running_loop()
+        # Lookups of old digests use the default executor, and must leave the other threads their connections.
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        ledger = self._ledger
+        contact = self._retry_call(lambda: (ledger.run_constants, ledger.find_local_address()))
+        if contact is None:
+            return
+        run, local_address = contact
+        api = AggregatorApi(run, self._combiner, self._feeds, self.has_store_contact)
+        host = address.host or local_address
+        async with api.serve_shards(host, address.port, address.listen_host, signing_key) as lease:
+            logger.info("the aggregator serves shards at %s", lease.url)
+            with ThreadPoolExecutor(len(self._round_committers) + 1, "aggregator") as executor:
+                futures: list[asyncio.Future[None]] = [
+                    asyncio.create_task(self._combiner.run()),
+                    loop.run_in_executor(executor, self._hold_lease, lease),
+                    *(
+                        loop.run_in_executor(executor, part.run, self._stop)
+                        for part in self._round_committers
+                    ),
+                ]
+                try:
+                    done, _ = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    self._stop.set()
+                await asyncio.gather(*done, *futures[1:])
+
+    def _announce_groups(self, commit: GroupCommit) -> None:
+        for committer in self._round_committers:
+            committer.receive_groups(commit.groups)
+
+    def _hold_lease(self, lease: AggregatorLease) -> None:
+        while not self._stop.is_set():
+            self._retry_call(lambda: self._renew_lease(lease))
+            self._stop.wait(RENEWAL_SECONDS)
+        with contextlib.suppress(SplittuneError):
+            self._ledger.release_aggregator_lease(lease)
+
+    def _renew_lease(self, lease: AggregatorLease) -> None:
+        version_numbers, self._combiner.aggregator_count = self._ledger.renew_aggregator_lease(lease)
+        for stream, number in version_numbers.items():
+            self._feeds[stream].follow_store(number)
+        self._renewal_time = time.monotonic()
+
+    def _retry_call(self, call: Callable[[], Result]) -> Result | None:
+        """Return the call's result once the store is available, or None once `stop` is set."""
+        is_first_attempt = True
+        while not self._stop.is_set():
+            try:
+                return call()
+            except StoreUnavailableError as error:
+                if is_first_attempt:
+                    logger.warning("no contact with the store: %s", error)
+                is_first_attempt = False
+                self._stop.wait(RETRY_SECONDS)
+        return None

@@ -1,0 +1,44 @@
+"""Saves the momentum and covariances of large streams, which are 9 times their weights, beside the rounds."""
+
+import contextlib
+import math
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from splittune.errors import StoreUnavailableError
+from splittune.store import schema
+from splittune.store.ledger import Ledger
+from splittune.store.records import Stream, StreamHead
+
+MIN_INTERVAL_ROUND_COUNT = 16
+MIN_INTERVAL_SECONDS = 30.0
+
+
+class StateSaver:
+    """After a takeover, rounds continue from the latest weights with a state up to one interval old."""
+
+    def __init__(self, ledger: Ledger, clock: Callable[[], float]) -> None:
+        self._ledger = ledger
+        self._clock = clock
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="optimizer-state")
+        self._write: Future[None] | None = None
+        self._due_numbers: dict[Stream, int] = dict.fromkeys(Stream, 0)
+        self._due_times: dict[Stream, float] = dict.fromkeys(Stream, -math.inf)
+
+    def save_when_due(self, head: StreamHead) -> None:
+        """`head` is committed. The round transaction of a small stream has saved its state."""
+        version = head.version
+        stream = version.stream
+        is_due = version.number >= self._due_numbers[stream] and self._clock() >= self._due_times[stream]
+        if is_due and version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT:
+            self.finish_writes()
+            self._due_numbers[stream] = version.number + MIN_INTERVAL_ROUND_COUNT
+            self._due_times[stream] = self._clock() + MIN_INTERVAL_SECONDS
+            self._write = self._executor.submit(
+                self._ledger.save_optimizer_state, head, MIN_INTERVAL_ROUND_COUNT
+            )
+
+    def finish_writes(self) -> None:
+        if self._write is not None:
+            with contextlib.suppress(StoreUnavailableError):
+                self._write.result()
