@@ -15,7 +15,7 @@ from benchmarks.accuracy.cases import CASE_NAMES, Job, run_job
 from benchmarks.accuracy.tables import format_tables
 from splittune.config.model import ModelSettings
 
-PUBLISHED_SEEDS = [101, 102, 103]
+PUBLISHED_SEEDS = [201, 202, 203]
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -1,13 +1,13 @@
 """The order in which an emulated fleet's steps are admitted."""
 
 import collections
-import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-SESSIONS_PER_EPOCH = 2
-"""Of a steered phone that has enough batches."""
+SESSIONS_PER_PLAN = 16
+MAX_SESSION_STEP_COUNT = 8
+"""Both describe the bursts in which a shard serves a steered phone."""
 PIPELINED_STEP_COUNT = 4
 
 
@@ -38,7 +38,7 @@ def order_steered(plans: list[list[Step]], active_count: int, random_generator: 
     step_interval = active_count / PIPELINED_STEP_COUNT / sum(map(len, plans))
     positions: dict[Step, float] = {}
     for steps in plans:
-        session_length = math.ceil(len(steps) / (SESSIONS_PER_EPOCH * (steps[-1].epoch_index + 1)))
+        session_length = min(max(len(steps) // SESSIONS_PER_PLAN, 1), MAX_SESSION_STEP_COUNT)
         interval = min(step_interval, 1 / len(steps))
         offset = random_generator.random()
         for start in range(0, len(steps), session_length):

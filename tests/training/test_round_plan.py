@@ -37,6 +37,19 @@ def test_target_fleet_has_a_step_in_flight_on_every_active_phone():
     )
 
 
+@pytest.mark.parametrize(
+    ("token_count", "expected_limit"), [(10**6, 3000), (16 * 10**6, 20_000), (10**10, 1_600_000)]
+)
+def test_computing_limit_grows_with_the_run(token_count, expected_limit):
+    plan = plan_rounds(TrainingSettings(), RunProgress(reported_token_count=token_count))
+    assert plan.max_computing_token_count == expected_limit
+
+
+def test_high_hint_loses_its_effect_as_the_plans_run_out():
+    progress = RunProgress(reported_token_count=100, acknowledged_token_count=90)
+    assert estimate_run_length(TrainingSettings(planned_token_count=1000), progress) == 110
+
+
 def test_configured_round_sizes_set_the_limits_unless_those_are_configured_too():
     sizes = {"round_token_count": 100, "phone_round_token_count": 700}
     plan = plan_rounds(TrainingSettings(**sizes), LONG_RUN, 10**6, 10**6)

@@ -1,27 +1,32 @@
 import math
+from dataclasses import replace
+from statistics import fmean
 
 import pytest
 
 from splittune.config.training import TrainingSettings
 from splittune.training.progress import RunProgress
+from splittune.training.regularization import Regularization
 from splittune.training.schedule import (
     FULL_RATE_ROUND_TOKEN_COUNT,
     MAX_UNDAMPED_STALENESS,
     MIN_DECAY_FACTOR,
-    MIN_OVERLAP,
     WARM_UP_ROUND_COUNT,
     RoundCounts,
+    ScheduleState,
     create_schedule_state,
     schedule_round,
 )
 
-SETTINGS = TrainingSettings(learning_rate=1, weight_decay=1)
+SETTINGS = TrainingSettings()
+REGULARIZATION = Regularization(learning_rate=1, weight_decay=1)
 
 
 def run_schedule(
     reported_round_counts,
     *,
     settings=SETTINGS,
+    regularization=REGULARIZATION,
     token_count=FULL_RATE_ROUND_TOKEN_COUNT,
     get_weight=lambda index: 1,
     staleness=0,
@@ -42,7 +47,7 @@ def run_schedule(
             mean_staleness=staleness,
         )
         state = rounds[-1].state if rounds else create_schedule_state(progress)
-        rounds.append(schedule_round(settings, state, counts, progress))
+        rounds.append(schedule_round(settings, regularization, state, counts, progress))
     return rounds
 
 
@@ -60,9 +65,33 @@ def test_rate_warms_up_and_falls_linearly_if_all_phones_join_early(hint):
 def test_rate_is_constant_and_the_average_longer_while_phones_replace_each_other():
     rounds = run_schedule([min(index + 20, 200) for index in range(200)])
     rates = [schedule.learning_rate for schedule in rounds]
-    assert set(rates[80:180]) == {math.sqrt(MIN_OVERLAP)}
+    assert rates[80:180] == pytest.approx([0.51] * 100, abs=0.005)
     assert rates[190] == pytest.approx(rates[100] / 2, rel=1e-3)
     assert rounds[-1].average_weight < run_schedule([200] * 200)[-1].average_weight / 2
+
+
+@pytest.mark.parametrize("small_round_count", [2, 10])
+@pytest.mark.parametrize("large_round_count", [100, 1000])
+def test_phones_that_arrive_one_at_a_time_after_a_large_one_get_its_mean_rate(
+    large_round_count, small_round_count
+):
+    later_counts = [(index // small_round_count + 1) * small_round_count for index in range(200)]
+    rates = list_rates([large_round_count + count for count in [0] * large_round_count + later_counts])
+    assert fmean(rates[large_round_count:]) >= fmean(rates[:large_round_count]) > 0.45
+
+
+def test_small_late_plan_hardly_raises_the_rate():
+    assert list_rates([1000] * 800 + [1002])[-1] == pytest.approx(0.2, abs=0.01)
+
+
+def test_state_stored_by_release_0_2_0_continues_at_its_rate():
+    state = ScheduleState(
+        round_count=50, averaged_token_count=1e5, reported_token_count=10**6, peak_remaining_token_count=8e5
+    )
+    counts = RoundCounts(token_count=5000, weighted_token_count=5000)
+    progress = RunProgress(reported_token_count=10**6, acknowledged_token_count=800_000)
+    schedule = schedule_round(SETTINGS, REGULARIZATION, state, counts, progress)
+    assert schedule.learning_rate == pytest.approx(0.25)
 
 
 def test_rate_recovers_after_a_huge_plan_is_cancelled():
@@ -94,6 +123,7 @@ def test_cool_down_ends_with_its_tokens_or_with_the_plans(start, acknowledged, e
     [
         ({"token_count": FULL_RATE_ROUND_TOKEN_COUNT // 4}, 0.5),
         ({"token_count": FULL_RATE_ROUND_TOKEN_COUNT * 4}, 1),
+        ({"regularization": replace(REGULARIZATION, visit_factor=0.5)}, 0.5),
         ({"staleness": 4 * MAX_UNDAMPED_STALENESS}, 0.25),
         ({"get_weight": lambda index: 0.1}, 0.1),
         ({"get_weight": lambda index: 0}, 0),

@@ -69,7 +69,7 @@ def minimize_quadratic_with_stale_gradients():
 
 def test_whitening_lets_stale_gradients_minimize_an_ill_conditioned_loss(monkeypatch):
     loss_fraction = minimize_quadratic_with_stale_gradients()
-    monkeypatch.setattr(RowCovariance, "whiten_rows", lambda self, rows: rows)
+    monkeypatch.setattr(RowCovariance, "whiten_rows", lambda self, rows, exponent=1: rows)
     assert loss_fraction < 0.2 * min(1, minimize_quadratic_with_stale_gradients())
 
 
@@ -137,7 +137,8 @@ def test_default_weight_decay_falls_with_the_learning_rate_and_spares_an_initial
     spec = inspect_model(ModelSettings(name=model_name))
 
     def resolve_settings(has_initial_adapter=False, **values):
-        return create_optimizers(TrainingSettings(**values), spec, has_initial_adapter).shard.settings
+        optimizer = create_optimizers(TrainingSettings(**values), spec, has_initial_adapter).shard
+        return optimizer.plan_regularization(RunProgress(reported_token_count=10**5))
 
     default = resolve_settings()
     assert default.weight_decay > 0

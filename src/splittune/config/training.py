@@ -15,8 +15,8 @@ class TrainingSettings:
     planned_token_count: int | None = None
     """A hint of the tokens of all phones over all epochs.
 
-    Phones report their own plans when they join. The hint counts up to twice their sum, and so raises the
-    limits on tokens in flight while few phones have joined.
+    Phones report their own plans when they join. The hint adds at most their remaining tokens, and so raises
+    the limits on tokens in flight while few phones have joined.
     """
     active_phone_limit: int = 5000
     """Planned number of phones with an admitted step.
@@ -32,13 +32,14 @@ class TrainingSettings:
     learning_rate: float | None = None
     """Peak RMS change of the adapters in a large round, at the default `lora_rank` and `lora_alpha`.
 
-    By default it follows the model. Smaller rounds, other ranks and other alphas scale it
-    (docs/reference/accuracy.md).
+    By default it follows the model, and is lower with an initial adapter and little new text. Smaller rounds,
+    more epochs, other ranks and other alphas scale it (docs/reference/accuracy.md).
     """
     weight_decay: float | None = None
     """An epoch at the peak learning rate multiplies the adapters by `exp(-weight_decay)`.
 
-    By default 0.3, in proportion less for a `learning_rate` below its default, and 0 with an initial adapter.
+    By default at least 0.3, and more for many epochs of little text. It is in proportion less for a
+    `learning_rate` below its default, and 0 with an initial adapter.
     """
     round_token_count: int | None = None
     """Tokens that close a round of the shard stream. By default half of the measured computing tokens."""

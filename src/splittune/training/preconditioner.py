@@ -57,12 +57,13 @@ class RowCovariance:
         trace = (1 - weight) * self.trace + float(np.vdot(weighted, weighted))
         return RowCovariance(eigenvectors.T @ stacked, trace)
 
-    def whiten_rows(self, rows: np.ndarray) -> np.ndarray:
-        """Scale the tracked axes down to the mean variance of the other axes."""
+    def whiten_rows(self, rows: np.ndarray, exponent: float = 1.0) -> np.ndarray:
+        """Scale the tracked axes down to the mean variance of the others, fully if `exponent` is 1."""
         if self.trace == 0:
             return rows
         axis_count, width = self.factor.shape
         variances = np.einsum("ij,ij->i", self.factor, self.factor)
         target = max(self.trace - variances.sum(), MIN_REMAINDER_FRACTION * self.trace) / (width - axis_count)
         variances = np.maximum(variances, target)
-        return rows - (rows @ self.factor.T * (1 - np.sqrt(target / variances)) / variances) @ self.factor
+        scales = (target / variances) ** (exponent / 2)
+        return rows - (rows @ self.factor.T * (1 - scales) / variances) @ self.factor

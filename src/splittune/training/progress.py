@@ -4,8 +4,6 @@ from dataclasses import dataclass
 
 from splittune.config.training import TrainingSettings
 
-MAX_HINT_RATIO = 2
-"""`planned_token_count` counts up to this multiple of the reported tokens."""
 COOL_DOWN_FRACTION = 0.05
 """Tokens of the cool-down, as a fraction of those that were acknowledged before it."""
 
@@ -55,4 +53,6 @@ def estimate_run_length(settings: TrainingSettings, progress: RunProgress) -> in
     hinted_token_count = settings.planned_token_count or 1
     if reported_token_count == 0:
         return hinted_token_count
-    return max(reported_token_count, min(hinted_token_count, MAX_HINT_RATIO * reported_token_count))
+    # A hint that is too high loses its effect as the reported plans run out.
+    max_token_count = reported_token_count + progress.remaining_token_count
+    return max(reported_token_count, min(hinted_token_count, max_token_count))

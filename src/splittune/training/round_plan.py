@@ -6,8 +6,12 @@ from dataclasses import dataclass
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.training.progress import RunProgress, estimate_run_length
 
-COMPUTING_LIMIT_FACTOR = 4
-"""Times the square root of the run's tokens, as the critical batch size grows."""
+SERIAL_PASS_COUNT = 800
+"""The run's tokens over those in gradient passes. Accuracy follows this number."""
+MIN_COMPUTING_LIMIT_FACTOR = 3
+"""Times the square root of the run's tokens, so that a small run still computes several passes at once."""
+MAX_COMPUTING_LIMIT_FACTOR = 16
+"""Times the same root, as which the critical batch size grows. No larger factor was measured."""
 MIN_SERIAL_PASS_COUNT = 30
 """Lower limit on the run's tokens over those in gradient passes."""
 MIN_SERIAL_STEP_COUNT = 20
@@ -47,10 +51,7 @@ def plan_rounds(
     run_token_count = estimate_run_length(settings, progress)
     if settings.differential_privacy.is_enabled:
         return _plan_private_rounds(settings, run_token_count)
-    default_limit = min(
-        round(COMPUTING_LIMIT_FACTOR * math.sqrt(run_token_count)),
-        math.ceil(run_token_count / MIN_SERIAL_PASS_COUNT),
-    )
+    default_limit = _compute_default_computing_limit(run_token_count)
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
     if phone_end_token_count and progress.acknowledged_token_count <= phone_end_token_count:
         run_token_count = phone_end_token_count
@@ -94,6 +95,12 @@ def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> Ro
         max_unclaimed_token_count=2 * max(token_count, NOMINAL_STEP_TOKEN_COUNT),
         max_summed_token_count=1,
     )
+
+
+def _compute_default_computing_limit(run_token_count: int) -> int:
+    root = math.sqrt(run_token_count)
+    factor = min(max(root / SERIAL_PASS_COUNT, MIN_COMPUTING_LIMIT_FACTOR), MAX_COMPUTING_LIMIT_FACTOR)
+    return math.ceil(min(factor * root, run_token_count / MIN_SERIAL_PASS_COUNT))
 
 
 def _select_limit(configured_limit: int | None, round_token_count: int | None, default_limit: int) -> int:

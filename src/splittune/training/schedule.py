@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from splittune.config.training import TrainingSettings
 from splittune.training.progress import RunProgress
+from splittune.training.regularization import Regularization
 
 FULL_RATE_ROUND_TOKEN_COUNT = 4096
 FULL_RATE_ROUND_COUNT = 2000
@@ -48,6 +49,8 @@ class ScheduleState:
     averaged_token_count: float
     reported_token_count: float
     peak_remaining_token_count: float
+    decay_token_count: float = 0
+    """The remaining tokens at which the rate would be at its peak. 0 stands for their peak."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -70,53 +73,64 @@ def create_schedule_state(progress: RunProgress) -> ScheduleState:
 
 
 def schedule_round(
-    settings: TrainingSettings, previous: ScheduleState, counts: RoundCounts, progress: RunProgress
+    settings: TrainingSettings,
+    regularization: Regularization,
+    previous: ScheduleState,
+    counts: RoundCounts,
+    progress: RunProgress,
 ) -> RoundSchedule:
-    assert settings.learning_rate is not None
     state = _advance_state(previous, counts, progress)
-    overlap = _compute_overlap(state)
     run_fraction = counts.token_count / max(progress.reported_token_count, counts.token_count)
     warm_up = min(state.round_count / WARM_UP_ROUND_COUNT, 1.0)
+    remaining_fraction = progress.remaining_token_count / state.decay_token_count
+    decay = max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
     damping = MAX_UNDAMPED_STALENESS / max(counts.mean_staleness, MAX_UNDAMPED_STALENESS)
-    factor = warm_up * _compute_decay_factor(state, progress) * damping * counts.mean_weight
-    size_factor = max(_compute_size_factor(counts, progress), MIN_FULL_RATE_ROUND_COUNT * run_fraction)
-    epoch_fraction = min(settings.epochs * run_fraction, MAX_DECAY_EPOCH_FRACTION)
+    factor = warm_up * decay * damping * counts.mean_weight
+    size_factor = regularization.visit_factor * _compute_size_factor(counts, progress)
+    size_factor = min(max(size_factor, MIN_FULL_RATE_ROUND_COUNT * run_fraction), 1.0)
+    epoch_fraction = regularization.visit_factor * settings.epochs * run_fraction
+    weight_decay = regularization.weight_decay * min(epoch_fraction, MAX_DECAY_EPOCH_FRACTION)
     earlier_fraction = previous.averaged_token_count / (state.averaged_token_count or 1)
     return RoundSchedule(
-        learning_rate=settings.learning_rate * min(size_factor, 1.0) * math.sqrt(overlap) * factor,
-        weight_decay_factor=math.exp(-(settings.weight_decay or 0) * epoch_fraction * factor),
-        average_weight=1 - earlier_fraction ** (overlap * AVERAGE_EXPONENT + 1),
+        learning_rate=regularization.learning_rate * size_factor * factor,
+        weight_decay_factor=math.exp(-weight_decay * factor),
+        average_weight=1 - earlier_fraction ** (_compute_overlap(state) * AVERAGE_EXPONENT + 1),
         state=state,
     )
 
 
 def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgress) -> ScheduleState:
-    # A cancelled plan leaves the peak too. Otherwise one huge report would lower the rate for good.
-    cancelled_token_count = max(state.reported_token_count - progress.reported_token_count, 0)
+    """The rate falls linearly with the remaining tokens. New plans count with the peak rate.
+
+    So it is the mean remaining fraction of the open plans: a linear decay if all phones join early, about a
+    half while they replace each other, and a decay for each phone if they arrive one at a time.
+    """
+    remaining_token_count = max(progress.remaining_token_count, 1)
+    reported_change = progress.reported_token_count - state.reported_token_count
+    # A cancelled plan leaves both counts. Otherwise one huge report would lower the rate for good.
+    cancelled_token_count = max(-reported_change, 0)
+    decay_token_count = (state.decay_token_count or state.peak_remaining_token_count) - cancelled_token_count
+    if reported_change > 0:
+        new_token_count = min(reported_change, remaining_token_count)
+        old_token_count = remaining_token_count - new_token_count
+        old_decay = old_token_count / max(decay_token_count, 1)
+        decay = (old_decay * old_token_count + new_token_count) / remaining_token_count
+        decay_token_count = remaining_token_count / decay
     return ScheduleState(
         round_count=state.round_count + 1,
         averaged_token_count=state.averaged_token_count + counts.token_count * counts.mean_weight**2,
         reported_token_count=progress.reported_token_count,
         peak_remaining_token_count=max(
-            state.peak_remaining_token_count - cancelled_token_count, progress.remaining_token_count
+            state.peak_remaining_token_count - cancelled_token_count, remaining_token_count
         ),
+        decay_token_count=max(decay_token_count, remaining_token_count),
     )
-
-
-def _compute_decay_factor(state: ScheduleState, progress: RunProgress) -> float:
-    """Return the reported tokens that remain, over their peak.
-
-    That falls linearly if all phones join early. If they replace each other, it is about constant until no
-    more arrive.
-    """
-    remaining_fraction = (progress.remaining_token_count + 1) / (state.peak_remaining_token_count + 1)
-    return max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
 
 
 def _compute_overlap(state: ScheduleState) -> float:
     """Return 1 if most plans were open at one time, and less if phones have replaced each other.
 
-    Late versions then fit the late phones only, so the rate is lower and the average reaches further back.
+    Late versions then fit the late phones only, so the average reaches further back.
     """
     fraction = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
     return min(max(fraction / FULL_OVERLAP_FRACTION, MIN_OVERLAP), 1.0)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from splittune.model.spec import ModelSpec
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.training.progress import RunProgress
+from splittune.training.regularization import Regularization, RegularizationPlanner, plan_regularization
 from splittune.training.schedule import RoundCounts, ScheduleState, create_schedule_state, schedule_round
 from splittune.training.traffic_plan import TrafficPlanner
 from splittune.training.update_weight import compute_norm
@@ -27,7 +29,6 @@ REFERENCE_LORA_SCALE = 2.0
 RANK_EXPONENT = 0.5
 MAX_LEARNING_RATE_BY_FAMILY = {"gpt_neox": 2e-3}
 """The small Pythia models have attention scores of up to 10^5, and diverge at the reference rate."""
-DEFAULT_WEIGHT_DECAY = 0.3
 
 Shapes = Sequence[tuple[int, int]]
 Project = Callable[[np.ndarray], np.ndarray]
@@ -65,10 +66,13 @@ class StreamOptimizer:
         project: Project = np.asarray,
         up_matrix_gain: float = 1.0,
         plan_traffic: TrafficPlanner | None = None,
+        regularization_planner: RegularizationPlanner | None = None,
     ) -> None:
+        """Without `regularization_planner`, `settings` give the learning rate and the weight decay."""
         self.settings = settings
         self.project = project
         self._plan_traffic = plan_traffic
+        self.plan_regularization = regularization_planner or self._get_configured_regularization
         self._shapes = shapes
         sizes = [math.prod(shape) for shape in shapes]
         self._gains = np.resize(np.array([1, up_matrix_gain], np.float32), len(shapes)).repeat(sizes)
@@ -79,11 +83,12 @@ class StreamOptimizer:
         self, weights: np.ndarray, state: OptimizerState, round_sum: RoundSum, progress: RunProgress
     ) -> OptimizerStep:
         """The arguments are not modified. Any vector of `state` may be empty."""
+        regularization = self.plan_regularization(progress)
         end_token_count = self._plan_traffic(progress).phone_end_token_count if self._plan_traffic else None
         if end_token_count:
             progress = replace(progress, reported_token_count=end_token_count)
         previous = ScheduleState(**state.scalars) if state.scalars else create_schedule_state(progress)
-        schedule = schedule_round(self.settings, previous, round_sum, progress)
+        schedule = schedule_round(self.settings, regularization, previous, round_sum, progress)
         mean_gradient = (round_sum.gradient_sum / round_sum.token_count).astype(np.float32)
         gradient = self.project(self._gains * mean_gradient)
         gradient_norm = compute_norm(gradient)
@@ -96,8 +101,9 @@ class StreamOptimizer:
         momentum = previous_momentum + (1 - MOMENTUM_DECAY) * deviation
         covariances = self._update_covariances(previous_covariances, deviation)
         # Each version lies one step ahead, about where the weights will be when its gradients arrive.
-        direction = 2 * self._compute_direction(momentum, covariances)
-        direction -= self._compute_direction(previous_momentum, previous_covariances)
+        exponent = regularization.whitening_exponent
+        direction = 2 * self._compute_direction(momentum, covariances, exponent)
+        direction -= self._compute_direction(previous_momentum, previous_covariances, exponent)
         change = schedule.learning_rate * self.project(self._gains * direction)
         weights = schedule.weight_decay_factor * weights - change
         average = state.average if state.average.size else weights
@@ -114,6 +120,11 @@ class StreamOptimizer:
             gradient_norm=gradient_norm,
         )
 
+    def _get_configured_regularization(self, _: RunProgress) -> Regularization:
+        assert self.settings.learning_rate is not None
+        weight_decay = self.settings.weight_decay or 0.0
+        return Regularization(learning_rate=self.settings.learning_rate, weight_decay=weight_decay)
+
     def _update_covariances(
         self, covariances: list[RowCovariance], deviation: np.ndarray
     ) -> list[RowCovariance]:
@@ -124,13 +135,15 @@ class StreamOptimizer:
             updated.append(covariance.add_rows(samples, 1 - COVARIANCE_DECAY))
         return updated
 
-    def _compute_direction(self, momentum: np.ndarray, covariances: list[RowCovariance]) -> np.ndarray:
+    def _compute_direction(
+        self, momentum: np.ndarray, covariances: list[RowCovariance], whitening_exponent: float
+    ) -> np.ndarray:
         """Return the direction of ascent, with an RMS of 1 in each matrix."""
         direction = np.empty_like(momentum)
         for covariance, momentum_rows, direction_rows in zip(
             covariances, self._split_rows(momentum), self._split_rows(direction), strict=True
         ):
-            whitened = covariance.whiten_rows(momentum_rows)
+            whitened = covariance.whiten_rows(momentum_rows, whitening_exponent)
             direction_rows[:] = compute_orthogonalizer(whitened) @ whitened
         return direction
 
@@ -170,11 +183,14 @@ def create_optimizers(
     has_initial_adapter: bool = False,
     plan_traffic: TrafficPlanner | None = None,
 ) -> StreamOptimizers:
-    default_rate = compute_default_learning_rate(spec)
-    rate = settings.learning_rate or default_rate
-    default_decay = 0.0 if has_initial_adapter else DEFAULT_WEIGHT_DECAY * min(rate / default_rate, 1.0)
-    decay = default_decay if settings.weight_decay is None else settings.weight_decay
-    settings = replace(settings, learning_rate=rate, weight_decay=decay)
+    regularization_planner = partial(
+        plan_regularization,
+        settings,
+        default_learning_rate=compute_default_learning_rate(spec),
+        adapter_value_count=spec.full_layout.value_count,
+        has_initial_adapter=has_initial_adapter,
+    )
+    gain = compute_up_matrix_gain(spec)
     constraint = BosConstraint(spec)
 
     def create_stream_optimizer(
@@ -185,7 +201,7 @@ def create_optimizers(
             full_vector[part] = vector
             return constraint.project_vector(full_vector)[part]
 
-        return StreamOptimizer(settings, shapes, project_vector, compute_up_matrix_gain(spec), planner)
+        return StreamOptimizer(settings, shapes, project_vector, gain, planner, regularization_planner)
 
     phone_value_count = spec.phone_layout.value_count
     return StreamOptimizers(

@@ -1,0 +1,65 @@
+"""How strongly a run is regularized, by its text for each adapter weight (journal/regularization.md)."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from splittune.config.training import TrainingSettings
+from splittune.training.progress import RunProgress
+
+MIN_TOKENS_PER_WEIGHT = 0.04
+MAX_TOKENS_PER_WEIGHT = 200
+"""Tokens of an epoch. No rule changes outside this range, in which they were measured."""
+USEFUL_EPOCH_COUNT = 2.8
+"""Epochs after which a run with one token for each weight begins to overfit."""
+USEFUL_EPOCH_EXPONENT = 0.2
+MIN_WEIGHT_DECAY = 0.3
+WEIGHT_DECAY_PER_USEFUL_EPOCHS = 4.5
+"""The decay over that many epochs which an endless run approaches."""
+MIN_WHITENING_EXPONENT = 0.4
+INITIAL_ADAPTER_TOKENS_PER_WEIGHT = 30
+"""A run from an initial adapter gets the full rate from this size on."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Regularization:
+    learning_rate: float
+    """The peak rate."""
+    weight_decay: float = 0.0
+    visit_factor: float = 1.0
+    """Scales each visit's step and decay, since repeated visits add up a sample's own noise."""
+    whitening_exponent: float = 1.0
+    """Whitening favours the axes of low variance, which single samples determine."""
+
+
+RegularizationPlanner = Callable[[RunProgress], Regularization]
+
+
+def plan_regularization(
+    settings: TrainingSettings,
+    progress: RunProgress,
+    *,
+    default_learning_rate: float,
+    adapter_value_count: int,
+    has_initial_adapter: bool,
+) -> Regularization:
+    """A configured `learning_rate` or `weight_decay` replaces the default one."""
+    tokens_per_weight = progress.reported_token_count / settings.epochs / adapter_value_count
+    tokens_per_weight = min(max(tokens_per_weight, MIN_TOKENS_PER_WEIGHT), MAX_TOKENS_PER_WEIGHT)
+    useful_epoch_count = USEFUL_EPOCH_COUNT * tokens_per_weight**USEFUL_EPOCH_EXPONENT
+    useful_fraction = min(useful_epoch_count / settings.epochs, 1.0)
+    if has_initial_adapter:
+        # The adapter holds what earlier text has taught. Decay would erase that, and so would long steps.
+        text_fraction = min(tokens_per_weight / INITIAL_ADAPTER_TOKENS_PER_WEIGHT, 1.0)
+        learning_rate = settings.learning_rate or default_learning_rate * math.sqrt(text_fraction)
+        weight_decay = 0.0
+    else:
+        learning_rate = settings.learning_rate or default_learning_rate
+        weight_decay = WEIGHT_DECAY_PER_USEFUL_EPOCHS / useful_epoch_count * (1 - useful_fraction)
+        weight_decay = max(weight_decay, MIN_WEIGHT_DECAY) * min(learning_rate / default_learning_rate, 1.0)
+    return Regularization(
+        learning_rate=learning_rate,
+        weight_decay=weight_decay if settings.weight_decay is None else settings.weight_decay,
+        visit_factor=math.sqrt(useful_fraction),
+        whitening_exponent=min(max(math.sqrt(tokens_per_weight), MIN_WHITENING_EXPONENT), 1.0),
+    )
