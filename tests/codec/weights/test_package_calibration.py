@@ -49,9 +49,8 @@ def measure_embedding_error(run, text):
 def measure_divergence(run, is_repaired=True):
     """Return the nats a token by which the package changes the model's predictions."""
     spec = run.bundle.inspect_model()
-    batch = build_token_batch(
-        [[0, *load_tokenizer(spec).encode(text).ids] for text in (ENGLISH_TEXT, RUSSIAN_TEXT)]
-    )
+    encodings = [load_tokenizer(spec).encode(" ".join(group)) for group in read_message_groups()]
+    batch = build_token_batch([[0, *encoding.ids[:100]] for encoding in encodings])
     plain_shard = ShardModel(spec, FLOAT32)
     shard = (
         load_shard_model(spec, FLOAT32, run.bundle.files, run.repair_path)[0] if is_repaired else plain_shard
@@ -71,7 +70,8 @@ def measure_divergence(run, is_repaired=True):
     return compute_excess_loss(head, exact, head, approximate, batch.layout) / batch.layout.token_count
 
 
-def test_repair_reduces_the_divergence(tmp_path, model_directory):
+def test_repair_reduces_the_divergence(tmp_path, monkeypatch, model_directory):
+    monkeypatch.setattr(calibration, "_NOISE_NATS_PER_VALUE", 1e-8)
     run = create_run(tmp_path / "run", model_directory, noise_factor=1000)
     assert measure_divergence(run) < 0.95 * measure_divergence(run, is_repaired=False)
 

@@ -20,7 +20,7 @@ from splittune.model.spec import ModelSpec
 
 MIN_COMPRESSED_VALUE_COUNT = 100_000
 """A smaller tensor keeps its stored type. A model that has no larger one needs no calibration."""
-_CALIBRATION_VERSION = 5
+_CALIBRATION_VERSION = 6
 """Part of the cache key. It changes whenever the same inputs would give other files."""
 _MAX_THREAD_COUNT = 8
 """A thread holds up to 2 GB for a 1B model."""

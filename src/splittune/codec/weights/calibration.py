@@ -1,5 +1,6 @@
 """Quantizes the phone's matrices by their measured effect on the loss, checks the result and refines it."""
 
+import math
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -30,8 +31,10 @@ from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
 from splittune.model.task_pool import map_tasks
 
-_NOISE_NATS_PER_VALUE = 5.5e-10
+_NOISE_NATS_PER_VALUE = 2.25e-10
 """The weighted rise of the loss from one value's error (journal/phone-package.md)."""
+_MAX_UNSCALED_VALUE_COUNT = 77_000_000
+"""A larger package's noise grows with the root of its size, since each further bit costs more bytes."""
 _MAX_DIVERGENCE_NATS = 0.05
 _MAX_FREQUENT_ROW_ERROR = 0.05
 _MAX_ATTEMPT_COUNT = 4
@@ -82,7 +85,9 @@ class PackageCalibration:
         """Return the files of the modules' weights by logical name, and the shard's repair."""
         spec, held_out = self._spec, self._held_out_batches
         exact = compute_cut_activations(PhoneModel(spec, ComputeSettings()), held_out + self._batches)
-        nats_per_value = noise_factor * _NOISE_NATS_PER_VALUE
+        value_count = sum(self._checkpoint.map_tensor(f"{module}.weight").numel() for module in modules)
+        size_factor = math.sqrt(max(value_count / _MAX_UNSCALED_VALUE_COUNT, 1))
+        nats_per_value = noise_factor * size_factor * _NOISE_NATS_PER_VALUE
         tolerance = max(noise_factor, 1)
         for _ in range(_MAX_ATTEMPT_COUNT):
             matrices = self._quantize_modules(modules, nats_per_value)

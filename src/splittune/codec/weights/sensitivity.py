@@ -16,8 +16,8 @@ _EMBEDDING_DAMPING = 0.4
 """Replaces `_COLUMN_DAMPING`, since a rare token's gradient has other directions than the mean token's."""
 _BLOCK_WEIGHT = 1.4
 """All tokens share a block's error, so adapters fit more of it than of the embedding's."""
-_LOGIT_WEIGHT = 0.6
-_HEAD_ROW_WEIGHT = 0.9
+_LOGIT_WEIGHT = 0.5
+_HEAD_ROW_WEIGHT = 0.75
 """Of the relative error of the head's rows, beside the error that they cause in the logits."""
 _BOS_ROW_WEIGHT = 1.0
 """Every token attends to the BOS row, so its error counts as much as that of all other rows together."""
