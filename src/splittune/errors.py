@@ -92,6 +92,7 @@ class RefusalCode(enum.StrEnum):
     STORE_UNAVAILABLE = "store_unavailable"
     RUN_PAUSED = "run_paused"
     SHARD_DRAINING = "shard_draining"
+    REBALANCED = "rebalanced"
     ATTEMPT_EXPIRED = "attempt_expired"
     STEP_CONFLICT = "step_conflict"
     REFERENCE_MISMATCH = "reference_mismatch"

@@ -37,7 +37,10 @@ main()
 
 
 def start_limited_harness(directory, step_count, **keywords):
-    values = SETTINGS | {"training.in_flight_token_count": step_count * TOKEN_COUNT}
+    values = SETTINGS | {
+        "store.lease_seconds": 600,
+        "training.in_flight_token_count": step_count * TOKEN_COUNT,
+    }
     return start_harness(directory, values, has_aggregator=False, **keywords)
 
 
@@ -50,6 +53,23 @@ def test_each_shard_admits_at_most_its_share_of_the_limit(tmp_path):
         assert_refused(RefusalCode.OVERLOADED, retry_refused, phone.admit)
 
         holders[0].connection.close()
+        assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants
+
+
+def test_new_shard_admits_no_step_while_another_has_the_whole_limit_in_flight(tmp_path):
+    with (
+        start_limited_harness(tmp_path, 8) as harness,
+        reserve_shard_urls(1) as (new_url,),
+        contextlib.ExitStack() as stack,
+    ):
+        with contextlib.ExitStack() as holders:
+            for _ in range(8):
+                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.OVERLOADED)
+            harness.start_shard(1, new_url)
+            harness.wait_for_shards(2)
+            phone = stack.enter_context(ManualPhone(harness, new_url))
+            assert_refused(RefusalCode.OVERLOADED, retry_refused, phone.admit)
+
         assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants
 
 

@@ -5,8 +5,11 @@ import signal
 import pytest
 
 from splittune import withdraw_phone
+from splittune.errors import RefusalCode, RefusalError
+from splittune.phone.context import SessionContext
 from splittune.phone.history import GrantEvent
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.session import training
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import list_files, start_harness
 from tests.phone.harness_phone import EPOCH_COUNT
@@ -41,6 +44,30 @@ def test_phone_leaves_a_paused_shard_which_later_deletes_its_references(phone):
     assert result.acknowledged_step_count == 2
     wait_until(lambda: not phone.list_shard_references(first_index))
     assert phone.list_shard_references(1 - first_index)
+
+
+@pytest.mark.parametrize("event", ["shard_failure", "end_of_run"])
+def test_phone_that_sleeps_on_a_long_hint_wakes_early(tmp_path, monkeypatch, event):
+    call_shard = SessionContext.call_shard
+    has_refused = False
+
+    async def refuse_first_admission(context, path, *arguments, **options):
+        nonlocal has_refused
+        if path != "admit" or has_refused:
+            return await call_shard(context, path, *arguments, **options)
+        has_refused = True
+        if event == "end_of_run":
+            harness.seal_run()
+        else:
+            harness.cluster.processes[context.state.progress.shards[0].shard_id].kill()
+        raise RefusalError(RefusalCode.AHEAD_OF_RUN, retry_after_seconds=3600)
+
+    monkeypatch.setattr(SessionContext, "call_shard", refuse_first_admission)
+    monkeypatch.setattr(training, "MAX_CHECK_INTERVAL_SECONDS", training.FAILOVER_SECONDS)
+    with start_harness(tmp_path, shard_count=2) as harness:
+        result = harness.train_phone(0, ["hello"])
+    assert result.is_finished
+    assert result.acknowledged_step_count == (0 if event == "end_of_run" else result.planned_step_count)
 
 
 def test_withdrawal_erases_the_state_and_the_references(phone):

@@ -15,6 +15,7 @@ from splittune.run.credentials import Signer
 from splittune.shard.api import acceptor, listener
 from splittune.shard.api.authentication import Authenticator
 from splittune.shard.api.response_writer import ResponseWriter
+from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.shard.drain import DrainState
 
 SIGNER = Signer(b"key", b"run")
@@ -38,9 +39,12 @@ class Server(contextlib.AsyncExitStack):
 
     async def __aenter__(self):
         async def respond(request):
-            return await ResponseWriter(DrainState()).build_response(self._handle_request, request)
+            return await ResponseWriter(
+                DrainState(), SimpleNamespace(draw_outage_hint=lambda code: None)
+            ).build_response(self._handle_request, request)
 
         application = web.Application()
+        application[TRAFFIC_METER_KEY] = SimpleNamespace(add_bytes=lambda *counts: None)
         application.router.add_post("/{name}", respond)
         with socket.create_server(("127.0.0.1", 0)) as reservation:
             self._port = reservation.getsockname()[1]

@@ -1,8 +1,10 @@
 import random
 from collections import Counter
 
+import pytest
+
 from splittune.protocol.messages import JoinRequest
-from splittune.shard.routing import Router
+from splittune.shard.routing import Router, estimate_keyframe_fraction
 from splittune.store.records import ShardLease
 
 
@@ -64,3 +66,39 @@ def test_phone_of_a_lost_shard_stays_on_the_shard_that_it_asks_unless_that_is_mu
 
     assert {choose_shard_id(120, seed) for seed in range(20)} == {"0"}
     assert "0" not in {choose_shard_id(130, seed) for seed in range(20)}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_fallbacks_are_on_other_machines_and_a_silent_machine_is_avoided(seed):
+    leases = [
+        ShardLease(shard_id=f"{host}{port}", url=f"https://{host}.test:{port}", load=0)
+        for host in "abcdef"
+        for port in range(1, 5)
+    ]
+    router = Router("b1", 1, random.Random(seed))
+    shard_ids = choose_shard_ids(router, leases, preferred="a1", unreachable=["https://a.test:1"])
+    assert sorted(shard_id[0] for shard_id in shard_ids) == [*"bcdef"]
+
+
+@pytest.mark.parametrize(
+    ("target_load", "epoch_index", "is_moved"),
+    [(0, 0, True), (0, 3, True), (0, 4, False), (500, 0, True), (500, 3, False), (900, 0, False)],
+)
+def test_phone_moves_only_if_the_gain_outweighs_its_keyframes(target_load, epoch_index, is_moved):
+    leases = build_leases([1000, 1000, target_load])
+    keyframe_fraction = estimate_keyframe_fraction(epoch_index, epoch_count=5)
+    target = Router("0", 1, random.Random(0)).choose_rebalancing_target(10, keyframe_fraction, leases, 0.0)
+    assert target is (leases[2] if is_moved else None)
+
+
+def test_shards_fill_an_added_shard_without_overloading_it():
+    loads = [1000] * 15 + [0]
+    routers = [Router(str(index), 1, random.Random(0)) for index in range(16)]
+    for now in range(30):
+        leases = build_leases(loads)
+        for index, router in [*enumerate(routers)] * 10:
+            if target := router.choose_rebalancing_target(10, 0.0, leases, now):
+                assert target.shard_id == "15"
+                loads[index] -= 10
+                loads[15] += 10
+    assert 650 < loads[15] <= min(loads[:15])

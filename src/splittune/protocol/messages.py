@@ -184,6 +184,10 @@ class AdmitRequest(Message, frozen=True):
     """The newest receipt of a shard update. The commit checks that the ledger still has that update."""
     dropped_batch_ids: BatchIds = ()
     """Batches whose references the shard deletes."""
+    remaining_step_count: Count = 0
+    """The steps that hold `remaining_token_count`, or 0 if the phone does not count them."""
+    is_displaced: bool = False
+    """Whether the phone has had a grant from another shard, and none from this one."""
 
 
 class Grant(Message, frozen=True):

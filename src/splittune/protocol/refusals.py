@@ -18,7 +18,7 @@ class RefusalKind(enum.Enum):
     OUTAGE = enum.auto()
     """The shard starts no step for an unknown time, so the hint grows with the outage's duration."""
     OUTDATED = enum.auto()
-    """The attempt, the credential or the phone's view of the run has expired."""
+    """The attempt has expired, or the phone's credential, shard or view of the run."""
     INVALID = enum.auto()
     """The attempt was faulty. The phone deletes its reference, and stops after several such attempts."""
     FATAL = enum.auto()
@@ -45,6 +45,7 @@ REFUSAL_RULES = {
     RefusalCode.RUN_PAUSED: RefusalRule(503, RefusalKind.OUTAGE),
     RefusalCode.STORE_UNAVAILABLE: RefusalRule(503, RefusalKind.OUTAGE, requires_join=True),
     RefusalCode.SHARD_DRAINING: RefusalRule(503, RefusalKind.OUTAGE, requires_join=True),
+    RefusalCode.REBALANCED: RefusalRule(409, RefusalKind.OUTDATED, requires_join=True),
     RefusalCode.ATTEMPT_EXPIRED: RefusalRule(409, RefusalKind.OUTDATED),
     RefusalCode.UNAUTHORIZED: RefusalRule(401, RefusalKind.OUTDATED, requires_join=True),
     RefusalCode.RUN_CLOSED: RefusalRule(410, RefusalKind.OUTDATED, requires_join=True),

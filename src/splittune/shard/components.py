@@ -14,7 +14,12 @@ from splittune.protocol.shard_url import parse_shard_url
 from splittune.references.cache import ReferenceCache
 from splittune.run.directory import RunDirectory
 from splittune.run.keyring import Keyring
-from splittune.shard.admission.capacity import FleetLimits, ShardLimits, compute_token_fraction
+from splittune.shard.admission.capacity import (
+    FleetLimits,
+    ShardLimits,
+    TokenReservation,
+    compute_token_fraction,
+)
 from splittune.shard.admission.service import Admission
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.api.authentication import Authenticator
@@ -80,7 +85,9 @@ class ShardComponents:
         )
         planner = create_traffic_planner(self._settings, self._spec)
         self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)
+        self._reservation = TokenReservation()
         self._admission = self._create_admission()
+        self._router = Router(options.resolved_shard_id, self.worker_count, random.Random())
         self.steps = self._create_step_service()
         self._evaluation = EvaluationService(
             settings=self._settings,
@@ -101,7 +108,7 @@ class ShardComponents:
 
     def create_background_coroutines(self, runner: web.AppRunner) -> list[Coroutine[Any, Any, None]]:
         return [
-            self.tracker.follow_ledger(self._build_lease, self._apply_drain_order),
+            self.tracker.follow_ledger(self._build_lease, self._apply_view),
             self._gate.monitor_store_contact(),
             self._admission.run(),
             self._evaluation.candidates.follow_reports(),
@@ -160,6 +167,8 @@ class ShardComponents:
                 adapter_value_count=self._spec.full_layout.value_count,
                 signer=self._signer,
                 gate=self._gate,
+                admission=self._admission,
+                router=self._router,
                 attempts=attempts,
                 references=references,
                 sync_encoder=SyncEncoder(self.tracker, codec.adapters, self._signer),
@@ -206,7 +215,7 @@ class ShardComponents:
                 records=RecordChecker(self._signer, self._gate),
                 store=self._store,
                 gate=self._gate,
-                router=Router(self._options.resolved_shard_id, self.worker_count, random.Random()),
+                router=self._router,
                 admission=self._admission,
                 references=self.steps.references,
                 updates=self.steps.updates,
@@ -225,19 +234,32 @@ class ShardComponents:
         )
 
     def _build_lease(self) -> ShardLease:
+        limits = self._compute_fleet_limits()
+        share_token_count = (
+            int(limits.token_fraction * limits.admitted_token_count) if self.tracker.has_view else 0
+        )
         return ShardLease(
             shard_id=self._options.resolved_shard_id,
             url=self._options.url,
             load=self._admission.load,
             computing_token_count=round(self._admission.mean_gradient_token_count),
             admitted_token_count=round(self._admission.mean_admitted_token_count),
+            claimed_token_count=self._reservation.claim_tokens(
+                share_token_count, self._admission.admitted_token_count
+            ),
             is_draining=self.drain.is_draining,
         )
 
-    def _apply_drain_order(self) -> None:
+    def _apply_view(self) -> None:
         shard_id = self._options.resolved_shard_id
         if any(lease.is_draining and lease.shard_id == shard_id for lease in self.tracker.view.shards):
             self.drain.start_drain()
+        claims = (
+            lease.claimed_token_count or 0 for lease in self.tracker.view.shards if lease.shard_id != shard_id
+        )
+        self._reservation.confirm_claim(
+            self._gate.compute_round_plan().max_admitted_token_count - sum(claims)
+        )
 
     def _compute_fleet_limits(self) -> FleetLimits:
         plan = self._gate.compute_round_plan()
@@ -246,6 +268,7 @@ class ShardComponents:
         own_load = loads.pop(self._options.resolved_shard_id, 0.0)
         return FleetLimits(
             token_fraction=compute_token_fraction(own_load, list(loads.values())),
+            reserved_token_count=self._reservation.token_count,
             shard_count=self.tracker.shard_count,
             admitted_token_count=plan.max_admitted_token_count,
             gradient_token_count=plan.max_computing_token_count,

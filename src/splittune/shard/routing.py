@@ -1,7 +1,9 @@
 """The choice of a shard for a phone."""
 
 import random
+import statistics
 from collections.abc import Sequence
+from urllib.parse import urlsplit
 
 from splittune.protocol.messages import JoinRequest, ShardAddress
 from splittune.store.records import ShardLease
@@ -10,6 +12,8 @@ FALLBACK_SHARD_COUNT = 4
 REFERRAL_HALF_LIFE_SECONDS = 1.0
 OWN_LOAD_FACTOR = 0.8
 """Favours this shard for a phone that has lost its own, which spares the phone a second TLS handshake."""
+MAX_TARGET_LOAD_RATIO = 0.75
+"""A phone that loses no reference moves to a shard that has less than this part of its own shard's load."""
 
 
 class Router:
@@ -31,29 +35,69 @@ class Router:
         self, request: JoinRequest, leases: Sequence[ShardLease], now: float
     ) -> list[ShardAddress]:
         """Return the chosen shard, then fallbacks. Empty if no shard is usable."""
-        usable = [
-            lease
-            for lease in leases
-            if not lease.is_draining
-            # The phone has reached this shard, whatever it reports about its URL.
-            and (lease.shard_id == self._shard_id or lease.url not in request.unreachable_urls)
-        ]
+        # The phone has reached this shard, whatever it reports about its URL.
+        silent_urls = set(request.unreachable_urls) - {lease.url for lease in leases if self._is_own(lease)}
+        usable = [lease for lease in leases if not lease.is_draining and lease.url not in silent_urls]
         if not usable:
             return []
+        silent_hosts = {urlsplit(lease.url).hostname for lease in leases if lease.url in silent_urls}
+        if silent_hosts:
+            usable = [lease for lease in usable if urlsplit(lease.url).hostname not in silent_hosts] or usable
         self._random.shuffle(usable)
         chosen = next((lease for lease in usable if lease.shard_id == request.preferred_shard_id), None)
         if chosen is None:
-            decay = 0.5 ** (max(0.0, now - self._decay_time) / REFERRAL_HALF_LIFE_SECONDS)
-            self._referrals = {
-                lease.shard_id: self._referrals.get(lease.shard_id, 0.0) * decay for lease in leases
-            }
-            self._decay_time = now
-            loads = {lease.shard_id: lease.load + self._referrals[lease.shard_id] for lease in usable}
+            loads = self._estimate_loads(leases, now)
             if request.preferred_shard_id is not None and self._shard_id in loads:
                 # Such a phone asks a random fallback, so this shard is itself a random choice.
-                usable.sort(key=lambda lease: lease.shard_id != self._shard_id)
+                usable.sort(key=self._is_own, reverse=True)
                 loads[self._shard_id] *= OWN_LOAD_FACTOR
             chosen = min(usable[:2], key=lambda lease: loads[lease.shard_id])
             self._referrals[chosen.shard_id] += max(request.planned_token_count, 1) / self._worker_count
-        fallbacks = [lease for lease in usable if lease is not chosen][:FALLBACK_SHARD_COUNT]
-        return [ShardAddress(lease.shard_id, lease.url) for lease in (chosen, *fallbacks)]
+        usable.remove(chosen)
+        shards = _add_fallbacks(chosen, usable)
+        return [ShardAddress(lease.shard_id, lease.url) for lease in shards]
+
+    def choose_rebalancing_target(
+        self, remaining_token_count: int, keyframe_fraction: float, leases: Sequence[ShardLease], now: float
+    ) -> ShardLease | None:
+        """Return the shard to which one of this shard's phones should move, if any.
+
+        `keyframe_fraction` of its remaining tokens would lose their references, which needs a larger gain.
+        """
+        loads = self._estimate_loads([lease for lease in leases if not lease.is_draining], now)
+        if self._shard_id not in loads or loads[self._shard_id] < statistics.fmean(loads.values()):
+            return None
+        target_id = min(loads, key=loads.__getitem__)
+        phone_load = remaining_token_count / self._worker_count
+        max_load = MAX_TARGET_LOAD_RATIO * (1 - keyframe_fraction) * (loads[self._shard_id] - phone_load)
+        if loads[target_id] + phone_load >= max_load:
+            return None
+        # Every shard sees the same target, and may send it a phone at the same time.
+        self._referrals[target_id] += len(loads) * phone_load
+        return next(lease for lease in leases if lease.shard_id == target_id)
+
+    def _is_own(self, lease: ShardLease) -> bool:
+        return lease.shard_id == self._shard_id
+
+    def _estimate_loads(self, leases: Sequence[ShardLease], now: float) -> dict[str, float]:
+        decay = 0.5 ** (max(0.0, now - self._decay_time) / REFERRAL_HALF_LIFE_SECONDS)
+        self._referrals = {
+            lease.shard_id: self._referrals.get(lease.shard_id, 0.0) * decay for lease in leases
+        }
+        self._decay_time = now
+        return {lease.shard_id: lease.load + self._referrals[lease.shard_id] for lease in leases}
+
+
+def estimate_keyframe_fraction(epoch_index: int, epoch_count: int) -> float:
+    """Return the part of a phone's remaining tokens that have a reference, in the middle of an epoch."""
+    return min(min(epoch_index + 0.5, 1) / (epoch_count - epoch_index - 0.5), 1) if epoch_count > 1 else 0.0
+
+
+def _add_fallbacks(chosen: ShardLease, others: Sequence[ShardLease]) -> list[ShardLease]:
+    """Prefer shards on different machines, since those of one machine fail together."""
+    by_host = {urlsplit(chosen.url).hostname: chosen}
+    for lease in others:
+        if len(by_host) <= FALLBACK_SHARD_COUNT:
+            by_host.setdefault(urlsplit(lease.url).hostname, lease)
+    leases = {lease.shard_id: lease for lease in (*by_host.values(), *others)}
+    return list(leases.values())[: 1 + FALLBACK_SHARD_COUNT]

@@ -62,10 +62,16 @@ class RunGate:
     def require_open_run(self) -> None:
         """Refuse unless a new step may start."""
         self.tracker.require_current()
-        if self.is_run_closed:
-            raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")
+        self.require_future_steps()
         if code := self._find_outage():
             raise build_retryable_refusal(code)
+
+    def require_future_steps(self) -> None:
+        """Refuse if the shard will never start another step."""
+        if self.tracker.has_view and self.is_run_closed:
+            raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")
+        if self._drain.is_draining:
+            raise build_retryable_refusal(RefusalCode.SHARD_DRAINING)
 
     def draw_outage_hint(self, code: RefusalCode) -> float | None:
         """Return the hint in seconds for a refusal with `code`, or None if no such outage is in progress."""

@@ -163,6 +163,8 @@ class ShardLease:
     """Recent mean of the tokens that are in gradient passes or being committed."""
     admitted_token_count: int = 0
     """Recent mean of the tokens of admitted steps."""
+    claimed_token_count: int | None = None
+    """The shard's claim on the fleet's limit on admitted tokens."""
     is_draining: bool = False
 
 

@@ -104,10 +104,12 @@ revocations = _define_table(
 shard_leases = _define_table(
     "shard_leases",
     {"shard_id": sa.Text},
+    nullable=["claimed_token_count"],
     url=sa.Text,
     load=sa.Double,
     computing_token_count=sa.BigInteger,
     admitted_token_count=sa.BigInteger,
+    claimed_token_count=sa.BigInteger,
     is_draining=sa.Boolean,
     is_drain_requested=sa.Boolean,
     is_expired=sa.Boolean,

@@ -78,8 +78,6 @@ def create_capacity(token_count, **overrides):
 class UnboundedQueue:
     """The peak: every step waits on the shard without limit, so capacity is never idle."""
 
-    active_phone_count = 0
-
     def __init__(self, capacity, keyframes):
         self.admitted_token_count = 0
         self._max_token_count = capacity.admitted_token_count
@@ -142,6 +140,8 @@ class AdmissionSimulation:
         self.keyframe_records = []
         self.refusals_by_step = collections.Counter()
         self.active_counts = []
+        self.max_active_count = self._active_count = 0
+        """Of phones between a grant and the end of its step, counted without the queue."""
         self._online_count = 0
         self._offline_processes = collections.deque()
         self._loop = EventLoop()
@@ -185,7 +185,7 @@ class AdmissionSimulation:
     def _run_poller(self):
         while self.finished_count < self.phone_count:
             self._resume_slots(self.queue.poll_slots(self._capacity, self._loop.now))
-            self.active_counts.append(self.queue.active_phone_count)
+            self.active_counts.append(self._active_count)
             yield 0.1
 
     def _resume_slots(self, results):
@@ -233,12 +233,16 @@ class AdmissionSimulation:
                 phone_id=b"%d" % phone_index,
                 token_count=token_count,
                 remaining_token_count=sum(token_counts[step_index + 1 :]),
+                remaining_step_count=step_count - step_index - 1,
                 sends_keyframes=workload.keyframe_bytes_per_second is not None,
             )
             yield from self._wait_for_admission(slot, is_pipelined, round_trip_seconds)
             is_pipelined = slot.next_step_delay_seconds is None
             hint_end_time = loop.now + (slot.next_step_delay_seconds or 0.0)
+            self._active_count += 1
+            self.max_active_count = max(self.max_active_count, self._active_count)
             yield from self._run_step(slot, link_seconds, random)
+            self._active_count -= 1
             self.completions.append(Completion(loop.now, token_count, phone_index))
             self.latencies.append(loop.now - started_at)
             if phone_index >= self._initial_phone_count and step_index == 0:

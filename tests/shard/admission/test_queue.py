@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from splittune.errors import RefusalCode, RefusalError
 from splittune.shard.admission import queue as queue_module
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
+from splittune.shard.admission.phone_order import MAX_BURST_TOKEN_COUNT
 from splittune.shard.admission.queue import MAX_WAIT_SECONDS, MAX_WAITING_COUNT, AdmissionQueue, Outcome, Slot
 from tests.shard.admission.load_simulation import (
     AdmissionSimulation,
@@ -207,8 +208,56 @@ def test_phone_of_a_lost_shard_precedes_phones_that_have_had_no_step():
     driver = QueueDriver(1000)
     for name in ("admitted", "new"):
         driver.request_step(name)
-    driver.request_step("moved", is_resuming=True)
+    driver.request_step("moved", is_displaced=True)
     assert driver.release_in_turn("admitted") == ["moved", "new"]
+
+
+def test_displaced_phones_have_priority_but_do_not_starve_the_others():
+    driver = QueueDriver(1000)
+    for name in "ab":
+        driver.request_step(name)
+        driver.release_step(name, 0.01, Outcome.COMPLETED)
+    driver.request_step("admitted")
+    driver.release_step("admitted")
+    for name in ("admitted", "a", "b"):
+        driver.request_step(name)
+    for index in range(8):
+        driver.request_step(str(index), is_displaced=True)
+    assert driver.release_in_turn("admitted") == [*"012a345b67"]
+
+
+@pytest.mark.parametrize(
+    ("are_others_displaced", "max_step_count"), [(True, 3), (False, 2 * MAX_BURST_TOKEN_COUNT // 1000)]
+)
+@pytest.mark.parametrize("arrival_index", [0, 5, 50])
+def test_new_phone_is_not_starved(are_others_displaced, max_step_count, arrival_index):
+    """It waits for three of an endless series of displaced phones, or for one burst of each busy phone."""
+    driver = QueueDriver(1000)
+    for name in "ab":
+        driver.request_step(name, remaining=10**6, is_displaced=are_others_displaced)
+    names = ["a"]
+    for index in range(arrival_index + max_step_count + 1):
+        if index == arrival_index:
+            driver.request_step("new")
+        names += driver.release_step(names[-1], 0.01, Outcome.COMPLETED)
+        if are_others_displaced:
+            driver.request_step(str(index), is_displaced=True)
+        elif names[-2] != "new":
+            driver.request_step(names[-2], remaining=10**6)
+    assert "new" in names
+
+
+@pytest.mark.parametrize("outcome", list(Outcome))
+def test_only_a_saved_step_delays_the_next_one(outcome):
+    driver = QueueDriver(10_000)
+    for name in "abc":
+        driver.request_step(name, remaining=300_000)
+    driver.request_step("small", remaining=2000)
+    driver.release_step("small", 1.0, outcome)
+    if outcome is Outcome.COMPLETED:
+        assert driver.get_refusal("small", now=1.0, remaining=1000).code == RefusalCode.AHEAD_OF_RUN
+    else:
+        assert driver.request_step("small", now=1.0, remaining=2000)
 
 
 def test_overdue_phones_are_no_load_until_they_return():
@@ -294,14 +343,13 @@ def test_limits_and_counters_hold_for_any_order_of_calls(random):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize(("paces_phones", "max_latency_ratio"), [(False, 1.25), (True, 1.35)])
+@pytest.mark.parametrize("paces_phones", [False, True])
 @pytest.mark.parametrize(
     "options",
     [{}, {"slow_fraction": 1.0}, {"shard_seconds": 0.25}, {"capacity_step_count": 4}, {"load_factor": 1.5}],
     ids=["mixed", "3g", "compute_bound", "small_shard", "slight_overload"],
 )
-def test_overload_keeps_goodput_and_every_phone_finishes(options, paces_phones, max_latency_ratio, seed):
-    """Pacing spaces a phone's steps by their tokens, which vary by a fifth around their mean here."""
+def test_overload_keeps_goodput_and_every_phone_finishes(options, paces_phones, seed):
     workload = Workload(seed=seed, **options)
     peak = AdmissionSimulation(workload, UnboundedQueue)
     run = AdmissionSimulation(workload, functools.partial(AdmissionQueue, paces_phones=paces_phones))
@@ -309,7 +357,7 @@ def test_overload_keeps_goodput_and_every_phone_finishes(options, paces_phones, 
     assert run.compute_goodput() > 0.9 * peak.compute_goodput()
     assert 0 < len(run.refusals) < 1.5 * len(run.completions)
     assert max(run.refusals_by_step.values()) <= 8
-    assert max(run.latencies) < max_latency_ratio * max(peak.latencies)
+    assert max(run.latencies) < 1.25 * max(peak.latencies)
     assert all(refusal.retry_after_seconds > 0 for refusal in run.refusals)
     assert run.max_admitted_token_count <= workload.capacity_step_count * 1024
     assert run.max_waiting_count <= MAX_WAITING_COUNT
@@ -336,7 +384,7 @@ def test_goodput_recovers_after_an_outage(outage_seconds):
 def test_cap_on_active_phones_holds_and_stays_in_use():
     run = AdmissionSimulation(Workload(capacity_step_count=320, load_factor=1, active_phone_limit=32))
     assert run.finished_count == 320
-    assert max(run.active_counts) == 32
+    assert run.max_active_count == 32
     assert statistics.mean(run.active_counts) > 0.9 * 32
     assert len(run.refusals) < len(run.completions)
 
@@ -360,11 +408,12 @@ def test_largest_phones_do_not_dominate_any_tenth_of_a_run():
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("paces_phones", [False, True])
 @pytest.mark.parametrize(
     ("share", "slow_fraction", "min_utilization"), [(4e6, 0.2, 0.75), (4e6, 1.0, 0.55), (4e5, 0.2, 0.6)]
 )
 def test_simultaneous_keyframes_stay_within_the_budget_and_use_it(
-    share, slow_fraction, min_utilization, seed
+    share, slow_fraction, min_utilization, paces_phones, seed
 ):
     workload = Workload(
         step_counts=(10,) * 200,
@@ -373,7 +422,7 @@ def test_simultaneous_keyframes_stay_within_the_budget_and_use_it(
         keyframe_bytes_per_second=share,
         seed=seed,
     )
-    run = AdmissionSimulation(workload, functools.partial(AdmissionQueue, paces_phones=False))
+    run = AdmissionSimulation(workload, functools.partial(AdmissionQueue, paces_phones=paces_phones))
     assert len(run.completions) == 2000
     assert run.compute_max_window_bytes() <= 10 * share
     assert run.compute_keyframe_rate() > min_utilization * share

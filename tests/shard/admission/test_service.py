@@ -1,10 +1,13 @@
 import asyncio
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from splittune.shard.admission.capacity import (
     FleetLimits,
     ShardLimits,
+    TokenReservation,
     compute_capacity,
     compute_token_fraction,
 )
@@ -34,10 +37,48 @@ def test_capacity_covers_the_links_up_to_the_limits(shard_count, remote_token_co
 
 @pytest.mark.parametrize(
     ("own_load", "other_loads", "expected_fraction"),
-    [(0, [0], 0.5), (5, [0], 1), (6, [4], 0.6), (1, [1e18], 0.25), (1e18, [1, 1, 1], 0.5)],
+    [
+        (0, [0], 0.5),
+        (5, [0], 0.95),
+        (0, [5], 0.05),
+        (6, [4], 0.59),
+        (1, [1e18], 0.275),
+        (1e18, [1, 1, 1], 0.475),
+    ],
 )
 def test_shares_follow_the_loads_within_a_bound(own_load, other_loads, expected_fraction):
     assert compute_token_fraction(own_load, other_loads) == pytest.approx(expected_fraction)
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=50)
+@given(st.randoms(use_true_random=True))
+def test_shards_never_exceed_the_fleet_limit_in_any_order_of_renewals(random):
+    limit_token_count = 100
+    reservations = [TokenReservation() for _ in range(3)]
+    admitted_counts = [0] * 3
+    stored_claims = [0] * 3
+
+    def renew_lease(index):
+        """Yields wherever another shard can act. The claims are read before the own one is committed."""
+        while True:
+            claim = reservations[index].claim_tokens(random.choice([10, 30, 90]), admitted_counts[index])
+            yield
+            unclaimed_token_count = limit_token_count - sum(stored_claims) + stored_claims[index]
+            yield
+            stored_claims[index] = claim
+            yield
+            reservations[index].confirm_claim(unclaimed_token_count)
+            yield
+
+    renewals = list(map(renew_lease, range(3)))
+    totals = []
+    for _ in range(1000):
+        index = random.randrange(3)
+        next(renewals[index])
+        kept_count = random.choice([0, admitted_counts[index]])
+        admitted_counts[index] = max(kept_count, reservations[index].token_count)
+        totals.append(sum(admitted_counts))
+    assert limit_token_count / 2 <= max(totals) <= limit_token_count
 
 
 @pytest.mark.parametrize(("max_token_count", "expected_count"), [(0, 1), (2400, 2), (2600, 3)])
@@ -73,7 +114,7 @@ def test_cancelled_waits_release_their_slot_and_worker():
         finally:
             admission.release_slot(slot, Outcome.COMPLETED)
 
-    async def run_scenario():
+    async def cancel_two_passes():
         admission = Admission(SHARD, lambda: FleetLimits(1, 2000, 8000, 100, 1e6, 1), 100)
         may_finish = asyncio.Event()
         tasks = [
@@ -87,7 +128,7 @@ def test_cancelled_waits_release_their_slot_and_worker():
         await asyncio.gather(tasks[0], tasks[3])
         return before, admission.collect_metrics()
 
-    before, after = asyncio.run(run_scenario())
+    before, after = asyncio.run(cancel_two_passes())
     names = ("in_flight_tokens", "gradient_tokens", "worker_pending_tokens", "waiting_steps")
     assert [before[name] for name in names] == [2000, 1000, 2000, 2]
     assert [after[name] for name in names] == [0, 0, 0, 0]

@@ -142,9 +142,8 @@ class ShardClient:
             lambda _: self.budget.release_bytes(reservation, connection.total_bytes - start_bytes)
         )
         try:
-            reply = await (
-                asyncio.shield(exchange) if is_probe else self._watch_exchange(connection, path, exchange)
-            )
+            await (asyncio.wait([exchange]) if is_probe else self._watch_exchange(connection, path, exchange))
+            reply = exchange.result()
         except BaseException:
             connection.abort()
             exchange.add_done_callback(_discard_outcome)
@@ -154,8 +153,8 @@ class ShardClient:
 
     async def _watch_exchange(
         self, connection: Connection, path: str, exchange: asyncio.Future[tuple[int, bytes]]
-    ) -> tuple[int, bytes]:
-        """Return the reply, or raise the error of a probe. A paused process is silent, but TCP stays up."""
+    ) -> None:
+        """Await the reply, or raise the error of a probe. A paused process is silent, but TCP stays up."""
         interval_seconds = LIVENESS_INTERVAL_SECONDS * (QUEUED_LIVENESS_FACTOR if path == "admit" else 1)
         while not exchange.done():
             reply_age_seconds = time.monotonic() - self._reply_times.get(connection.url, -math.inf)
@@ -168,7 +167,6 @@ class ShardClient:
             await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
             if not exchange.done():
                 probe.result()
-        return exchange.result()
 
     def _start_probe(self, url: str) -> asyncio.Task[Message]:
         """All pending requests to a shard share one probe."""
@@ -176,11 +174,6 @@ class ShardClient:
             self._probes[url] = asyncio.create_task(self.send_request(url, "ping", None, Message, token=""))
             self._probes[url].add_done_callback(_discard_outcome)
         return self._probes[url]
-
-    def take_probe_failure(self, url: str) -> bool:
-        """Return whether the latest probe of `url` has failed. Each failure is reported once."""
-        probe = self._probes.get(url)
-        return probe is not None and probe.done() and self._probes.pop(url).exception() is not None
 
 
 def convert_refusal(refusal: Refusal) -> RefusalError:

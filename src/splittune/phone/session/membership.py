@@ -4,11 +4,18 @@ import asyncio
 import itertools
 import random
 import time
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from splittune.errors import CertificateError, RefusalCode, RefusalError, ShardUnreachableError
-from splittune.phone.client.retry_policy import MAX_IGNORED_HINT_COUNT, is_fatal_for_join
+from splittune.errors import (
+    ByteLimitError,
+    CertificateError,
+    RefusalCode,
+    RefusalError,
+    ShardUnreachableError,
+)
+from splittune.phone.client.retry_policy import MAX_IGNORED_HINT_COUNT, is_fatal_for_join, requires_join
 from splittune.phone.context import SessionContext
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
@@ -16,14 +23,16 @@ from splittune.protocol.messages import (
     JoinRequest,
     LeaveReason,
     LeaveRequest,
+    Message,
     PhoneUpdate,
     SavedStep,
+    ShardAddress,
     UpdateReply,
 )
 from splittune.protocol.refusals import MIN_BACKOFF_SECONDS
 
-UNUSABLE_SECONDS = 5.0
-"""Time for which the phone avoids a shard that failed a probe or has lost the store."""
+UNUSABLE_SECONDS = 10.0
+"""The time for which a phone reports a shard that was silent or has lost the store."""
 MAX_KNOWN_URLS = 16
 
 
@@ -36,8 +45,10 @@ class Membership:
         self._context = context
         self._progress = context.state.progress
         self._silent_times: dict[str, float] = {}
+        """The time of each URL's latest timeout."""
         self._cut_off_times: dict[str, float] = {}
-        """When each URL last refused with `store_unavailable`, or in `_silent_times` failed a probe."""
+        """The time of each URL's latest `store_unavailable`."""
+        self._rebalancing_target: ShardAddress | None = None
 
     def record_failure(self, error: Exception) -> None:
         """Call after an `error` for which `requires_join` holds."""
@@ -47,6 +58,9 @@ class Membership:
         self.is_joined = False
         if isinstance(error, RefusalError) and error.code is RefusalCode.STEP_CONFLICT:
             self._progress.first_unconfirmed_index = 0
+        if isinstance(error, RefusalError) and error.code is RefusalCode.REBALANCED:
+            url, _, shard_id = error.detail.partition(" ")
+            self._rebalancing_target = ShardAddress(shard_id, url)
 
     async def join_run(self, planned_token_count: int) -> list[SavedStep]:
         """Select a shard, and return the saved steps that the phone may not know of."""
@@ -65,6 +79,15 @@ class Membership:
                 self.is_joined = True
                 return saved_steps
             first_step_index = saved_steps[-1].receipt.step_index + 1
+
+    async def check_shard(self) -> bool:
+        """Return False if the phone must join again: its shard is lost or draining, or the run has ended."""
+        try:
+            await self._context.call_shard("check", Message(), Message)
+        except (RefusalError, ShardUnreachableError, ByteLimitError) as error:
+            if requires_join(error):
+                self.record_failure(error)
+        return self.is_joined
 
     async def leave_run(self, reason: LeaveReason, update: PhoneUpdate | None = None) -> UpdateReply:
         """Free the phone's slot, and have the shards delete the references that it no longer needs."""
@@ -85,16 +108,16 @@ class Membership:
         return reply
 
     async def _ask_shards(self, planned_token_count: int, first_step_index: int) -> JoinReply:
-        """Ask the known shards in turn, the phone's own first."""
-        shard_urls = self._context.runtime.bundle.shard_urls
-        seed_urls = random.sample(shard_urls, min(MAX_KNOWN_URLS, len(shard_urls)))
-        known_urls = list(dict.fromkeys([*(shard.url for shard in self._progress.shards), *seed_urls]))
+        """Ask the known shards in turn. The phone keeps its own shard if a rebalancing target fails."""
+        target, self._rebalancing_target = self._rebalancing_target, None
+        known_urls = self._list_known_urls(target)
+        own_shard_id = self._progress.shards[0].shard_id if self._progress.shards else None
         failed_urls = _list_recent_urls(self._silent_times)
-        cut_off_urls = _list_recent_urls(self._cut_off_times)
-        urls = sorted((url for url in known_urls if url not in failed_urls), key=cut_off_urls.__contains__)
         refusals: list[RefusalError] = []
         failures: list[ShardUnreachableError] = []
-        for url in urls:
+        untried_urls = list(known_urls)
+        while untried_urls:
+            url = self._take_next_url(untried_urls)
             if len(refusals) > MAX_IGNORED_HINT_COUNT:
                 await asyncio.sleep(min(refusals[-1].retry_after_seconds, MIN_BACKOFF_SECONDS))
             # If several shards lost the store, it was down for all, which is no reason to change shards.
@@ -105,12 +128,13 @@ class Membership:
                 enrolment_key=None,
                 planned_token_count=planned_token_count,
                 first_step_index=first_step_index,
-                preferred_shard_id=self._progress.shards[0].shard_id if self._progress.shards else None,
+                preferred_shard_id=target.shard_id if target and url == target.url else own_shard_id,
                 unreachable_urls=tuple(unusable_urls),
             )
             try:
                 return await self._send_join(url, request)
             except ShardUnreachableError as error:
+                self._record_shard_failure(url, error)
                 failed_urls.append(url)
                 failures.append(error)
             except RefusalError as refusal:
@@ -125,6 +149,25 @@ class Membership:
             certificate_errors[0].is_retryable |= len(certificate_errors) < len(known_urls)
             raise certificate_errors[0]
         raise failures[-1] if failures else ShardUnreachableError(f"no reply from {', '.join(known_urls)}")
+
+    def _list_known_urls(self, target: ShardAddress | None) -> list[str]:
+        """Return the target, the phone's shard, its fallbacks and other shards."""
+        shard_urls = self._context.runtime.bundle.shard_urls
+        seed_urls = random.sample(shard_urls, min(MAX_KNOWN_URLS, len(shard_urls)))
+        urls = [*(shard.url for shard in (target, *self._progress.shards) if shard), *seed_urls]
+        return list(dict.fromkeys(urls))
+
+    def _take_next_url(self, urls: list[str]) -> str:
+        """Remove and return the first URL that has not failed recently, and whose machine was not silent."""
+        silent_urls = _list_recent_urls(self._silent_times)
+        silent_hosts = {urlsplit(url).hostname for url in silent_urls}
+        cut_off_urls = _list_recent_urls(self._cut_off_times)
+        url = min(
+            urls,
+            key=lambda url: (url in silent_urls, urlsplit(url).hostname in silent_hosts, url in cut_off_urls),
+        )
+        urls.remove(url)
+        return url
 
     async def _send_join(self, url: str, request: JoinRequest) -> JoinReply:
         """Present the stored credential, receipts and versions. Without valid ones, enrol again."""
@@ -171,7 +214,7 @@ class Membership:
         if isinstance(error, RefusalError):
             if error.code is RefusalCode.STORE_UNAVAILABLE:
                 self._cut_off_times[url] = time.monotonic()
-        elif self._context.client.take_probe_failure(url):
+        elif isinstance(error, ShardUnreachableError) and error.is_timeout:
             self._silent_times[url] = time.monotonic()
 
 

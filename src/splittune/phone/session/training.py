@@ -37,6 +37,9 @@ from splittune.protocol.messages import LeaveReason
 MIN_PASS_COUNT = 2
 MAX_UPDATE_DELAY_SECONDS = 5.0
 """Time since the last saved step beyond which the phone sends its summed gradient before it sleeps."""
+FAILOVER_SECONDS = 4.0
+"""A sleeping phone checks its shard this long before its next step, which hides part of a failover."""
+MAX_CHECK_INTERVAL_SECONDS = 20.0
 REQUEST_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError)
 
 logger = logging.getLogger(__name__)
@@ -181,6 +184,7 @@ class TrainingSession:
                 self.retry_after_seconds = error.retry_after_seconds
 
     async def _sleep(self, seconds: float) -> None:
+        """Return early if the phone's shard fails or the run ends."""
         end_time = time.monotonic() + seconds
         self._context.workers.trim_heap()
         if self._membership.is_joined:
@@ -189,6 +193,13 @@ class TrainingSession:
             with contextlib.suppress(*REQUEST_ERRORS):
                 while self._outbox.unsent_update_count:
                     await self._outbox.send_update()
+        while self._membership.is_joined and not self._progress.is_run_closed:
+            delay_seconds = min(end_time - FAILOVER_SECONDS - time.monotonic(), MAX_CHECK_INTERVAL_SECONDS)
+            if delay_seconds < FAILOVER_SECONDS:
+                break
+            await asyncio.sleep(delay_seconds)
+            if not await self._membership.check_shard():
+                return
         await asyncio.sleep(end_time - time.monotonic())
 
     async def _join_run(self) -> None:

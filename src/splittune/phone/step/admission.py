@@ -67,7 +67,9 @@ class AdmissionClient:
         self._weights: torch.Tensor | None = None
         """Of `_held_adapters`, from the first grant on."""
 
-    def build_admission(self, steps: Sequence[Step], remaining_token_count: int) -> PendingAdmission:
+    def build_admission(
+        self, steps: Sequence[Step], remaining_token_count: int, remaining_step_count: int
+    ) -> PendingAdmission:
         held = self._held_adapters
         highest = self._progress.highest_phone_version
         if held is not None and (highest is None or highest.number < held.version.number):
@@ -82,6 +84,7 @@ class AdmissionClient:
             )
             for step in steps
         ]
+        used_shard_ids = self._progress.used_shard_ids
         request = AdmitRequest(
             offers=tuple(map(_build_offer, offered_steps)),
             remaining_token_count=remaining_token_count,
@@ -90,6 +93,8 @@ class AdmissionClient:
             highest_shard_version=self._progress.highest_shard_version,
             last_receipt=self._progress.last_receipt,
             dropped_batch_ids=tuple(itertools.islice(self._progress.dropped_batch_ids, MAX_LIST_LENGTH)),
+            remaining_step_count=remaining_step_count,
+            is_displaced=bool(used_shard_ids) and self._progress.shards[0].shard_id not in used_shard_ids,
         )
         return PendingAdmission(offered_steps=offered_steps, request=request)
 

@@ -47,7 +47,7 @@ class _RunningStep:
     has_sent_last_request: bool = False
     is_saved: bool = False
     successor: tuple[PendingAdmission, AdmitReply] | None = None
-    """The admission that rode on this step. It waits for the receipt, which an audit delays by a request."""
+    """The piggybacked admission. It waits for the receipt, which an audit delays by a request."""
 
 
 class StepScheduler:
@@ -125,7 +125,7 @@ class StepScheduler:
     def _start_requests(self) -> None:
         if admission := self._open_admission(self._measure_load()):
             self._start_task(self._request_admission(admission))
-        # An update rides on a step's request if one is due, and on `leave` if no step is left.
+        # An update is piggybacked on a step's request if one is due, and on `leave` if no step is left.
         has_due_request = any(not step.has_sent_last_request for step in self._steps.values())
         is_waiting = self._is_admitting and not has_due_request
         if is_waiting and self._outbox.unsent_update_count and not self._is_sending_update:
@@ -149,13 +149,15 @@ class StepScheduler:
         if not steps:
             return None
         self._is_admitting = True
-        unsaved_batches = (step.attempt.step.batch for step in self._steps.values() if not step.is_saved)
+        unsaved_batches = [step.attempt.step.batch for step in self._steps.values() if not step.is_saved]
         in_flight_token_count = sum(batch.token_count for batch in unsaved_batches)
         return self.admissions.build_admission(
-            steps, self._plan.remaining_token_count - in_flight_token_count
+            steps,
+            self._plan.remaining_token_count - in_flight_token_count,
+            self._plan.remaining_step_count - len(unsaved_batches),
         )
 
-    def _open_riding_admission(self, step: _RunningStep) -> PendingAdmission | None:
+    def _open_piggybacked_admission(self, step: _RunningStep) -> PendingAdmission | None:
         """Offer a successor on the last request of the oldest step, if the window is full.
 
         On any other request, the open admission would delay one that the link needs sooner.
@@ -234,12 +236,12 @@ class StepScheduler:
     async def _send_step_request(
         self, step: _RunningStep, request_name: str, request: StepRequest, *, is_last: bool
     ) -> StepReply:
-        """Send a step's request, with the admission and the update that can ride on it."""
+        """Send a step's request, with a piggybacked admission and update if they are due."""
         if step.unsent_bytes is None:
             self._window.record_activation(len(request.frame))
         self._set_unsent_bytes(step, len(request.frame))
         step.has_sent_last_request = is_last
-        admission = self._open_riding_admission(step) if is_last else None
+        admission = self._open_piggybacked_admission(step) if is_last else None
         with self._outbox.take_update() as update:
             reply = await self._context.call_shard(
                 f"{request_name}/{step.attempt.attempt_id.hex()}",

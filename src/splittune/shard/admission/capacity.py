@@ -1,4 +1,4 @@
-"""What a shard may have in flight, as a pure function of its limits and its load (journal/admission.md)."""
+"""What a shard may have in flight, and the throughput that follows (journal/admission.md). No I/O."""
 
 import math
 import statistics
@@ -15,6 +15,11 @@ MAX_PHONE_FRACTION = 1 / 3
 MAX_LARGE_PHONE_FRACTION = 2 / 3
 MAX_SHARE_RATIO = 3
 """Of one shard's share to the median, so that a phone's wrong report cannot stop the other shards."""
+IDLE_SHARE_FRACTION = 0.1
+"""This part of the fleet's limits is divided equally, so that an idle shard can admit its first step."""
+AVERAGED_STEP_COUNT = 64
+OUTAGE_DURATION_RATIO = 4.0
+"""A gap between completions of this many mean step durations is an outage, and is excluded from the mean."""
 
 
 @dataclass(frozen=True)
@@ -38,6 +43,8 @@ class FleetLimits:
     keyframe_bytes_per_second: float
     token_fraction: float
     """This shard's share of the two limits on tokens."""
+    reserved_token_count: float = math.inf
+    """The admitted tokens that the store has reserved for this shard (`TokenReservation`)."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,6 +52,8 @@ class Capacity:
     """One shard's limits. A step that exceeds a token limit by itself runs alone."""
 
     admitted_token_count: float
+    share_token_count: float = 0.0
+    """This shard's share of the fleet's admitted tokens, of which other shards may still hold a part."""
     phone_token_count: float
     """Admitted tokens of one phone."""
     large_phone_token_count: float
@@ -52,15 +61,86 @@ class Capacity:
     gradient_token_count: float
     active_phone_count: int
     keyframe_bytes_per_second: float
+    reserved_token_count: float = math.inf
+
+    def can_admit(self, admitted_token_count: int, step_token_count: int) -> bool:
+        if admitted_token_count:
+            return admitted_token_count + step_token_count <= self.admitted_token_count
+        if step_token_count > self.share_token_count:
+            return self.reserved_token_count > 0
+        return step_token_count <= self.reserved_token_count
+
+
+class TokenReservation:
+    """Keeps the sum of all shards' admitted tokens within the limit while their shares change.
+
+    A shard writes a claim to its lease, and uses it once a later renewal shows that the others leave room.
+    Of any two shards, one therefore sees the claim of the other.
+    """
+
+    def __init__(self) -> None:
+        self.token_count = 0
+        self._claimed_token_count = 0
+        self._stored_token_count = 0
+
+    def claim_tokens(self, share_token_count: int, admitted_token_count: int) -> int:
+        """Return the claim for the next renewal. A smaller claim applies at once."""
+        self._claimed_token_count = max(share_token_count, admitted_token_count)
+        self._stored_token_count = min(self._stored_token_count, self._claimed_token_count)
+        self.token_count = min(self.token_count, self._claimed_token_count)
+        return self._claimed_token_count
+
+    def confirm_claim(self, unclaimed_token_count: int) -> None:
+        """Call after a renewal, with the fleet's limit less the claims of all other shards."""
+        self.token_count = max(min(self._stored_token_count, unclaimed_token_count), 0)
+        self._stored_token_count = self._claimed_token_count
+
+
+class StepRate:
+    """The size and duration of a shard's recent steps."""
+
+    def __init__(self) -> None:
+        self.mean_token_count = 0.0
+        self.mean_seconds = 1.0
+        self.keyframe_fraction = 0.0
+        self._admitted_count = 0
+        self._completed_count = 0
+        self._last_completion_at = 0.0
+        self._outage_ended_at = -math.inf
+
+    def is_stalled(self, now: float) -> bool:
+        """Return whether no step was completed in twice the mean duration of one."""
+        return bool(self._completed_count) and now - self._last_completion_at > 2 * self.mean_seconds
+
+    def record_admission(self, token_count: int, sends_keyframes: bool) -> None:
+        self._admitted_count = min(self._admitted_count + 1, AVERAGED_STEP_COUNT)
+        self.mean_token_count += (token_count - self.mean_token_count) / self._admitted_count
+        self.keyframe_fraction += (sends_keyframes - self.keyframe_fraction) / self._admitted_count
+
+    def record_completion(self, admitted_at: float, now: float) -> None:
+        is_outage = now - self._last_completion_at > OUTAGE_DURATION_RATIO * self.mean_seconds
+        if is_outage and self._completed_count == AVERAGED_STEP_COUNT:
+            # Delayed steps count as longer than the mean, so that a lasting slowdown is still measured.
+            self._outage_ended_at = now - 2 * self.mean_seconds
+        self._last_completion_at = now
+        self._completed_count = min(self._completed_count + 1, AVERAGED_STEP_COUNT)
+        duration_seconds = max(now - max(admitted_at, self._outage_ended_at), 0.001)
+        self.mean_seconds += (duration_seconds - self.mean_seconds) / self._completed_count
+
+    def estimate_tokens_per_second(self, admitted_token_count: float) -> float:
+        """Little's law. Unlike a count of recent completions, this does not fall to zero in an outage."""
+        return max(admitted_token_count, self.mean_token_count, 1.0) / self.mean_seconds
 
 
 def compute_token_fraction(own_load: float, other_loads: Sequence[float]) -> float:
     """Return a share in proportion to the load, with which all shards finish together."""
     positive_loads = [load for load in (own_load, *other_loads) if load > 0]
-    if own_load <= 0:
-        return 1 / (1 + len(other_loads))
+    equal_fraction = 1 / (1 + len(other_loads))
+    if not positive_loads:
+        return equal_fraction
     max_load = MAX_SHARE_RATIO * statistics.median_low(positive_loads)
-    return min(own_load, max_load) / sum(min(load, max_load) for load in positive_loads)
+    fraction = min(own_load, max_load) / sum(min(load, max_load) for load in positive_loads)
+    return fraction + IDLE_SHARE_FRACTION * (equal_fraction - fraction)
 
 
 def compute_capacity(shard: ShardLimits, fleet: FleetLimits, mean_remote_token_count: float) -> Capacity:
@@ -74,7 +154,9 @@ def compute_capacity(shard: ShardLimits, fleet: FleetLimits, mean_remote_token_c
     required_token_count = mean_remote_token_count + local_step_count * shard.batch_token_count
     active_phone_share = math.ceil(ACTIVE_PHONE_HEADROOM * fleet.active_phone_count / fleet.shard_count)
     return Capacity(
-        admitted_token_count=min(required_token_count, max_token_count),
+        admitted_token_count=min(required_token_count, max_token_count, fleet.reserved_token_count),
+        share_token_count=max_token_count,
+        reserved_token_count=fleet.reserved_token_count,
         phone_token_count=MAX_PHONE_FRACTION * max_token_count,
         large_phone_token_count=MAX_LARGE_PHONE_FRACTION * max_token_count,
         gradient_token_count=fleet.token_fraction * fleet.gradient_token_count,

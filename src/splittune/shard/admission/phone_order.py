@@ -15,8 +15,8 @@ BURSTS_PER_PLAN = 16
 """The steps of a burst share one connection, adapter sync and phone update."""
 MAX_BURST_TOKEN_COUNT = 8192
 AVERAGED_BURST_COUNT = 32
-MAX_PHASE = 0.8
-"""At 1, a phone's last burst is due at the very end of the run, which takes it several hints to reach."""
+MAX_HINT_RUN_FRACTION = 0.6
+"""A hint covers at most this part of the remaining run, in case the run becomes faster."""
 UNTRUSTED_PHONE_FRACTION = 0.02
 MAX_UNTRUSTED_RATIO = 3
 """The largest reports count up to this multiple of the next one, which bounds the effect of a wrong one."""
@@ -32,10 +32,13 @@ class QueuedPhone:
     position: QueuePosition
     phase: float
     """Spreads the last steps of equal phones over the end of the run."""
+    is_displaced: bool
+    """Whether the phone comes from another shard, and has had no grant from this one."""
     is_ranked: bool = False
     """Whether later phones' hints count this one. False during its burst, and while it is overdue."""
     planned_token_count: int = 0
     remaining_token_count: int = 0
+    burst_step_count: int = 0
     burst_token_count: int = 0
     burst_start: float = 0.0
     expected_at: float = 0.0
@@ -53,7 +56,7 @@ class PhoneOrder:
 
     def __init__(self, *, paces_phones: bool) -> None:
         self.phones: dict[bytes, QueuedPhone] = {}
-        self.mean_burst_token_count = 0.0
+        self._mean_burst_token_count = 0.0
         self._burst_count = 0
         self._paces_phones = paces_phones
         self._virtual_time = 0.0
@@ -62,12 +65,13 @@ class PhoneOrder:
         self._sorted_token_counts: list[int] = []
         self._total_token_count = 0
 
-    def enqueue_phone(self, phone_id: bytes, remaining_token_count: int, is_resuming: bool) -> QueuedPhone:
-        """Return the phone's entry. A new phone is due at once. With `is_resuming`, it goes first."""
+    def enqueue_phone(self, phone_id: bytes, remaining_token_count: int, is_displaced: bool) -> QueuedPhone:
+        """Return the phone's entry. A new phone is due at once."""
         phone = self.phones.get(phone_id)
         if phone is None:
-            position = QueuePosition(-1.0 if is_resuming else self._virtual_time, next(self._arrival_numbers))
-            phone = QueuedPhone(position=position, phase=MAX_PHASE * zlib.crc32(phone_id) / 2**32)
+            position = self._create_position(-1.0 if is_displaced else self._virtual_time)
+            phase = zlib.crc32(phone_id) / 2**32
+            phone = QueuedPhone(position=position, phase=phase, is_displaced=is_displaced)
             self.phones[phone_id] = phone
             self._sorted_token_counts.insert(0, 0)
         self._set_remaining_tokens(phone, remaining_token_count)
@@ -82,15 +86,23 @@ class PhoneOrder:
 
     def remove_rank(self, phone: QueuedPhone) -> None:
         if phone.is_ranked:
-            del self._sorted_positions[self.count_earlier_phones(phone)]
+            del self._sorted_positions[self._count_earlier_phones(phone)]
             phone.is_ranked = False
-
-    def count_earlier_phones(self, phone: QueuedPhone) -> int:
-        return bisect.bisect_left(self._sorted_positions, phone.position)
 
     def count_tokens_until_due(self, phone: QueuedPhone) -> float:
         """A phone never waits for more tokens than all phones have left."""
         return min(max(phone.position.virtual_time - self._virtual_time, 0.0), self.count_remaining_tokens())
+
+    def count_tokens_before(self, phone: QueuedPhone) -> float:
+        """Return the tokens until every earlier phone has had a burst, and the phone is due or nearly so."""
+        earlier_count = 0 if phone.burst_token_count else self._count_earlier_phones(phone)
+        max_token_count = MAX_HINT_RUN_FRACTION * self.count_remaining_tokens()
+        due_token_count = min(self.count_tokens_until_due(phone), max_token_count)
+        return max(earlier_count * self._mean_burst_token_count, due_token_count)
+
+    def is_late(self, position: QueuePosition, tolerance_token_count: float) -> bool:
+        """Return whether `position` has been due for longer than the tolerance and one burst."""
+        return self._virtual_time - position.virtual_time > tolerance_token_count + MAX_BURST_TOKEN_COUNT
 
     def count_remaining_tokens(self) -> int:
         largest = self._list_largest_token_counts()
@@ -106,39 +118,61 @@ class PhoneOrder:
         """Advance by capacity that no phone used, so that absent or slow phones delay no others."""
         self._virtual_time += token_count
 
-    def record_admission(self, phone: QueuedPhone, token_count: int, remaining_token_count: int) -> None:
+    def record_admission(
+        self,
+        phone: QueuedPhone,
+        token_count: int,
+        remaining_token_count: int,
+        remaining_step_count: int,
+        *,
+        ends_burst: bool,
+    ) -> None:
         """Advance the virtual time, and move the phone back if this step ends its burst."""
         start = max(self._virtual_time, phone.position.virtual_time)
         self._virtual_time = start + token_count
         self._set_remaining_tokens(phone, remaining_token_count)
-        max_burst_token_count = self._compute_max_burst_tokens(phone)
+        self.remove_rank(phone)
         if not phone.burst_token_count:
             phone.burst_start = start
-            self._record_burst(max(max_burst_token_count // token_count, 1) * token_count)
         phone.burst_token_count += token_count
-        self.remove_rank(phone)
-        if phone.burst_token_count + token_count > max_burst_token_count:
-            phone.position = QueuePosition(self._compute_next_burst_start(phone), next(self._arrival_numbers))
-            phone.burst_token_count = 0
+        phone.burst_step_count += 1
+        max_burst_token_count = min(phone.planned_token_count // BURSTS_PER_PLAN, MAX_BURST_TOKEN_COUNT)
+        is_full = phone.burst_token_count + token_count > max_burst_token_count
+        if ends_burst or is_full or phone.is_displaced or not self._paces_phones:
+            self._record_burst(phone.burst_token_count)
+            phone.position = self._create_position(
+                self._compute_next_burst_start(phone, remaining_step_count)
+            )
+            phone.burst_token_count = phone.burst_step_count = 0
+        phone.is_displaced = False
         if remaining_token_count:
             self._add_rank(phone)
 
-    def _compute_max_burst_tokens(self, phone: QueuedPhone) -> int:
-        if not self._paces_phones:
-            return 0
-        return min(phone.planned_token_count // BURSTS_PER_PLAN, MAX_BURST_TOKEN_COUNT)
+    def undo_admission(self, phone: QueuedPhone) -> None:
+        """Make the phone of a failed step due again. It follows those that are due, so it can starve none."""
+        if phone.position.virtual_time > self._virtual_time:
+            self.remove_rank(phone)
+            phone.position = self._create_position(self._virtual_time)
+
+    def _create_position(self, virtual_time: float) -> QueuePosition:
+        return QueuePosition(virtual_time, next(self._arrival_numbers))
+
+    def _count_earlier_phones(self, phone: QueuedPhone) -> int:
+        return bisect.bisect_left(self._sorted_positions, phone.position)
 
     def _record_burst(self, token_count: int) -> None:
         self._burst_count = min(self._burst_count + 1, AVERAGED_BURST_COUNT)
-        self.mean_burst_token_count += (token_count - self.mean_burst_token_count) / self._burst_count
+        self._mean_burst_token_count += (token_count - self._mean_burst_token_count) / self._burst_count
 
-    def _compute_next_burst_start(self, phone: QueuedPhone) -> float:
+    def _compute_next_burst_start(self, phone: QueuedPhone, remaining_count: int) -> float:
+        """Space the phone's remaining steps evenly over the tokens that all phones have left."""
         if not self._paces_phones or not phone.remaining_token_count:
             return self._virtual_time
-        served_token_count = phone.burst_token_count
-        phase_token_count = phone.phase * min(served_token_count, phone.remaining_token_count)
-        fraction = served_token_count / (served_token_count + phone.remaining_token_count - phase_token_count)
-        return phone.burst_start + fraction * (served_token_count + self.count_remaining_tokens())
+        served_count = phone.burst_step_count
+        fraction = served_count / (
+            served_count + remaining_count - phone.phase * min(served_count, remaining_count)
+        )
+        return phone.burst_start + fraction * (phone.burst_token_count + self.count_remaining_tokens())
 
     def _list_largest_token_counts(self) -> list[int]:
         """Return the largest trusted report, followed by the untrusted ones."""

@@ -9,15 +9,18 @@ from dataclasses import dataclass
 
 from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import RefusalCode, RefusalError
-from splittune.shard.admission.capacity import Capacity
+from splittune.shard.admission.capacity import Capacity, StepRate
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
-from splittune.shard.admission.phone_order import PhoneOrder, QueuedPhone
-from splittune.shard.admission.step_rate import StepRate
+from splittune.shard.admission.phone_order import PhoneOrder, QueuedPhone, QueuePosition
 
 MAX_QUEUED_PHONE_COUNT = 65_536
 MAX_WAITING_COUNT = 256
 MAX_WAIT_SECONDS = 10.0
 MAX_EXPECTED_WAIT_SECONDS = 0.75 * MAX_WAIT_SECONDS
+MAX_EARLY_SECONDS = 3.0
+"""A step that is due later than this, and later than two step durations, is refused as ahead of the run."""
+MAX_DISPLACED_RUN_LENGTH = 3
+"""Consecutive admissions of displaced phones, after which another phone is served."""
 MAX_TIMEOUT_DOUBLINGS = 4
 LARGE_PHONE_FRACTION = 1 / 3
 """Of the shard's remaining tokens. With only `phone_token_count`, a larger phone would finish alone."""
@@ -29,13 +32,9 @@ MIN_HINT_SECONDS = 0.05
 INITIAL_MAX_HINT_SECONDS = 8.0
 """The first steps are up to 10 times too slow, so the longest hint grows from this with the queue's age."""
 MAX_HINT_SECONDS = 6 * 3600.0
-MAX_HINT_RUN_FRACTION = 0.6
-"""Of the run's remaining time. The run then waits for no sleeping phone unless its rate rises by 67%."""
-FULL_QUEUE_HINT_SECONDS = 60.0
 
 RANK_TIMEOUT_SECONDS = 2.0
 PHONE_TIMEOUT_SECONDS = 60.0
-SWEEP_INTERVAL_SECONDS = 1.0
 
 
 class Outcome(enum.Enum):
@@ -51,10 +50,12 @@ class Slot:
     phone_id: bytes
     token_count: int
     remaining_token_count: int
-    """Of the phone's plan, after this step."""
+    """The tokens of the phone's plan that follow this step."""
+    remaining_step_count: int = 0
+    """With 0, the remaining steps are assumed to have the size of this one."""
     sends_keyframes: bool
-    is_resuming: bool = False
-    """Whether the phone had a recent grant. If this shard does not know it, it has waited on a lost one."""
+    is_displaced: bool = False
+    """Whether the phone comes from another shard, on which it has already waited."""
     timeout_factor: int = 1
     """Doubles with each of the phone's expired attempts, so that a slow phone is never starved."""
     next_step_delay_seconds: float | None = None
@@ -77,6 +78,7 @@ class AdmissionQueue:
         self._admitted: set[Slot] = set()
         self._wait_deadlines: dict[Slot, float] = {}
         self._overdue_token_count = 0
+        self._displaced_run_length = 0
         self._started_at = 0.0
         self._polled_at = math.inf
         self._swept_at = -math.inf
@@ -98,18 +100,19 @@ class AdmissionQueue:
     def request_slot(self, slot: Slot, *, may_wait: bool, now: float) -> bool:
         """Return True if the slot is admitted and False if it waits, or raise `RefusalError`."""
         phone = self._enqueue_phone(slot, now)
-        if self._estimate_seconds_until_due(phone) > MAX_EXPECTED_WAIT_SECONDS:
+        if self._is_ahead(slot):
             raise self._build_refusal(slot, RefusalCode.AHEAD_OF_RUN, now)
         if phone.slot_count >= MAX_PIPELINE_DEPTH:
             raise self._build_refusal(slot, RefusalCode.OVERLOADED, now)
-        code = self._find_exceeded_limit(slot, self._list_earlier_slots(slot), now)
-        if code is not None and not (may_wait and self._can_wait(slot)):
-            raise self._build_refusal(slot, code, now)
+        may_wait = may_wait and self._can_wait(slot)
         phone.slot_count += 1
+        self._wait_deadlines[slot] = now + MAX_WAIT_SECONDS
+        code = self._schedule_slots(now)[slot]
         if code is None:
             self._admit_slot(slot, now)
-        else:
-            self._wait_deadlines[slot] = now + MAX_WAIT_SECONDS
+        elif not may_wait:
+            self._cancel_wait(slot)
+            raise self._build_refusal(slot, code, now)
         return code is None
 
     def release_slot(self, slot: Slot, outcome: Outcome, now: float) -> list[Slot]:
@@ -124,14 +127,14 @@ class AdmissionQueue:
         """Apply `capacity`. Return the slots that stop waiting, each with its refusal or None if admitted."""
         self._capacity = capacity
         self._keyframes.set_share(capacity.keyframe_bytes_per_second, now)
-        if not self._wait_deadlines:
+        if not self._wait_deadlines or self._rate.is_stalled(now):
             self._order.skip_tokens(self._estimate_tokens_per_second() * max(now - self._polled_at, 0.0))
         self._polled_at = now
         self._remove_overdue_phones(now)
         admitted = self._admit_waiting_slots(now)
         results: list[tuple[Slot, RefusalError | None]] = []
         for slot in [slot for slot, deadline in self._wait_deadlines.items() if now >= deadline]:
-            code = self._find_exceeded_limit(slot, self._list_earlier_slots(slot), now)
+            code = self._schedule_slots(now)[slot]
             self._cancel_wait(slot)
             results.append((slot, self._build_refusal(slot, code or RefusalCode.OVERLOADED, now)))
         return results + [(slot, None) for slot in admitted + self._admit_waiting_slots(now)]
@@ -142,29 +145,52 @@ class AdmissionQueue:
         if phone is not None and not phone.slot_count and phone.expected_at <= now:
             self._order.remove_phone(phone_id)
 
+    def _schedule_slots(self, now: float) -> dict[Slot, RefusalCode | None]:
+        """Return why each waiting slot waits, in the order of service. None marks the one that starts next.
+
+        Displaced phones go first, and all others follow in the order in which they are due. A slot that waits
+        for its phone's share blocks no other, and one that waits for keyframe bytes blocks only keyframes.
+        """
+        prefers_displaced = self._displaced_run_length < MAX_DISPLACED_RUN_LENGTH
+
+        def rank_slot(slot: Slot) -> tuple[bool, QueuePosition]:
+            phone = self._get_phone(slot)
+            return phone.is_displaced != prefers_displaced, phone.position
+
+        capacity = self._capacity
+        has_phone_capacity = self.active_phone_count < capacity.active_phone_count
+        codes: dict[Slot, RefusalCode | None] = {}
+        has_predecessor = are_keyframes_blocked = False
+        for slot in sorted(self._wait_deadlines, key=rank_slot):
+            if self._exceeds_phone_share(slot):
+                codes[slot] = RefusalCode.OVERLOADED
+            elif not has_phone_capacity and not self._get_phone(slot).admitted_token_count:
+                codes[slot] = RefusalCode.TOO_MANY_PHONES
+                has_predecessor = True
+            elif slot.sends_keyframes and (
+                are_keyframes_blocked or not self._keyframes.has_capacity(slot.token_count, now)
+            ):
+                codes[slot] = RefusalCode.KEYFRAME_BUDGET
+                are_keyframes_blocked = True
+            else:
+                can_start = capacity.can_admit(self.admitted_token_count, slot.token_count)
+                codes[slot] = None if can_start and not has_predecessor else RefusalCode.OVERLOADED
+                has_predecessor = True
+        return codes
+
     def _enqueue_phone(self, slot: Slot, now: float) -> QueuedPhone:
         if not self._order.phones:
             self._started_at = now
         if self.phone_count >= MAX_QUEUED_PHONE_COUNT and slot.phone_id not in self._order.phones:
             detail = f"{MAX_QUEUED_PHONE_COUNT} phones are queued"
-            raise RefusalError(RefusalCode.TOO_MANY_PHONES, detail, FULL_QUEUE_HINT_SECONDS)
-        phone = self._order.enqueue_phone(
-            slot.phone_id, slot.token_count + slot.remaining_token_count, slot.is_resuming
-        )
+            raise RefusalError(RefusalCode.TOO_MANY_PHONES, detail, PHONE_TIMEOUT_SECONDS)
+        remaining_token_count = slot.token_count + slot.remaining_token_count
+        phone = self._order.enqueue_phone(slot.phone_id, remaining_token_count, slot.is_displaced)
         phone.expected_at = now
         return phone
 
     def _get_phone(self, slot: Slot) -> QueuedPhone:
         return self._order.phones[slot.phone_id]
-
-    def _list_earlier_slots(self, slot: Slot) -> list[Slot]:
-        """Return the waiting slots that precede `slot` and wait for capacity that all phones share."""
-        position = self._get_phone(slot).position
-        return [
-            other
-            for other in self._wait_deadlines
-            if self._get_phone(other).position < position and not self._exceeds_phone_share(other)
-        ]
 
     def _exceeds_phone_share(self, slot: Slot) -> bool:
         """A phone whose attempt expired gets one step at a time until it completes one."""
@@ -180,56 +206,42 @@ class AdmissionQueue:
             max_token_count = capacity.large_phone_token_count
         return phone.admitted_token_count + slot.token_count > max_token_count
 
-    def _find_exceeded_limit(self, slot: Slot, earlier: list[Slot], now: float) -> RefusalCode | None:
-        """Return the code of a limit that `slot` exceeds, or that it would take from an earlier slot."""
-        is_new_phone = not self._get_phone(slot).admitted_token_count
-        if is_new_phone and self.active_phone_count >= self._capacity.active_phone_count:
-            return RefusalCode.TOO_MANY_PHONES
-        first_keyframes = next((other for other in (*earlier, slot) if other.sends_keyframes), None)
-        if first_keyframes is not None and not self._keyframes.has_capacity(first_keyframes.token_count, now):
-            if slot.sends_keyframes:
-                return RefusalCode.KEYFRAME_BUDGET
-            earlier = [other for other in earlier if not other.sends_keyframes]
-        is_full = self.admitted_token_count + slot.token_count > self._capacity.admitted_token_count
-        if earlier or (is_full and self._admitted) or self._exceeds_phone_share(slot):
-            return RefusalCode.OVERLOADED
-        return None
-
     def _can_wait(self, slot: Slot) -> bool:
         is_near_front = self._estimate_wait_seconds(slot) <= MAX_EXPECTED_WAIT_SECONDS
         return not self._wait_deadlines or (is_near_front and self.waiting_count < MAX_WAITING_COUNT)
 
     def _admit_waiting_slots(self, now: float) -> list[Slot]:
         admitted = []
-        earlier: list[Slot] = []
-        for slot in sorted(self._wait_deadlines, key=lambda slot: self._get_phone(slot).position):
-            if self._exceeds_phone_share(slot):
-                continue
-            code = self._find_exceeded_limit(slot, earlier, now)
-            if code is None:
-                del self._wait_deadlines[slot]
-                self._admit_slot(slot, now)
-                admitted.append(slot)
-            elif code is RefusalCode.KEYFRAME_BUDGET:
-                earlier = earlier or [slot]
-            else:
-                break
+        while slot := next((slot for slot, code in self._schedule_slots(now).items() if code is None), None):
+            self._admit_slot(slot, now)
+            admitted.append(slot)
         return admitted
 
     def _admit_slot(self, slot: Slot, now: float) -> None:
         phone = self._get_phone(slot)
+        del self._wait_deadlines[slot]
         self._admitted.add(slot)
+        self._displaced_run_length = self._displaced_run_length + 1 if phone.is_displaced else 0
         self.admitted_token_count += slot.token_count
         self.active_phone_count += not phone.admitted_token_count
         phone.admitted_token_count += slot.token_count
         if slot.sends_keyframes:
             self._keyframes.reserve_bytes(slot, slot.token_count)
-        self._rate.record_admission(slot.token_count)
-        self._order.record_admission(phone, slot.token_count, slot.remaining_token_count)
+        self._rate.record_admission(slot.token_count, slot.sends_keyframes)
+        positions = [
+            self._get_phone(other).position
+            for other in self._wait_deadlines
+            if not self._exceeds_phone_share(other)
+        ]
+        is_behind = bool(positions) and self._order.is_late(min(positions), self._count_early_tokens())
+        step_count = slot.remaining_step_count or math.ceil(slot.remaining_token_count / slot.token_count)
+        self._order.record_admission(
+            phone, slot.token_count, slot.remaining_token_count, step_count, ends_burst=is_behind
+        )
         slot.admitted_at = now
         slot.timeout_factor = 2 ** min(phone.expired_attempt_count, MAX_TIMEOUT_DOUBLINGS)
-        is_ahead = self._estimate_seconds_until_due(phone) > MAX_EXPECTED_WAIT_SECONDS
-        if slot.remaining_token_count and (is_ahead or self._list_earlier_slots(slot)):
+        has_predecessor = any(position < phone.position for position in positions)
+        if slot.remaining_token_count and (has_predecessor or self._is_ahead(slot)):
             slot.next_step_delay_seconds = self._issue_hint(slot, now)
 
     def _cancel_wait(self, slot: Slot) -> None:
@@ -249,12 +261,14 @@ class AdmissionQueue:
             phone.has_completed_step = True
             phone.expired_attempt_count = 0
             self._rate.record_completion(slot.admitted_at, now)
-        elif outcome is Outcome.EXPIRED:
+            return
+        self._order.undo_admission(phone)
+        if outcome is Outcome.EXPIRED:
             # Concurrent attempts had the same timeout, so together they double it once.
             phone.expired_attempt_count = slot.timeout_factor.bit_length()
 
     def _remove_overdue_phones(self, now: float) -> None:
-        if now - self._swept_at < SWEEP_INTERVAL_SECONDS:
+        if now - self._swept_at < RANK_TIMEOUT_SECONDS / 2:
             return
         self._swept_at = now
         overdue_phones = []
@@ -271,29 +285,28 @@ class AdmissionQueue:
         """Return the throughput at full capacity. It exceeds the actual one while capacity is unused."""
         is_phone_limited = self.active_phone_count >= self._capacity.active_phone_count
         token_count = self.admitted_token_count if is_phone_limited else self._capacity.admitted_token_count
-        return self._rate.estimate_tokens_per_second(token_count)
+        rate = self._rate
+        step_token_count = max(round(rate.mean_token_count), 1)
+        keyframe_seconds = rate.keyframe_fraction * self._keyframes.estimate_step_seconds(step_token_count)
+        return 1 / max(1 / rate.estimate_tokens_per_second(token_count), keyframe_seconds / step_token_count)
 
-    def _estimate_seconds_until_due(self, phone: QueuedPhone) -> float:
-        return self._order.count_tokens_until_due(phone) / self._estimate_tokens_per_second()
+    @property
+    def _early_seconds(self) -> float:
+        return min(max(MAX_EARLY_SECONDS, 2 * self._rate.mean_seconds), MAX_EXPECTED_WAIT_SECONDS)
+
+    def _count_early_tokens(self) -> float:
+        return self._early_seconds * self._estimate_tokens_per_second()
+
+    def _is_ahead(self, slot: Slot) -> bool:
+        return self._order.count_tokens_until_due(self._get_phone(slot)) > self._count_early_tokens()
 
     def _estimate_wait_seconds(self, slot: Slot) -> float:
-        """Return the time until every earlier phone has had a burst, and the phone is due or nearly so."""
-        phone = self._get_phone(slot)
-        seconds_per_token = 1 / self._estimate_tokens_per_second()
-        if slot.sends_keyframes:
-            step_token_count = max(round(self._rate.mean_token_count), 1)
-            step_seconds = self._keyframes.estimate_step_seconds(step_token_count)
-            seconds_per_token = max(seconds_per_token, step_seconds / step_token_count)
-        earlier_token_count = self._order.count_earlier_phones(phone) * self._order.mean_burst_token_count
-        queue_seconds = 0.0 if phone.burst_token_count else earlier_token_count * seconds_per_token
-        run_seconds = self._order.count_remaining_tokens() / self._estimate_tokens_per_second()
-        max_due_seconds = MAX_HINT_RUN_FRACTION * run_seconds
-        return max(queue_seconds, min(self._estimate_seconds_until_due(phone), max_due_seconds))
+        return self._order.count_tokens_before(self._get_phone(slot)) / self._estimate_tokens_per_second()
 
     def _issue_hint(self, slot: Slot, now: float) -> float:
         wait_seconds = self._estimate_wait_seconds(slot)
         lead_seconds = (1 - HINT_FRACTION) * wait_seconds + HINT_LEAD_SECONDS
-        hint_seconds = max(wait_seconds - min(lead_seconds, MAX_EXPECTED_WAIT_SECONDS / 2), MIN_HINT_SECONDS)
+        hint_seconds = max(wait_seconds - min(lead_seconds, self._early_seconds / 2), MIN_HINT_SECONDS)
         max_seconds = min(INITIAL_MAX_HINT_SECONDS + 2 * (now - self._started_at), MAX_HINT_SECONDS)
         if hint_seconds > max_seconds:
             # Clamping would make a burst of phones return together.

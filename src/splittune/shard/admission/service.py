@@ -50,6 +50,11 @@ class Admission:
         """The queued phones' remaining tokens per worker."""
         return self._queue.remaining_token_count / self._limits.worker_count
 
+    @property
+    def is_saturated(self) -> bool:
+        """Whether passes wait for a worker, so that another shard's workers would add throughput."""
+        return self._workers.is_saturated
+
     async def acquire_slot(self, slot: Slot, *, may_wait: bool) -> None:
         """Return once `slot` is admitted, or raise `RefusalError`."""
         if self._queue.request_slot(slot, may_wait=may_wait, now=time.monotonic()):

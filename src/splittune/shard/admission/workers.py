@@ -28,6 +28,10 @@ class WorkerScheduler:
         self._running: set[Job] = set()
         self._gradient_slots: set[Slot] = set()
 
+    @property
+    def is_saturated(self) -> bool:
+        return bool(self._queued) and len(self._running) == self._worker_count
+
     def add_job(self, job: Job) -> None:
         self._queued.append(job)
         self._queued.sort(key=lambda job: job.slot.admitted_at)

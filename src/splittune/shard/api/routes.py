@@ -78,6 +78,7 @@ class HttpApi:
             "ping": self._handle_ping,
             "join": self._handle_join,
             "withdraw": self._handle_withdraw,
+            "check": self._handle_check,
             "admit": self._handle_admit,
             f"forward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "forward"),
             f"backward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "backward"),
@@ -145,6 +146,11 @@ class HttpApi:
         async with self.reader.receive_message(request, WithdrawRequest) as message:
             self.succession.require_known_run(message.run_id)
             await self.membership.withdraw_phone(derive_phone_id(message.enrolment_key))
+        return Message()
+
+    async def _handle_check(self, request: web.Request) -> Message:
+        self.authenticator.authenticate_phone(request)
+        self.membership.gate.require_future_steps()
         return Message()
 
     async def _handle_admit(self, request: web.Request) -> Message:

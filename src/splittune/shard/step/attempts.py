@@ -75,6 +75,9 @@ class AttemptTable:
         with self.remove_on_error(attempt):
             await self._admission.acquire_slot(attempt.slot, may_wait=may_wait)
 
+    def has_phone(self, phone_id: bytes) -> bool:
+        return phone_id in self._attempts
+
     def has_other_step(self, attempt: Attempt) -> bool:
         """Return whether the phone has an attempt that `attempt` would not replace."""
         return not all(map(attempt.is_retry_of, self._attempts.get(attempt.phone_id, {}).values()))

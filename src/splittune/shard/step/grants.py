@@ -1,6 +1,7 @@
 """Turns a phone's offers into admitted attempts."""
 
 import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -20,17 +21,16 @@ from splittune.protocol.messages import (
 )
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
+from splittune.shard.admission.service import Admission
 from splittune.shard.participation import require_participation
 from splittune.shard.refusals import build_refusal_message
+from splittune.shard.routing import Router, estimate_keyframe_fraction
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.adapter_sync import SyncEncoder
 from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
 from splittune.store.records import Stream
 from splittune.training.repetition_limit import compute_copy_limit
-
-RECENT_VERSION_COUNT = 32
-"""Of the phone stream, which has about two rounds in the duration of a step."""
 
 
 def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
@@ -57,6 +57,8 @@ class GrantService:
     adapter_value_count: int
     signer: Signer
     gate: RunGate
+    admission: Admission
+    router: Router
     attempts: AttemptTable
     references: StepReferences
     sync_encoder: SyncEncoder
@@ -79,6 +81,8 @@ class GrantService:
             if request.last_receipt is not None:
                 self.signer.verify_receipt(Stream.SHARD, phone_id, request.last_receipt)
             await self.gate.confirm_versions(request)
+            if may_wait:
+                self._rebalance_phone(phone_id, request)
             remaining_token_count = request.remaining_token_count
             for offer in request.offers:
                 context = await self._build_context(phone_id, offer)
@@ -87,8 +91,9 @@ class GrantService:
                     phone_id=phone_id,
                     token_count=context.layout.token_count,
                     remaining_token_count=remaining_token_count,
+                    remaining_step_count=max(request.remaining_step_count - len(admitted) - 1, 0),
                     sends_keyframes=context.reference.version == 0,
-                    is_resuming=self._has_recent_version(request),
+                    is_displaced=request.is_displaced,
                 )
                 attempt = Attempt(
                     phone_id=phone_id,
@@ -121,10 +126,19 @@ class GrantService:
             next_step_delay_milliseconds=None if delay_seconds is None else math.ceil(1000 * delay_seconds),
         )
 
-    def _has_recent_version(self, request: AdmitRequest) -> bool:
-        stamp = request.highest_phone_version
-        min_number = self.gate.tracker.phone_version.number - RECENT_VERSION_COUNT
-        return stamp is not None and stamp.number >= min_number
+    def _rebalance_phone(self, phone_id: bytes, request: AdmitRequest) -> None:
+        """Refuse with `rebalanced` if the phone should move to a shard that has far less load."""
+        if request.is_displaced or self.attempts.has_phone(phone_id) or not self.admission.is_saturated:
+            return
+        keyframe_fraction = estimate_keyframe_fraction(
+            request.offers[0].epoch_index, self.settings.training.epochs
+        )
+        target = self.router.choose_rebalancing_target(
+            request.remaining_token_count, keyframe_fraction, self.gate.tracker.view.shards, time.monotonic()
+        )
+        if target is not None:
+            self.admission.remove_phone(phone_id)
+            raise RefusalError(RefusalCode.REBALANCED, f"{target.url} {target.shard_id}")
 
     async def _build_context(self, phone_id: bytes, offer: StepOffer) -> StepContext:
         layout = parse_layout(offer, self.settings)
