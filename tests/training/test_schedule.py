@@ -134,9 +134,12 @@ def test_rate_follows_the_size_staleness_and_weight_of_a_round(options, expected
     assert rate == pytest.approx(expected_ratio * list_rates([200] * 50)[-1], rel=1e-3)
 
 
-def test_rate_of_a_long_run_falls_with_the_root_of_its_rounds():
-    rates = list_rates([index + 20 for index in range(8001)])
-    assert rates[8000] == pytest.approx(rates[2000] / 2)
+@pytest.mark.parametrize(("round_count", "token_count"), [(800, 1024), (200, 4096)])
+def test_dilated_run_has_the_total_signal_of_the_shorter_one(round_count, token_count):
+    regularization = replace(REGULARIZATION, dilation_factor=0.25)
+    rates = list_rates([round_count] * round_count, token_count=token_count, regularization=regularization)
+    expected = math.sqrt(1024) * sum(list_rates([200] * 200, token_count=1024))
+    assert math.sqrt(token_count) * sum(rates) == pytest.approx(expected, rel=0.02)
 
 
 def test_weight_decay_of_a_run_does_not_depend_on_its_round_count():

@@ -13,9 +13,11 @@ MAX_TOKENS_PER_WEIGHT = 200
 USEFUL_EPOCH_COUNT = 2.8
 """Epochs after which a run with one token for each weight begins to overfit."""
 USEFUL_EPOCH_EXPONENT = 0.2
+MAX_EPOCH_RATIO = 2
+"""A run of more than this multiple of those epochs follows the same path in shorter steps."""
 MIN_WEIGHT_DECAY = 0.3
 WEIGHT_DECAY_PER_USEFUL_EPOCHS = 4.5
-"""The decay over that many epochs which an endless run approaches."""
+"""Times the fraction of the run that lies past the useful epochs."""
 MIN_WHITENING_EXPONENT = 0.4
 INITIAL_ADAPTER_TOKENS_PER_WEIGHT = 30
 """A run from an initial adapter gets the full rate from this size on."""
@@ -28,6 +30,8 @@ class Regularization:
     weight_decay: float = 0.0
     visit_factor: float = 1.0
     """Scales each visit's step and decay, since repeated visits add up a sample's own noise."""
+    dilation_factor: float = 1.0
+    """The epochs for which the other values were chosen, over those of the run."""
     whitening_exponent: float = 1.0
     """Whitening favours the axes of low variance, which single samples determine."""
 
@@ -47,7 +51,8 @@ def plan_regularization(
     tokens_per_weight = progress.reported_token_count / settings.epochs / adapter_value_count
     tokens_per_weight = min(max(tokens_per_weight, MIN_TOKENS_PER_WEIGHT), MAX_TOKENS_PER_WEIGHT)
     useful_epoch_count = USEFUL_EPOCH_COUNT * tokens_per_weight**USEFUL_EPOCH_EXPONENT
-    useful_fraction = min(useful_epoch_count / settings.epochs, 1.0)
+    epoch_count = min(settings.epochs, MAX_EPOCH_RATIO * useful_epoch_count)
+    useful_fraction = min(useful_epoch_count / epoch_count, 1.0)
     if has_initial_adapter:
         # The adapter holds what earlier text has taught. Decay would erase that, and so would long steps.
         text_fraction = min(tokens_per_weight / INITIAL_ADAPTER_TOKENS_PER_WEIGHT, 1.0)
@@ -61,5 +66,6 @@ def plan_regularization(
         learning_rate=learning_rate,
         weight_decay=weight_decay if settings.weight_decay is None else settings.weight_decay,
         visit_factor=math.sqrt(useful_fraction),
+        dilation_factor=epoch_count / settings.epochs,
         whitening_exponent=min(max(math.sqrt(tokens_per_weight), MIN_WHITENING_EXPONENT), 1.0),
     )

@@ -6,13 +6,11 @@ No rule uses `planned_token_count`, so a wrong hint cannot change them.
 import math
 from dataclasses import dataclass
 
-from splittune.config.training import TrainingSettings
+from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.training.progress import RunProgress
 from splittune.training.regularization import Regularization
 
 FULL_RATE_ROUND_TOKEN_COUNT = 4096
-FULL_RATE_ROUND_COUNT = 2000
-"""A round gets the full rate only if it also holds the acknowledged tokens divided by this."""
 MIN_FULL_RATE_ROUND_COUNT = 35
 """A short run moves the adapters at least as far as this many rounds at the full rate."""
 WARM_UP_ROUND_COUNT = 6
@@ -86,14 +84,13 @@ def schedule_round(
     decay = max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
     damping = MAX_UNDAMPED_STALENESS / max(counts.mean_staleness, MAX_UNDAMPED_STALENESS)
     factor = warm_up * decay * damping * counts.mean_weight
-    size_factor = regularization.visit_factor * _compute_size_factor(counts, progress)
-    size_factor = min(max(size_factor, MIN_FULL_RATE_ROUND_COUNT * run_fraction), 1.0)
+    size_factor = _compute_size_factor(regularization, counts.token_count, run_fraction)
     epoch_fraction = regularization.visit_factor * settings.epochs * run_fraction
     weight_decay = regularization.weight_decay * min(epoch_fraction, MAX_DECAY_EPOCH_FRACTION)
     earlier_fraction = previous.averaged_token_count / (state.averaged_token_count or 1)
     return RoundSchedule(
         learning_rate=regularization.learning_rate * size_factor * factor,
-        weight_decay_factor=math.exp(-weight_decay * factor),
+        weight_decay_factor=math.exp(-weight_decay * regularization.dilation_factor * factor),
         average_weight=1 - earlier_fraction ** (_compute_overlap(state) * AVERAGE_EXPONENT + 1),
         state=state,
     )
@@ -136,9 +133,13 @@ def _compute_overlap(state: ScheduleState) -> float:
     return min(max(fraction / FULL_OVERLAP_FRACTION, MIN_OVERLAP), 1.0)
 
 
-def _compute_size_factor(counts: RoundCounts, progress: RunProgress) -> float:
-    """A step is normalized, and a gradient's signal-to-noise ratio grows with the root of its tokens."""
-    full_token_count = max(
-        FULL_RATE_ROUND_TOKEN_COUNT, progress.acknowledged_token_count / FULL_RATE_ROUND_COUNT
-    )
-    return math.sqrt(counts.token_count / full_token_count)
+def _compute_size_factor(regularization: Regularization, token_count: int, run_fraction: float) -> float:
+    """A step is normalized, and a gradient's signal-to-noise ratio grows with the root of its tokens.
+
+    So a dilated run takes the step of the undilated run's round, scaled to the same total signal.
+    """
+    dilation = regularization.dilation_factor
+    size_ratio = min(max(dilation, NOMINAL_STEP_TOKEN_COUNT / token_count), 1.0)
+    factor = regularization.visit_factor * math.sqrt(size_ratio * token_count / FULL_RATE_ROUND_TOKEN_COUNT)
+    short_run_factor = MIN_FULL_RATE_ROUND_COUNT * run_fraction * size_ratio / dilation
+    return min(max(factor, short_run_factor), 1.0) * dilation / math.sqrt(size_ratio)
