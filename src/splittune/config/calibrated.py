@@ -36,10 +36,14 @@ class CalibratedSettings:
     """Relative noise of a phone's adapter gradient over 1,024 tokens. Smaller updates get more."""
     adapter_weight_error: float = 0.04
     """Relative error of each adapter matrix that phones receive."""
-    data_rich_noise_factor: float = 1.0
-    """Factor on the gradients' noise energy in a data-rich run. 1 turns it off."""
+    data_rich_noise_factor: float = 6.0
+    """Factor on the gradients' noise energy from 180 tokens an epoch for each adapter weight on."""
     data_rich_phone_fraction: float = 1.0
-    """The part of a data-rich run in which the phone's adapters train. 1 trains them in every step."""
+    """The part of a data-rich run in which the phone's adapters train. Later steps have no cut gradient.
+
+    0.5 halves the cut gradients, the adapter traffic and the phones' backward passes. It is off because it
+    costs about 1% of perplexity (journal/traffic-by-run-size.md). Use it where bytes or battery matter more.
+    """
     assumed_tokens_per_weight: float | None = None
     """Replaces the run's own size in these two rules, to measure a large run's traffic in a small one.
 

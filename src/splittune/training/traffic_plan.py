@@ -8,8 +8,8 @@ from splittune.config.run import RunSettings
 from splittune.model.spec import ModelSpec
 from splittune.training.progress import RunProgress
 
-DATA_RICH_TOKENS_PER_WEIGHT = 280
-"""Tokens of an epoch. The plan does not change above this size, since no larger one was measured."""
+DATA_RICH_TOKENS_PER_WEIGHT = 180
+"""Tokens of an epoch. The plan does not change above this size, since larger runs tolerated no more noise."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,7 +17,7 @@ class TrafficPlan:
     run_progress: float
     """The completed fraction of the schedule of the phone's adapters, which alone change the activation."""
     gradient_noise_factor: float = 1.0
-    """On the noise energy of the head gradient, the cut gradient and the adapter gradient."""
+    """It multiplies the noise energy of the head gradient, the cut gradient and the adapter gradient."""
     phone_end_token_count: int | None = None
     """Acknowledged tokens at which the phone's adapters complete their schedule, if before the run's end."""
     trains_phone_adapters: bool = True
@@ -32,7 +32,7 @@ def create_traffic_planner(settings: RunSettings, spec: ModelSpec) -> TrafficPla
 
 
 def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunProgress) -> TrafficPlan:
-    """Unbiased noise averages out as a run grows, and the phone's adapters need only a part of its text."""
+    """Unbiased noise averages out as a run grows. The size is that of the phones' plans, without the hint."""
     # With differential privacy, its own noise limits what the text can teach, and both streams share rounds.
     if settings.codec.name != "calibrated" or settings.training.differential_privacy.is_enabled:
         return TrafficPlan(run_progress=progress.completed_fraction)

@@ -349,9 +349,9 @@ def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, a
         coder = visits.open_step()
         return [coder.encode(kind, activation) for kind in TensorKind]
 
-    expected_frames = encode_frames(1, 8, 16e-6)
+    expected_frames = encode_frames(1, 4, 8e-6)
     assert encode_frames(1, 1, 1e-6)[ACTIVATION] != expected_frames[ACTIVATION]
-    assert encode_frames(64, 1, 1e-6) == expected_frames
+    assert encode_frames(16, 1, 1e-6) == expected_frames
 
 
 def test_zero_gradient_decodes_to_zero(profile, activation):
