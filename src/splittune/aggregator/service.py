@@ -28,6 +28,9 @@ logger = logging.getLogger(__name__)
 
 LEASE_POLL_SECONDS = 0.25
 TAKEOVER_SECONDS = 1.0
+MAX_TAKEOVER_SECONDS = 4.0
+TAKEOVER_ROUND_COUNT = 4
+"""A takeover reads the optimizer's state, so a needless one slows a loaded store and causes the next."""
 RETRY_SECONDS = 0.25
 MAX_FETCH_BYTES = 16 * 2**20
 MAX_LOCAL_SUM_COUNT = 32
@@ -55,7 +58,7 @@ class Aggregator:
     """Commits the rounds of the streams in `optimizers`. Only one instance can extend a version.
 
     One that sees another's version becomes a standby, so that the store serves each sum once. It takes over
-    when a due round has stayed uncommitted for TAKEOVER_SECONDS. Correctness does not depend on that timing.
+    when a due round stays uncommitted for several rounds' time. Correctness does not depend on that timing.
     """
 
     def __init__(
@@ -89,6 +92,8 @@ class Aggregator:
         self._lease_time = -math.inf
         self._round_timers = {stream: ConditionTimer(clock) for stream in Stream}
         self._takeover_timer = ConditionTimer(clock)
+        self._takeover_seconds = TAKEOVER_SECONDS
+        self._last_round_time = clock()
         self._idle_timer = ConditionTimer(clock)
         self._is_standby = False
         self._has_run_ended = False
@@ -220,7 +225,10 @@ class Aggregator:
             self._is_standby = True
             self._rounds.clear()
             self._takeover_timer.reset()
-        if self._is_standby and self._takeover_timer.has_lasted(has_due_round, TAKEOVER_SECONDS):
+            delay_seconds = TAKEOVER_ROUND_COUNT * (self._clock() - self._last_round_time)
+            self._takeover_seconds = min(max(delay_seconds, TAKEOVER_SECONDS), MAX_TAKEOVER_SECONDS)
+            self._last_round_time = self._clock()
+        if self._is_standby and self._takeover_timer.has_lasted(has_due_round, self._takeover_seconds):
             self._is_standby = False
 
     def _collect_groups(self, stream: Stream, backlog: Backlog) -> OpenRound | None:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import threading
+import time
 
 from splittune.errors import LedgerRollbackError
 from splittune.protocol.aggregation import VERSION_WAIT_SECONDS, VersionRequest, encode_version
@@ -21,6 +23,7 @@ class VersionFeed:
         self._loop = asyncio.get_running_loop()
         self._lock = threading.Lock()
         self._version: AdapterVersion | None = None
+        self._request_time = -math.inf
         self._served_number = -1
         self._replies: dict[bool, bytes] = {}
         """By `VersionRequest.is_rounded`."""
@@ -28,9 +31,10 @@ class VersionFeed:
         self._changed = asyncio.Event()
 
     def follow_store(self, stored_number: int) -> None:
-        """Read the latest version, if the store has a newer one than this feed."""
+        """Read the latest version, if the store has a newer one and a shard uses this feed."""
+        is_used = time.monotonic() - self._request_time < 2 * VERSION_WAIT_SECONDS
         with self._lock:
-            if self._version is None or stored_number > self._version.number:
+            if self._version is None or (is_used and stored_number > self._version.number):
                 self._publish_version(self._read_latest_version())
 
     def add_committed_round(self, proposal: RoundProposal) -> None:
@@ -40,6 +44,7 @@ class VersionFeed:
 
     async def wait_for_descendant(self, request: VersionRequest) -> bytes | None:
         """Return the encoded version, or None after `VERSION_WAIT_SECONDS` without a newer one."""
+        self._request_time = time.monotonic()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(VERSION_WAIT_SECONDS):
                 while self._served_number <= request.held_number:

@@ -62,7 +62,7 @@ class AggregatorClient:
         self._rounds_weights = rounds_weights
         self._peers: list[_Peer] = []
         """In this shard's order of preference."""
-        self._mean_commit_seconds = 0.0
+        self._mean_commit_seconds = MIN_HEDGE_SECONDS
         self._direct_executor = ThreadPoolExecutor(1, thread_name_prefix="direct-commit")
 
     @property

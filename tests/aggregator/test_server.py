@@ -1,0 +1,154 @@
+"""Shards' committers and trackers against real aggregators in this process, over TLS."""
+
+import asyncio
+import contextlib
+import dataclasses
+import threading
+
+import aiohttp
+import msgspec
+import numpy as np
+import pytest
+
+from splittune.aggregator import api
+from splittune.aggregator.server import AggregatorAddress, AggregatorServer
+from splittune.errors import LedgerRollbackError
+from splittune.protocol import aggregation
+from splittune.shard.aggregator_client import AggregatorClient
+from splittune.store import schema
+from splittune.store.ledger import Ledger
+from splittune.store.records import ShardLease, Stream
+from splittune.store.submissions import build_submission
+from tests.ledger_fixtures import (
+    OPTIMIZERS,
+    RUN_ID,
+    TRAINING,
+    VALUE_COUNT,
+    build_receipt,
+    build_update,
+    quantize,
+    sqlite_ledger,  # noqa: F401
+)
+from tests.shard.test_run_tracker import wait_for_condition
+
+# ruff: noqa: F811
+
+SIGNING_KEY = b"signing key"
+LEASE = ShardLease(shard_id="a", url="", load=0)
+
+
+@contextlib.asynccontextmanager
+async def start_aggregators(ledger, count=1, rounds_weights=False):
+    """Yield a client that reaches all aggregators, and their leases."""
+    stop = threading.Event()
+    ledgers = [Ledger(ledger.settings, RUN_ID) for _ in range(count)]
+    client = AggregatorClient(ledger, SIGNING_KEY, rounds_weights=rounds_weights)
+    async with asyncio.TaskGroup() as group, client.open_connections():
+        try:
+            for own_ledger in ledgers:
+                server = AggregatorServer(own_ledger, TRAINING, OPTIMIZERS, quantize, stop)
+                group.create_task(server.serve(AggregatorAddress(), SIGNING_KEY))
+            await wait_for_condition(lambda: len(ledger.renew_lease(LEASE).aggregators) == count)
+            view = ledger.renew_lease(LEASE)
+            client.follow_view(view, LEASE.shard_id)
+            await wait_for_condition(lambda: len(client._list_available_peers()) == count)
+            yield client, view.aggregators
+        finally:
+            stop.set()
+    assert not ledger.renew_lease(LEASE).aggregators
+
+
+def build_steps_submission(ledger, phone_indices):
+    return build_submission(ledger.run_constants, "a", list(map(build_update, phone_indices)))
+
+
+@pytest.mark.parametrize("rounds_weights", [False, True])
+def test_aggregator_commits_a_sum_and_serves_only_descendants(sqlite_ledger, monkeypatch, rounds_weights):
+    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
+    held = sqlite_ledger.read_version(Stream.SHARD)
+
+    async def receive_version():
+        async with start_aggregators(sqlite_ledger, rounds_weights=rounds_weights) as (client, _):
+            assert (
+                await client.commit_submission(build_steps_submission(sqlite_ledger, range(3)))
+                == [build_receipt()] * 3
+            )
+            assert client.counters["direct_commits_total"] == 0
+            while (version := await client.wait_for_descendant(held)) is None:
+                pass
+            with pytest.raises(LedgerRollbackError):
+                await client.wait_for_descendant(dataclasses.replace(held, digest=b"forked"))
+            return version
+
+    version = asyncio.run(receive_version())
+    stored = sqlite_ledger.read_version(Stream.SHARD)
+    assert (version.number, version.digest) == (1, stored.digest)
+    np.testing.assert_allclose(version.weights, stored.weights, rtol=2**-8)
+    assert np.array_equal(version.weights, stored.weights) != rounds_weights
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_submission_to_a_stalled_aggregator_is_hedged_and_saved_once(
+    sqlite_ledger, monkeypatch, is_committed
+):
+    may_continue = threading.Event()
+    has_finished = threading.Event()
+    stalls = iter([True])
+    commit_submissions = Ledger.commit_submissions
+
+    def stall_first_commit(ledger, submissions):
+        if not next(stalls, False):
+            return commit_submissions(ledger, submissions)
+        commit = commit_submissions(ledger, submissions) if is_committed else None
+        assert may_continue.wait(60)
+        commit = commit or commit_submissions(ledger, submissions)
+        has_finished.set()
+        return commit
+
+    async def commit_steps():
+        async with start_aggregators(sqlite_ledger, 2) as (client, _):
+            assert (
+                await client.commit_submission(build_steps_submission(sqlite_ledger, range(2)))
+                == [build_receipt()] * 2
+            )
+            assert client.counters == {"hedged_commits_total": 1, "direct_commits_total": 0}
+            may_continue.set()
+            await wait_for_condition(has_finished.is_set)
+
+    monkeypatch.setattr(Ledger, "commit_submissions", stall_first_commit)
+    asyncio.run(commit_steps())
+    assert sqlite_ledger.read_status().update_count == 2
+
+
+def test_unauthenticated_malformed_and_excess_submissions_are_refused(sqlite_ledger, monkeypatch):
+    valid = build_steps_submission(sqlite_ledger, [0])
+    truncated = msgspec.structs.replace(
+        valid, shard_sum=msgspec.structs.replace(valid.shard_sum, gradient_sum=b"\4")
+    )
+
+    async def post_submission(lease, submission=valid, signing_key=SIGNING_KEY):
+        async with (
+            aiohttp.ClientSession() as session,
+            session.post(
+                lease.url + aggregation.COMMIT_PATH,
+                data=aggregation.encode_message(submission),
+                headers={"Authorization": aggregation.build_authorization(signing_key, lease)},
+                ssl=aiohttp.Fingerprint(lease.certificate_digest),
+            ) as response,
+        ):
+            return response.status
+
+    async def post_submissions():
+        async with start_aggregators(sqlite_ledger) as (_, (lease,)):
+            assert await post_submission(lease, signing_key=b"another key") == 401
+            assert await post_submission(dataclasses.replace(lease, access_token="another")) == 401
+            with pytest.raises(aiohttp.ServerFingerprintMismatch):
+                await post_submission(dataclasses.replace(lease, certificate_digest=bytes(32)))
+            assert await post_submission(lease, truncated) == await post_submission(lease, "text") == 400
+            with monkeypatch.context() as patch:
+                patch.setattr(api, "MAX_PENDING_BYTES", 100)
+                assert await post_submission(lease) == 429
+            assert sqlite_ledger.read_status().update_count == 0
+            assert await post_submission(lease) == 200
+
+    asyncio.run(post_submissions())
