@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.errors import RefusalError
@@ -28,6 +29,7 @@ from splittune.shard.step.group_commit import GroupCommitter
 from splittune.shard.store_client import StoreClient
 from splittune.store.ledger import Ledger
 from splittune.store.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
+from splittune.training.traffic_plan import plan_traffic
 from splittune.training.update_weight import UpdateWeigher
 
 PHONES_PER_SHARD = 32
@@ -86,7 +88,8 @@ class LoadedShard:
         self._client = AggregatorClient(ledger, load.run_id, rounds_weights=True)
         self._tracker = RunTracker(StoreClient(ledger), self._client, lambda phone_id: None)
         self._committer = GroupCommitter(ledger, self._lease.shard_id, self._client.commit_submission)
-        self._gate = RunGate(load.training, self._tracker, DrainState(), Signer(b"", load.run_id))
+        planner = functools.partial(plan_traffic, RunSettings(), sum(map(load.count_values, Stream)))
+        self._gate = RunGate(load.training, planner, self._tracker, DrainState(), Signer(b"", load.run_id))
         self._workers = WorkerScheduler(load.worker_count)
         self._weighers = {stream: UpdateWeigher(load.training) for stream in Stream}
         self._has_capacity = asyncio.Event()

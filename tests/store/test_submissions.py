@@ -1,6 +1,5 @@
 """Several shards' submissions in one group commit."""
 
-
 import numpy as np
 import pytest
 import sqlalchemy as sa
