@@ -3,7 +3,7 @@
 Unless a section names machines, figures come from discrete-event simulations of the real classes:
 `python -m experiments.admission_policies`. Each is the worst of 3 seeds. The first design, in "Retry hints" and "Waits that
 follow the step duration", is at commit a96909d with its experiment. "Queue positions" replaced it, and is at 925b52a.
-"One queue", the last section, is the present design.
+"One queue" and the sections after it are the present design.
 
 ## Problem
 At 10 times capacity, with every phone starting in one second, a shard must stay busy, hold no unbounded queue and
@@ -240,3 +240,33 @@ a tenth of a long wait was more than a request may wait on the shard.
 The keyframe budget without its own queue, as utilization / refusals per step: 0.86 / 0.25 at 4 MB/s, 0.62 / 0.48 on 3G and
 0.79 / 0.86 at 0.4 MB/s. With it they were 0.84 / 1.13, 0.63 / 1.53 and 0.76 / 1.65, on a slightly different workload (four
 frames a step, not two).
+
+## Hints in an outage
+
+At b62daf0 every condition of unknown duration had a hint of 0.1 to 1 s, so a phone opened 92 sessions a minute in a paused run.
+The shard now times the outage, and a hint is an eighth to a quarter of its age, up to 5 minutes. The upper end is at least 1 s, or
+5 s for a pause, which ends the session. One phone in a pause of 60 s opened 12 sessions.
+
+- A fixed long hint would delay every recovery from a failover of 6 s.
+- A backoff on the phone would need state across sessions, and would not bind other clients.
+
+## The slowest steps
+
+The causes are those of [scale.md](scale.md). These changes were not timed one by one.
+
+| Cause | Change |
+| --- | --- |
+| A failed step was paced as if it were saved | Its phone is due again, behind those that are due. Its old position would let a failing phone stay first. |
+| Priority on a new shard required one of the last 32 phone versions | The phone says that it is displaced. Such phones get at most three of four admissions. |
+| A phone asked a silent shard, or its machine, again | Any timeout puts both last for 10 s. Fallbacks are on different machines. |
+| A sleeping phone learnt nothing | It sends `check` every 20 s, and 4 s before its step if it sleeps for 8 s or more. |
+| After an outage all phones are due, and bursts lengthen the cycle | Virtual time advances while no step completes, and a burst ends when a waiting phone is late. |
+| A step that was not due could wait 7.5 s on the shard | 3 s, or two step durations. This turns a wait into a sleep: it lowers the measured latency, and no step ends sooner. |
+| An added shard got only new phones | A saturated shard moves a phone if the target's load is below 0.75 of its own, times the part of the phone's remaining tokens that have no reference. So no phone moves in the last of several epochs. |
+
+## The limit on admitted tokens
+
+Shares from different views could sum to more than the limit. A shard now writes a claim to its lease, and uses it only after the
+next renewal has shown the others' claims. One renewal is not enough, because two concurrent ones can miss each other. A tenth of
+the limit is divided equally, or else an idle shard's first step would wait for those renewals. Two exceptions remain: a step larger
+than a shard's share runs alone, and an expired lease has no claim.

@@ -112,3 +112,19 @@ tenth, over those of the whole run, for five simulated fleets (`tests/shard/admi
 
 The third and fourth rows refuse 10.5 and 11.6% of the steps in steady overload, where the test allows 10%. The last refuses 8.4%. These constants were
 chosen on the tests' own workloads, neighbouring values fail one of them, and two of the five fleets stay under the test's 0.6.
+
+## Pacing by steps
+
+Those two ratios exceeded the tests' earlier bounds of 1.25 and 1.5. An interval followed the tokens of the step before it, which vary
+by a fifth, and the estimated rate ignored the keyframe budget. All rows below include that budget in the rate. Cells are the worst
+over the tests' workloads, with seeds 0 and 1, on which the design was chosen.
+
+| Remaining steps of a phone | Longest step, over an unbounded queue's | Longest over median, under a keyframe budget |
+| --- | --- | --- |
+| Its remaining tokens over its mean step, rounded | 1.34 | 1.70 |
+| The same, rounded mostly up (a wrong guess: the last interval then takes the error) | 1.77 | 1.81 |
+| **Reported by the phone** | 1.13 | 1.37 |
+
+Priority for every new phone, as at 925b52a, was tried and reverted: one keyframe case rose to 1.56, and the least diverse tenth of a
+run had 40 effective phones against a bound of 66. That figure is unstable, though: small changes of other constants moved it between 43
+and 79. A new phone now waits for the phones that are already due.
