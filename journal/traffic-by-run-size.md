@@ -1,0 +1,93 @@
+# Traffic that follows the run's size
+
+## Problem
+The noise targets were fitted to runs of 0.1 to 6 tokens an epoch for each adapter weight. The target fleet has 290 to 2,400. There, a pythia-1b phone
+sent 82 MB or more, against a goal of 40 MB. The codec may spend about 0.45% of perplexity, since the package needs the rest of the 1%.
+
+## Method
+All sweeps are emulations of release 0.2.0 with throwaway patches: the three development corpora together, 1,446 phones, 3 epochs and 16-bit weights. To save time,
+the text and the head were cut to the 4,352 most frequent tokens, which left 3.3 million. pythia-14m at rank 4 then has 268 tokens a weight. Its rows are means of seeds 1 to 4, with a
+standard error of 0.2% to 0.4%. `none` has a perplexity of 81.80, at 2,943 bytes a token. [compression.md](../docs/reference/compression.md) has the final runs, on the whole vocabulary and other seeds.
+
+## Noise
+| Change from the old defaults | Bytes a token | Perplexity against `none` |
+| --- | --- | --- |
+| None | 158 | +0.0% |
+| Head gradient from 0.08 to 0.28, with no floor on its rate | 143 | +0.3% |
+| Cut gradient from 0.6 to 1.5, adapter gradient from 0.06 to 0.17 | 140 | +0.2% |
+| Activation's final target from 0.0025 to 0.01 nats | 141 | -0.2% |
+| All three, at rank 1 (1,070 tokens a weight) | 96 | **+0.9%** |
+| All three with the head gradient at 0.2; distilgpt2 at rank 1 (183 tokens a weight, one seed) | 316, or 55x less | +0.5% |
+
+I expected the cost to keep falling with the tokens for each weight. At rank 1 it did not. A likely reason is that these runs are limited by their number of rounds and not by overfitting,
+so noise still slows them. The rule therefore stops at 180 tokens a weight, with the last row's values: 6 times the gradients' noise energy, and `6^0.75` times the activation's final target.
+Between 30 and 180 the factor is proportional to the size. That shape is a choice; no size in between was measured.
+
+The plan was to leave the activation alone, because its error has a bias. But it is 417 of the 625 bytes a token that the goal allows pythia-1b, and its row was the cheapest.
+
+A wide model already had twice the noise energy. The larger of the two factors applies, not their product. The product would save pythia-1b about 6 MB, but its
+head gradient of 0.28 is that of the row that cost 0.9%.
+
+The adapter codec's interface did not change. It already gave a small update the absolute noise of a full one, so the phone passes it the tokens divided by the factor.
+
+## Ending the phone's schedule early
+The phone stream runs its whole schedule in a fraction of the run, and its last version is its running average. Later steps have no cut gradient. With `none`, to isolate the cost:
+
+| Fraction | Phone rounds | Phone rate | Phone weight decay | Perplexity |
+| --- | --- | --- | --- | --- |
+| 1/3 | 98 | 1 | 1 | +2.0% |
+| 1/3 | 98 | 2 | 1 | +1.8% |
+| 1/3 | 281 | 1 | 1 | +1.4% |
+| 1/3 | 281 | 2 | 1 | +0.8% |
+| 1/3 | 281 | 2 | 0.2 | +0.4% |
+| 0.6 | 290 | 1.5 | 1 | +0.2% |
+| 1/3, at rank 1 | 281 | 1.5 | 1 | +0.5% |
+| **1 (control)** | 575 | 1.6 | 0.5 | **-0.6%** |
+
+Until the control, it looked as if a compressed schedule made this almost free. But the same changes help a run that never stops, and equal accuracy is measured against the best such run.
+With the codec at a fraction of 0.5 and the control's settings:
+
+| Head gradient, cut gradient | Bytes a token | Against `none` | Against the control |
+| --- | --- | --- | --- |
+| 0.23, 1.3 | 96 | +1.0% | +1.6% |
+| 0.16, 0.93 | 104 | +0.6% | +1.2% |
+
+So half of the schedule costs about 1%. I had also expected it to shrink the activation's residuals. They took 26 bytes with it and 29 without, and on pythia-1b 243 and 245: they pay for precision, not for change.
+It is off by default, as `data_rich_phone_fraction`. pythia-14m keeps a third of its adapters on the phone and pythia-1b an eighth, so a data-rich 1B run may lose less. None could be afforded.
+
+## The run of 161 MB
+One earlier run of four pythia-1b phones spent 1,563 bytes a token on five cut gradients. **I did not reproduce it.** Four phones of chat took 253, and four of `forum`, at a learning rate of 0.003, took 269. No frame had more than 74.
+
+A layer cannot cost that much: at that noise target even a white gradient takes at most 178 bytes a visit, or 892 in five. Only the fallback to 16 bits, at 4,096, can make up the rest.
+Synthetic gradients with pythia-1b's profile reached it in two ways:
+
+| Gradient | Bytes a token |
+| --- | --- |
+| Ordinary; 10 to 10^20 times smaller | 72; 49 to 77 |
+| BOS row 10^2 to 10^6 times the others | 55 to 101 |
+| BOS row 10^7 times the others | **4,097** |
+| 10^30 times smaller | **4,097** |
+
+The noise target is relative to the rows without BOS, and left the range of a layer. It now has a floor for each case, so neither falls back.
+
+The `forum` run showed another way to a large total: at that rate the phone's adapters moved so fast that the activation took 1,043 bytes a token instead of 461. That rate has no cap, because the error bound and accuracy depend on it.
+
+## Savings that would cost no accuracy
+Keyframe bytes a token of one user's 4,000 tokens on the base model, activation plus head gradient:
+
+| Tokens of a batch | 128 | 256 | 512 | 1,024 | 2,100 | 4,300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| distilgpt2, `forum` | 328 | 304 | 273 | 246 | 244 | 231 |
+| pythia-1b, packed chat | 498 | 451 | 418 | 370 | 342 | 342 |
+
+Rotations pair rows within groups of at most 1,536, so the last two columns understate larger groups. Up to there, each doubling saves about 10%.
+
+| Idea | Finding | Built |
+| --- | --- | --- |
+| Predict a batch from an earlier one | By the table, at most about 20% of a keyframe, or a tenth of a data-rich run. Each side would decode a second keyframe in every visit, and a deleted message or a lost reference would invalidate other batches. | no |
+| A finer hidden state, so that the head gradient is smaller | The reverse: at 0.25 instead of 0.55, pythia-1b's head gradient takes 132 bytes instead of 123, and the state 68 instead of 5 | no |
+| Shorter handshakes and headers for tiny phones | All overhead is 5% of such a phone's bytes | no |
+| Fewer adapter frames at 1B | They were 380 bytes a token only because a small run sends both in every step. A phone of 500 full samples has bursts of 8 steps, so `benchmarks.traffic.extrapolation` scales them by bursts. | measurement only |
+
+A tiny phone pays for what does not shrink with its text. In a run of 5,100 such phones, the first sync was 30 kB of 185, two later syncs 19 kB, and the adapter gradient 20 kB. Its batch is also too small for many rotations,
+and since such phones replace each other, the run's progress stays near 1 and its first activation has the final precision.
