@@ -10,6 +10,7 @@ The output is a JSON object.
 import contextlib
 import json
 import re
+import subprocess
 from pathlib import Path
 
 import psutil
@@ -23,8 +24,11 @@ PACKET_HEADER_BYTES = 52
 
 
 def read_loopback_payload_bytes() -> int:
+    """Leave out open connections, which before and after the phone's run are those between the servers."""
+    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--numeric"], text=True)
+    open_bytes = sum(map(int, re.findall(r"bytes_sent:(\d+)", sockets)))
     counters = psutil.net_io_counters(pernic=True)["lo"]
-    return counters.bytes_recv - PACKET_HEADER_BYTES * counters.packets_recv
+    return counters.bytes_recv - PACKET_HEADER_BYTES * counters.packets_recv - open_bytes
 
 
 def read_memory_bytes(process_id: int, field: str) -> int:
