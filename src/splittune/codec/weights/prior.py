@@ -12,8 +12,9 @@ _MAX_COUNT_WEIGHT = 0.7
 _RANK_WEIGHT = 0.03
 """Of a Zipf law over token IDs, which a BPE tokenizer assigns in order of frequency."""
 _RANK_OFFSET = 300
-_EXPONENT_RANGE = (0.77, 1.0)
-"""From no weight on the counts to all of it. Users have frequent tokens that a short text lacks."""
+_MIN_EXPONENT = 0.77
+_MAX_EXPONENT = 0.88
+"""Users have frequent tokens that the text lacks, so the estimate is flattened: most for a short text."""
 _ENCODED_MESSAGE_COUNT = 10_000
 
 
@@ -31,7 +32,7 @@ def estimate_token_frequencies(
         counts += torch.bincount(token_ids, minlength=len(counts))
     token_count = float(counts.sum())
     count_weight = min(token_count / (token_count + _PREDICTION_TOKEN_COUNT), _MAX_COUNT_WEIGHT)
-    exponent = _EXPONENT_RANGE[0] + count_weight * (_EXPONENT_RANGE[1] - _EXPONENT_RANGE[0])
+    exponent = min(_MIN_EXPONENT + count_weight * (1 - _MIN_EXPONENT), _MAX_EXPONENT)
     rank_frequencies = 1 / (torch.arange(len(counts)) + _RANK_OFFSET)
     frequencies = predicted_frequencies.lerp(counts / token_count, count_weight)
     frequencies = frequencies.lerp(rank_frequencies / rank_frequencies.sum(), _RANK_WEIGHT) ** exponent
