@@ -141,6 +141,16 @@ def test_package_is_decoded_again_only_where_the_decoded_copy_is_damaged(tmp_pat
     assert not obsolete.exists()
 
 
+def test_shard_and_simulated_phones_reuse_what_initialization_decoded(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
+    expected = load_phone_runtime(run.phone_path, FLOAT32).model
+    monkeypatch.setattr(packed_matrix, "decode_matrix", None)
+    load_shard_model(run.bundle.inspect_model(), FLOAT32, run.bundle.files, run.repair_path)
+    model = load_phone_runtime(run.phone_path, FLOAT32, expands_weights=True).model
+    assert compute_largest_error(model, expected) < 1e-5
+
+
 def test_unwritable_decoded_directory_is_not_an_error(tmp_path):
     run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
     model = load_phone_runtime(run.phone_path, decoded_directory=run.manifest_path / "decoded").model

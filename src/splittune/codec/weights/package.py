@@ -20,6 +20,7 @@ from splittune.codec.weights.package_files import (
     PackageFiles,
 )
 from splittune.config.model import ModelSettings
+from splittune.files import get_cache_directory
 from splittune.model.architecture import Architecture
 from splittune.model.backend import Backend
 from splittune.model.linear import Linear, RowReader, StreamedLinear
@@ -65,14 +66,17 @@ class PackageWeights(Weights):
     def __init__(
         self, files: PackageFiles, architecture: Architecture, decoded_directory: Path | None = None
     ) -> None:
-        """With `decoded_directory`, the weights stay compact, and are kept there for later processes."""
+        """With `decoded_directory`, the weights stay compact, and later processes find them decoded there.
+
+        Without it, the machine's cache keeps the decoded matrices, of any number of packages.
+        """
         super().__init__([files.verify_file(TENSOR_FILE)], architecture)
         has_matrices = any(name.startswith(MATRIX_PREFIX) for name in files.entries)
         self.is_compact = has_matrices and decoded_directory is not None
         if decoded_directory is not None:
             with contextlib.suppress(OSError):
                 PackageFiles(decoded_directory, files.entries).delete_unlisted_files()
-        self._decoded_directory = decoded_directory
+        self._decoded_directory = decoded_directory or get_cache_directory() / "decoded"
         self._files = files
         self._matrices: dict[str, PackedMatrix] = {}
 
@@ -108,8 +112,6 @@ class PackageWeights(Weights):
 
         if name not in self._matrices:
             path = self._files.verify_file(MATRIX_PREFIX + name)
-            decoded_path = (
-                self._decoded_directory and self._decoded_directory / f"{path.name}{DECODED_SUFFIX}"
-            )
+            decoded_path = self._decoded_directory / f"{path.name}{DECODED_SUFFIX}"
             self._matrices[name] = PackedMatrix(path.read_bytes(), decoded_path)
         return self._matrices[name]

@@ -72,20 +72,37 @@ def quantize_matrix(
             rows - torch.from_numpy(predicted * grid.column_steps), distortions[indices]
         )
         values = residuals.numpy() / grid.column_steps + predicted
-        steps = np.sqrt(energies.numpy() / estimate_error_energies(len(rows), grid.tile_row_count))
-        min_steps = np.sqrt(np.square(values).mean(1)) / _MAX_SYMBOL_DEVIATION
-        grid.row_step_indices[indices] = encode_steps(np.maximum(steps, min_steps) / grid.symbol_stride)
-        row_steps = grid.row_steps[indices, None]
-        offsets = np.rint(prediction / row_steps).astype(np.float32)
-        columns = np.ascontiguousarray(((values / row_steps - offsets) / grid.symbol_stride).T)
-        rounded = columns.copy()
-        _round_columns(columns, rounded, feedback, grid.tile_row_count)
-        symbols[indices] = rounded.T
+        offsets, symbols[indices] = _round_stage(
+            grid, indices, values, prediction, energies.numpy(), feedback
+        )
         if parent_count:
             multiples[indices] = offsets + grid.symbol_stride * symbols[indices]
-            decoded = torch.from_numpy(multiples[indices] * row_steps * grid.column_steps)
+            decoded = torch.from_numpy(multiples[indices] * grid.row_steps[indices, None] * grid.column_steps)
             search.add_rows(torch.from_numpy(indices), decoded / filling.column_scales)
     return grid, symbols
+
+
+def _round_stage(
+    grid: MatrixGrid,
+    indices: np.ndarray,
+    values: np.ndarray,
+    prediction: np.ndarray,
+    error_energies: np.ndarray,
+    feedback: np.ndarray,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Set the rows' steps in `grid`, and return their rounded predictions and their symbols.
+
+    `values` and `prediction` are in column steps.
+    """
+    steps = np.sqrt(error_energies / estimate_error_energies(len(values), grid.tile_row_count))
+    min_steps = np.sqrt(np.square(values).mean(1)) / _MAX_SYMBOL_DEVIATION
+    grid.row_step_indices[indices] = encode_steps(np.maximum(steps, min_steps) / grid.symbol_stride)
+    row_steps = grid.row_steps[indices, None]
+    offsets = np.rint(prediction / row_steps).astype(np.float32)
+    columns = np.ascontiguousarray(((values / row_steps - offsets) / grid.symbol_stride).T)
+    symbols = columns.copy()
+    _round_columns(columns, symbols, feedback, grid.tile_row_count)
+    return offsets, symbols.T
 
 
 def _round_columns(

@@ -5,6 +5,7 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import select_backend
 from splittune.model.linear import FrozenLinear
+from splittune.model.task_pool import open_task_pool
 
 _MAX_PARENT_COUNT = 4
 _COLUMNS_PER_PARENT = 192
@@ -12,6 +13,7 @@ _COLUMNS_PER_PARENT = 192
 _CANDIDATE_COUNT = 16
 _MAX_SEARCHED_ROW_COUNT = 40_000
 _CHUNK_ROW_COUNT = 128
+_MAX_THREAD_COUNT = 4
 
 
 class ParentSearch:
@@ -34,9 +36,9 @@ class ParentSearch:
 
     def select_parents(self, rows: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """Return the parents' row indices and least-squares coefficients, both [row_count, parent_count]."""
-        parents, coefficients = zip(
-            *map(self._select_chunk_parents, rows.split(_CHUNK_ROW_COUNT)), strict=True
-        )
+        with open_task_pool(_MAX_THREAD_COUNT) as pool:
+            results = pool.map(self._select_chunk_parents, rows.split(_CHUNK_ROW_COUNT))
+            parents, coefficients = zip(*results, strict=True)
         return self._row_indices[torch.cat(parents)], torch.cat(coefficients)
 
     def _select_chunk_parents(self, rows: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
