@@ -20,9 +20,6 @@ processes, and do not survive a fork. The libraries read these variables when th
 MIN_COLUMNS_PER_THREAD = 64
 """Further threads of one operation mostly wait for each other (journal/system-speed.md)."""
 
-_SHORT_SPIN_COUNT = "2000"
-_PASS_SPIN_COUNT = "100000"
-"""The threads of a pass do not sleep between its operations: waking them takes as long as an operation."""
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -46,12 +43,10 @@ def select_thread_count(hidden_size: int, core_count: float | None = None) -> in
 
 def configure_library_threads(command_name: str) -> None:
     """Call this before importing torch or NumPy."""
-    # With an OpenMP thread on every core of a busy machine, one that waits must soon sleep.
-    os.environ.setdefault("GOMP_SPINCOUNT", _SHORT_SPIN_COUNT)
+    # Processes share the cores, so an OpenMP thread that waits must soon sleep (journal/system-speed.md).
+    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
     if command_name in ("shard", "aggregator", "fleet"):
         os.environ.update(SINGLE_THREAD_ENVIRONMENT)
-        if os.environ["GOMP_SPINCOUNT"] == _SHORT_SPIN_COUNT:
-            os.environ["GOMP_SPINCOUNT"] = _PASS_SPIN_COUNT
     elif count_usable_cores() < (os.cpu_count() or 1):
         # By default the libraries start one thread for each core of the machine, whatever the CPU quota.
         os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cores()))

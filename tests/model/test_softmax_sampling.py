@@ -31,7 +31,7 @@ def checkpoint_and_weight(tmp_path_factory):
     return create_checkpoint(tmp_path_factory.mktemp("model"), seed=0)
 
 
-def create_head(checkpoint, precision="auto"):
+def create_head(checkpoint, precision="int8"):
     return OutputHead(checkpoint, select_backend(ComputeSettings(precision=precision)))
 
 
@@ -39,13 +39,12 @@ def draw_hidden(row_count, scale=3.0, seed=0):
     return scale * torch.randn(row_count, HIDDEN_SIZE, generator=torch.Generator().manual_seed(seed))
 
 
-@pytest.mark.parametrize("precision", ["auto", "int8"])
-def test_variance_is_below_the_labels_variance_over_the_sample_count(checkpoint_and_weight, precision):
+def test_variance_is_below_the_labels_variance_over_the_sample_count(checkpoint_and_weight):
     checkpoint, weight = checkpoint_and_weight
     hidden = draw_hidden(100)
     log_probabilities = (hidden @ weight.T).log_softmax(1)
 
-    prediction = create_head(checkpoint, precision).compute_prediction(hidden)
+    prediction = create_head(checkpoint).compute_prediction(hidden)
 
     squared_errors = (prediction.expected_rows - log_probabilities.exp() @ weight).square().sum(1)
     variance_bound = weight.square().sum(1).mean() / SAMPLE_COUNT
@@ -110,7 +109,7 @@ def test_selection_does_not_depend_on_the_thread_count(checkpoint_and_weight):
 def test_replaced_logit_weights_select_rows_of_the_original_head(checkpoint_and_weight, tmp_path):
     checkpoint, weight = checkpoint_and_weight
     logit_checkpoint, logit_weight = create_checkpoint(tmp_path, seed=1)
-    original_head = create_head(checkpoint, "int8")
+    original_head = create_head(checkpoint)
     hidden = draw_hidden(100, scale=6)
 
     head = original_head.replace_logit_weights(logit_checkpoint)

@@ -40,7 +40,7 @@ def test_steps_in_flight_divide_the_cores(
     settings = build_settings(overrides, settings)
     assert settings.compute.threads_per_step == expected_thread_count
     assert settings.shard.worker_count <= settings.fleet.compute_slots
-    assert 0 <= core_count - settings.fleet.compute_slots * expected_thread_count < expected_thread_count
+    assert core_count <= settings.fleet.compute_slots * expected_thread_count <= 2 * core_count
 
 
 @pytest.mark.parametrize(

@@ -50,7 +50,8 @@ def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Ba
     # Without these instructions, oneDNN's 16-bit partial sums saturate.
     has_native_int8 = _has_any_capability("avx512_vnni", "avx_vnni", "amx_int8")
     uses_int8 = packs_weights and has_native_int8 and settings.precision == "int8"
-    samples_softmax = device.type == "cpu" and settings.precision in ("auto", "int8")
+    # Not under a phone's `auto`: the noise would add 5% to the bytes of its head gradient.
+    samples_softmax = device.type == "cpu" and settings.precision == "int8"
     return Backend(device, matrix_dtype, uses_onednn, packs_weights, uses_int8, samples_softmax)
 
 

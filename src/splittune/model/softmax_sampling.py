@@ -138,8 +138,7 @@ def _select_candidates(
 class SoftmaxSampler:
     """Samples the tokens of one evaluation of the head, on the CPU.
 
-    The seed is a checksum of `hidden`. So it changes with every step, and a phone and a shard that evaluate
-    the same hidden state select the same tokens.
+    The seed is a checksum of `hidden`. With a fixed seed, some rare tokens would never be selected.
     """
 
     def __init__(self, hidden: torch.Tensor, vocabulary_size: int) -> None:

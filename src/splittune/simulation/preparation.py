@@ -18,6 +18,7 @@ MAX_COMPUTING_STEPS_PER_PHONE = 2
 """One on the phone, and one on its shard."""
 GRADIENT_PASS_FRACTION = 0.5
 """The time of a step's gradient pass and commit, over that of all its computation."""
+THREAD_UTILIZATION = 0.6
 SHARD_CORE_HEADROOM = 1.5
 MAX_MEASURED_PHONE_COUNT = 1000
 MAX_MEASURED_MESSAGE_COUNT = 20_000
@@ -114,8 +115,8 @@ def divide_cores(
     thread_count = settings.compute.threads_per_step or select_thread_count(
         hidden_size, core_count / step_count
     )
-    # libgomp stops spinning once a process has more threads than cores.
-    slot_count = max(1, core_count // thread_count)
+    # A step's further threads are idle for much of its time, so more steps compute than the cores could hold.
+    slot_count = math.ceil(core_count / (1 + THREAD_UTILIZATION * (thread_count - 1)))
     # Shards differ in load, so each may take more than an equal share.
     worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
     return {
