@@ -20,7 +20,7 @@ from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
 from splittune.model.spec import inspect_model
 from splittune.run.directory import RunDirectory
-from splittune.store.records import Stream
+from splittune.store.records import RunProgress, Stream
 from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
 from tests.tiny_models import create_tiny_model
 
@@ -132,7 +132,8 @@ def test_status(simulation, run_cli):
 def test_initial_adapter_does_not_decay(simulation):
     run = RunDirectory(simulation.path)
     optimizers = create_run_optimizers(run, simulation.spec)
-    assert [optimizers[stream].settings.weight_decay for stream in Stream] == [0, 0]
+    progress = RunProgress(reported_token_count=10**5)
+    assert [optimizers[stream].plan_regularization(progress).weight_decay for stream in Stream] == [0, 0]
 
 
 def test_version_zero_is_the_initial_adapter(simulation, run_cli, tmp_path):

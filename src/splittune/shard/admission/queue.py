@@ -82,6 +82,7 @@ class AdmissionQueue:
         self._started_at = 0.0
         self._polled_at = math.inf
         self._swept_at = -math.inf
+        self._keyframes_blocked_at = -math.inf
 
     @property
     def waiting_count(self) -> int:
@@ -101,7 +102,10 @@ class AdmissionQueue:
         """Return True if the slot is admitted and False if it waits, or raise `RefusalError`."""
         phone = self._enqueue_phone(slot, now)
         if self._is_ahead(slot):
-            raise self._build_refusal(slot, RefusalCode.AHEAD_OF_RUN, now)
+            # The keyframe budget slows the pace, and an operator must see it as the cause.
+            is_limited = now - self._keyframes_blocked_at < MAX_WAIT_SECONDS
+            cause = RefusalCode.KEYFRAME_BUDGET if is_limited else RefusalCode.AHEAD_OF_RUN
+            raise self._build_refusal(slot, cause, now)
         if phone.slot_count >= MAX_PIPELINE_DEPTH:
             raise self._build_refusal(slot, RefusalCode.OVERLOADED, now)
         may_wait = may_wait and self._can_wait(slot)
@@ -172,6 +176,7 @@ class AdmissionQueue:
             ):
                 codes[slot] = RefusalCode.KEYFRAME_BUDGET
                 are_keyframes_blocked = True
+                self._keyframes_blocked_at = now
             else:
                 can_start = capacity.can_admit(self.admitted_token_count, slot.token_count)
                 codes[slot] = None if can_start and not has_predecessor else RefusalCode.OVERLOADED
