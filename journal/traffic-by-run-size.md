@@ -87,7 +87,10 @@ Rotations pair rows within groups of at most 1,536, so the last two columns unde
 | Predict a batch from an earlier one | By the table, at most about 20% of a keyframe, or a tenth of a data-rich run. Each side would decode a second keyframe in every visit, and a deleted message or a lost reference would invalidate other batches. | no |
 | A finer hidden state, so that the head gradient is smaller | The reverse: at 0.25 instead of 0.55, pythia-1b's head gradient takes 132 bytes instead of 123, and the state 68 instead of 5 | no |
 | Shorter handshakes and headers for tiny phones | All overhead is 5% of such a phone's bytes | no |
-| Fewer adapter frames at 1B | They were 380 bytes a token only because a small run sends both in every step. A phone of 500 full samples has bursts of 8 steps, so `benchmarks.traffic.extrapolation` scales them by bursts. | measurement only |
+| One sync and one adapter gradient for each burst of 8 steps | It would save pythia-1b about 5 MB, but adds staleness, so it needs its own sweep | no |
+
+I first extrapolated as if a burst already had one of each. A real run showed otherwise, because new versions arrive during a burst: 549 steps had 199 syncs, and 534 had 167 adapter gradients.
+That run had 32 pythia-14m phones of about 500 full samples on `mixed` links, and no limit on an update's tokens, as in a large fleet. It was stopped after 4 minutes. `benchmarks.traffic.extrapolation` uses its 2.75 steps a frame.
 
 A tiny phone pays for what does not shrink with its text. In a run of 5,100 such phones, the first sync was 30 kB of 185, two later syncs 19 kB, and the adapter gradient 20 kB. Its batch is also too small for many rotations,
 and since such phones replace each other, the run's progress stays near 1 and its first activation has the final precision.

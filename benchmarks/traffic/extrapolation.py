@@ -2,8 +2,8 @@
 
     python -m benchmarks.traffic.extrapolation RUN_DIRECTORY --phone-tokens 64000
 
-Tensors and overhead grow with the tokens. An adapter gradient and a sync are sent once in each burst of steps
-that trains the phone's adapters, and a phone with more text has longer bursts. The output is a JSON object.
+Tensors and overhead grow with the tokens. In a small run nearly every step has an adapter gradient and a
+sync, while in a large one several steps share them. The output is a JSON object.
 """
 
 import argparse
@@ -12,8 +12,11 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any
 
+from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, PhoneUpdateEvent, read_history
-from splittune.shard.admission.phone_order import BURSTS_PER_PLAN, MAX_BURST_TOKEN_COUNT
+
+STEPS_PER_ADAPTER_FRAME = 2.75
+"""Measured for phones of 500 full samples (journal/traffic-by-run-size.md)."""
 
 
 def extrapolate_traffic(run_directory: Path, phone_token_count: int) -> dict[str, Any]:
@@ -30,13 +33,14 @@ def extrapolate_traffic(run_directory: Path, phone_token_count: int) -> dict[str
     bytes_per_token = {name: count / token_count for name, count in byte_counts.items()}
 
     training_fraction = sum(update.token_count for update in updates) / summary["acknowledged_token_count"]
-    burst_count = max(summary["epoch_count"] * phone_token_count / MAX_BURST_TOKEN_COUNT, BURSTS_PER_PLAN)
+    step_count = summary["epoch_count"] * phone_token_count / NOMINAL_STEP_TOKEN_COUNT
+    frame_count = training_fraction * step_count / STEPS_PER_ADAPTER_FRAME
     frame_bytes = {
         "adapter_gradient": fmean(update.frame_bytes for update in updates),
         "adapter_sync": fmean(sync.sync_bytes for sync in syncs),
     }
     phone_bytes = {name: phone_token_count * count for name, count in bytes_per_token.items()}
-    phone_bytes |= {name: training_fraction * burst_count * count for name, count in frame_bytes.items()}
+    phone_bytes |= {name: frame_count * count for name, count in frame_bytes.items()}
     return {
         "measured_bytes_per_token": bytes_per_token | {"total": sum(bytes_per_token.values())},
         "measured_frame_bytes": frame_bytes,

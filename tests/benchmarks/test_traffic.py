@@ -1,9 +1,13 @@
+import contextlib
 import json
 import subprocess
 import sys
 from pathlib import Path
 
+from benchmarks.traffic.extrapolation import extrapolate_traffic
 from benchmarks.traffic.tables import group_runs, iterate_total_rows
+from splittune.phone.client.transport import Link
+from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, HistoryWriter, PhoneUpdateEvent
 from tests.cluster_harness import write_data_file
 from tests.tiny_models import create_tiny_model
 
@@ -20,6 +24,22 @@ def test_runs_are_compared_with_the_baseline_of_their_seed():
     (runs,) = group_runs(records).values()
     expected_row = ["`svd`", "1", "0.100", "10.0x", "20.20", "+1.00% (worst +1.00%), 98.6% kept"]
     assert list(iterate_total_rows(runs))[-1] == expected_row
+
+
+def test_extrapolation_scales_tensors_by_tokens_and_adapter_frames_by_their_count(tmp_path):
+    payloads = {"cut_activation": [3000, 1000], "adapter_gradient": [50, 0], "adapter_sync": [70, 0]}
+    summary = {"uplink_bytes": 5000, "downlink_bytes": 620, "evaluation_bytes": 500, "epoch_count": 2}
+    summary |= {"acknowledged_token_count": 2000, "payload_bytes_by_epoch": payloads}
+    (tmp_path / "summary.json").write_text(json.dumps(summary))
+    with contextlib.closing(HistoryWriter(tmp_path / HISTORY_FILE_NAME, Link())) as history:
+        for sync_bytes in (70, 0):
+            history.record_event(GrantEvent(0, "", "", 0, "", sync_bytes, 0, 0, ""))
+        history.record_event(
+            PhoneUpdateEvent("", [0], token_count=1000, version_number=0, frame_bytes=50, epoch_index=0)
+        )
+    # Half of the 22 steps train the phone's adapters, and they share 4 frames of each kind.
+    expected = {"cut_activation": 45_056, "adapter_gradient": 200, "adapter_sync": 280, "overhead": 11_264}
+    assert extrapolate_traffic(tmp_path, 11_264)["extrapolated_phone_bytes"] == expected | {"total": 56_800}
 
 
 def test_benchmark_runs_a_rival_codec_in_every_process(tmp_path):
