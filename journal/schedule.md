@@ -89,3 +89,35 @@ rank 8, and rank 256 with alpha 512.
 
 Warm-up over 4 rounds instead of 10 (82.22, 35.95 against 82.47, 35.91). The phone stream at half or twice the rate (83.53, 82.50 and
 36.07, 36.08). An initial A of three times the scale (82.83, 35.99; 8 to 15% worse on pythia-14m).
+
+## Each plan decays
+
+Phones that arrived one at a time after a larger one got a tenth of the rate, because the peak of the remaining tokens never fell. Now new
+plans count with the peak rate, and old ones with their present rate, in proportion to their tokens. While phones replace each other, that
+settles at a half, so the factor for low overlap was deleted. pythia-14m on languages, with the method of
+[staleness.md](staleness.md#phones-in-a-round-and-the-limit-for-large-runs):
+
+| Arrivals | Before | Now, with the lower limit |
+| --- | --- | --- |
+| Steered, two seeds | 106.34, 105.75 | 106.92, 105.94 |
+| Unsteered | 109.89 | 109.63 |
+| One at a time, the largest first | 121.14 (with momentum 0.93) | 117.92 |
+
+A floor of one minus the overlap gave 116.23 in the last row, with that momentum too. It needs many small phones before it acts.
+
+## The six factors of the rate
+
+| Removed | Cost | Verdict |
+| --- | --- | --- |
+| Root of the overlap | 0.7% unsteered | Deleted: the decay now does the same |
+| Round size | 4 and 6% on 25,000 tokens. Its floor for short runs: 3 and 4% | Kept |
+| Its fall in long runs | 0.05% in 9,874 rounds | Deleted, also since it never stopped changing |
+| Staleness damping | 1.0% at 8.6 rounds of staleness | Kept |
+| Warm-up | 0.0% on pythia-14m (three seeds), -0.3% on distilgpt2, 0.3 and 0.4% on 25,000 tokens | Within the seeds' spread. Kept only because it was not ablated on Llama or 1B models |
+| Mean update weight | -0.2% steered, 0.1% unsteered | Kept: a normalized step would otherwise give a lone outlier, or a private round of mostly noise, its full length |
+| Decay | Not removed. Exponent 0.6 costs 0.4% | Kept |
+
+## Private runs that idled
+
+A private round holds one update of a phone, so the last phones waited 60 s for every step. That timeout now falls with the remaining
+fraction of the run, to 2 s. Counting the phones with work left would be exact, but one abandoned phone would defeat it.

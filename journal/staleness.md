@@ -157,3 +157,45 @@ three phones, and ends at 43.9. pythia-1b, whose rate was not swept again, ends 
 rate; Nesterov momentum; smaller batches with a lower limit; and a share limit that spares a phone with a quarter of a small run's tokens.
 
 A hint of ten times the truth raises the limit by 41% for the whole run, which gave 13 to 19% fewer rounds and cost 0.4 and 1.4%.
+
+## Phones in a round, and the limit for large runs
+
+**Wrong guess:** that the remaining gap on languages comes from rounds of only three phones. An earlier emulation gained 4% from dealing the
+messages out at random, but served each phone in 6 bursts, where a shard uses 16. With 16, staleness costs twice as much as the mix.
+
+distilgpt2 on languages, 2.25 million tokens, exact gradients, one seed, other training users as the held-out set, and the head restricted to
+6,528 tokens. Three seeds of pythia-14m span 0.9%. Each row is one change from 6,000 tokens in passes and steps of 1,024 (43.52).
+
+| Change | Perplexity |
+| --- | --- |
+| Centralized Adam, last version; this optimizer under the same conditions | 42.98; 41.35 |
+| No staleness | 42.44 |
+| 3,000 tokens in passes | 42.71 |
+| 4,500 tokens in passes, with the schedule of [schedule.md](schedule.md#each-plan-decays) (**chosen**; 6,000 then gives 43.55) | 43.31 |
+| Messages dealt out at random | 42.99 |
+| No limit on repeated phrases | 43.03 |
+| Steps of 256 tokens, so about twelve a round; the same with 3,000 in passes | 43.99; 43.11 |
+| Steps of 512 and 48 bursts; steps of 512 and 3,000 in passes | 43.36; 42.91 |
+| Rounds of half the size; phone rounds of a quarter; a third of the admitted tokens | 43.67; 43.75; 43.65 |
+| Nesterov momentum 0.85; 0.93; momentum 0.93 with 15% of the fresh gradient | 43.53; 44.42; 43.68 |
+| A second, slow momentum; the same with 160 axes | 43.38; 43.11 |
+| 160 axes; 384 axes | 43.19; 43.42 |
+| Three steps ahead; an averaged Gram matrix; whitening across the last 32 rounds' gradients | 44.20; 43.85; 43.54 |
+| 0.7 and 1.4 times the rate | 43.66, 44.19 |
+
+Small steps lost. Their mean update weight fell to 0.92, probably because the share limit's window counts updates, and they cost 23% more
+bytes on first visits. Momentum 0.93 gained 1.5% on pythia-14m, nothing here, and cost 2 to 3% in runs of 27 rounds. So only the limit changed: a small
+run gets `3 x sqrt(T)`. Factor 2 would gain another 1.4%, but leaves a 2-million-token run two passes at a time.
+
+Data-rich runs, on all three corpora together:
+
+| Model, tokens of an epoch for each weight, epochs | `T` over the limit: perplexity |
+| --- | --- |
+| pythia-14m, 150, 3 (mean of two seeds) | 870: 103.95; 440: 104.72; 220: 105.40 (one seed) |
+| distilgpt2 at rank 1, 210, 1 | 490: 62.08; 250: 62.75; 120: 63.93 |
+| pythia-14m at rank 4, 310, 10 | 1,540: 107.46; 800: 107.29 |
+
+**Wrong guess:** that `T / 450`, or 900 rounds, is free. It costs 0.7%. The limit is `T / 800`, up to `16 x sqrt(T)`. That bound applies from
+164 million tokens on, where no run was measured, and only gives a run more serial passes than the measured 800.
+
+Raising the limit on admitted tokens was rejected: on pythia-14m with momentum 0.93, `T / 20` already costs 4.7% against `T / 80`.

@@ -11,7 +11,7 @@ SERIAL_PASS_COUNT = 800
 MIN_COMPUTING_LIMIT_FACTOR = 3
 """Times the square root of the run's tokens, so that a small run still computes several passes at once."""
 MAX_COMPUTING_LIMIT_FACTOR = 16
-"""Times the same root, as which the critical batch size grows. No larger factor was measured."""
+"""Times the same root, since the critical batch size grows no faster than that."""
 MIN_SERIAL_PASS_COUNT = 30
 """Lower limit on the run's tokens over those in gradient passes."""
 MIN_SERIAL_STEP_COUNT = 20

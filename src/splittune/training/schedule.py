@@ -21,9 +21,9 @@ MAX_DECAY_EPOCH_FRACTION = 0.03
 """A round counts as at most this part of an epoch, or a tiny data set would forget its earlier rounds."""
 AVERAGE_EXPONENT = 6
 """A version's weight in the average grows with this power of the tokens before it."""
+MIN_AVERAGE_EXPONENT = 2
 FULL_OVERLAP_FRACTION = 2 / 3
 """The peak of the remaining tokens over the reported ones, from which a run counts as fully mixed."""
-MIN_OVERLAP = 1 / 3
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -87,11 +87,12 @@ def schedule_round(
     size_factor = _compute_size_factor(regularization, counts.token_count, run_fraction)
     epoch_fraction = regularization.visit_factor * settings.epochs * run_fraction
     weight_decay = regularization.weight_decay * min(epoch_fraction, MAX_DECAY_EPOCH_FRACTION)
+    average_exponent = _compute_average_exponent(state, regularization)
     earlier_fraction = previous.averaged_token_count / (state.averaged_token_count or 1)
     return RoundSchedule(
         learning_rate=regularization.learning_rate * size_factor * factor,
         weight_decay_factor=math.exp(-weight_decay * regularization.dilation_factor * factor),
-        average_weight=1 - earlier_fraction ** (_compute_overlap(state) * AVERAGE_EXPONENT + 1),
+        average_weight=1 - earlier_fraction ** (average_exponent + 1),
         state=state,
     )
 
@@ -124,13 +125,14 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     )
 
 
-def _compute_overlap(state: ScheduleState) -> float:
-    """Return 1 if most plans were open at one time, and less if phones have replaced each other.
+def _compute_average_exponent(state: ScheduleState, regularization: Regularization) -> float:
+    """The average reaches further back where late versions overfit.
 
-    Late versions then fit the late phones only, so the average reaches further back.
+    They fit the late phones if phones have replaced each other, and single samples in a dilated run.
     """
-    fraction = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
-    return min(max(fraction / FULL_OVERLAP_FRACTION, MIN_OVERLAP), 1.0)
+    overlap = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
+    fraction = min(overlap / FULL_OVERLAP_FRACTION, regularization.dilation_factor)
+    return max(fraction * AVERAGE_EXPONENT, MIN_AVERAGE_EXPONENT)
 
 
 def _compute_size_factor(regularization: Regularization, token_count: int, run_fraction: float) -> float:
