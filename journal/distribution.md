@@ -43,3 +43,15 @@ documented metric still exists. `audit-privacy` had lost `--device`, which was r
 Deleted text that stays is worse than lost epochs, so `[]` erases, logs a warning, and is counted in the result. The one case in which the
 caller is probably an old program is refused instead: a state directory that 0.1.0 wrote last. That is where an upgrade would have erased
 a whole fleet's text at once. An unchanged old program on a new phone still erases, with the warning.
+
+## What has been run
+
+| Files | Check |
+| --- | --- |
+| The `sh` blocks of deployment.md and of operations.md | Run as written, on one machine |
+| `deploy/proxy/` | `tests/deploy/test_proxies.py`, with HAProxy 2.6 and nginx 1.22 on loopback addresses: download, training and the loss of a shard |
+| The wheel, a git URL and `deploy/phone/` | `make test-wheel`: as an unprivileged user without a home, who cannot write to the install. It takes PyTorch from pip's configured sources, not from the URL above. |
+| Arm | `.ci/check-arm`: under QEMU's Cortex-A76, the golden frames, and a phone that downloads distilgpt2's package and trains against an x86-64 shard. **Not run on Arm hardware, and no server has run on Arm.** |
+| `deploy/systemd/` | `systemd-analyze verify`, and each `ExecStart` line as an unprivileged user, with other directories. **Not started by systemd**, so the installation commands above and the sandbox options are untested. |
+| `deploy/monitoring/prometheus.yml`, `alerts.yml` | `promtool check`, and Prometheus 2.42 scraping the rehearsal |
+| `deploy/monitoring/grafana-dashboard.json` | Each query on that Prometheus. **Not opened in Grafana.** |
