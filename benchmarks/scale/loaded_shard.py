@@ -36,6 +36,7 @@ PHONES_PER_SHARD = 32
 STEPS_PER_PHONE_UPDATE = 4
 GRADIENT_COUNT = 5
 POLL_SECONDS = 0.01
+RETRY_SECONDS = 0.1
 AVERAGED_SECONDS = 0.5
 
 
@@ -106,7 +107,7 @@ class LoadedShard:
                 and self._tracker.has_view
                 and self._tracker.shard_count == self._load.shard_count
             ):
-                await asyncio.sleep(POLL_SECONDS)
+                await asyncio.sleep(RETRY_SECONDS)
             background_tasks.append(group.create_task(self._sample_state()))
             self._start_time = time.monotonic() + self._load.warm_up_seconds
             self._end_time = self._start_time + self._load.duration_seconds
@@ -169,7 +170,7 @@ class LoadedShard:
             with contextlib.suppress(RefusalError):
                 return self._gate.require_open_run()
             assert not self._tracker.is_halted
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def _commit_step(
         self, phone_id: bytes, step_index: int, job: Job | None, pass_end_time: float

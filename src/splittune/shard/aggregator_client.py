@@ -33,6 +33,8 @@ DEMOTION_SECONDS = 5.0
 """An aggregator that another one has overtaken is the last choice for this long."""
 SILENCE_SECONDS = aggregation.VERSION_WAIT_SECONDS + 1.0
 PROBE_SECONDS = 0.25
+FALLBACK_DELAY_SECONDS = 3.0
+"""Shards that turned to the store whenever the aggregators answer late would keep it overloaded."""
 WARNING_DELAY_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
@@ -48,6 +50,7 @@ class _Peer:
     fingerprint: aiohttp.Fingerprint
     probe: asyncio.Task[None] | None = None
     """Runs for as long as the aggregator is unavailable."""
+    probe_start_time: float = -math.inf
     demotion_end_time: float = -math.inf
 
 
@@ -67,7 +70,9 @@ class AggregatorClient:
 
     @property
     def has_aggregator(self) -> bool:
-        return bool(self._list_available_peers())
+        """Whether an aggregator is available, or has been unavailable only briefly."""
+        recent_time = time.monotonic() - FALLBACK_DELAY_SECONDS
+        return any(peer.probe is None or peer.probe_start_time > recent_time for peer in self._peers)
 
     @asynccontextmanager
     async def open_connections(self) -> AsyncIterator[None]:
@@ -97,12 +102,17 @@ class AggregatorClient:
         try:
             async with asyncio.timeout(self._ledger.settings.timeout_seconds):
                 while True:
-                    targets: list[Any] = self._list_available_peers()[:2] or [None]
+                    targets: list[Any] = self._list_available_peers()[:2] if self.has_aggregator else [None]
                     for peer in [target for target in targets if target not in attempts.values()][:1]:
                         self.counters["hedged_commits_total"] += bool(attempts)
                         attempts[_start_task(self._attempt_commit(peer, submission, body))] = peer
+                    if not attempts:
+                        await asyncio.sleep(PROBE_SECONDS)
+                        continue
                     done, _ = await asyncio.wait(
-                        attempts, timeout=hedge_seconds, return_when=asyncio.FIRST_COMPLETED
+                        attempts,
+                        timeout=hedge_seconds if targets else PROBE_SECONDS,
+                        return_when=asyncio.FIRST_COMPLETED,
                     )
                     for task in done:
                         if task.exception() is None:
@@ -177,6 +187,7 @@ class AggregatorClient:
 
     def _start_probe(self, peer: _Peer) -> None:
         if peer.probe is None and peer in self._peers:
+            peer.probe_start_time = time.monotonic()
             peer.probe = asyncio.create_task(self._probe_peer(peer))
 
     async def _probe_peer(self, peer: _Peer) -> None:

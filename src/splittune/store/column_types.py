@@ -48,9 +48,8 @@ def encode_compact_vector(vector: np.ndarray, *, is_rounded: bool) -> bytes:
 
 def decode_compact_vector(encoded: bytes) -> np.ndarray:
     item_bytes = encoded[-1]
-    bits = np.frombuffer(memoryview(encoded)[:-1], f"<u{item_bytes}").astype(np.uint32)
-    bits <<= 32 - 8 * item_bytes
-    return bits.view(np.float32)
+    bits = np.frombuffer(memoryview(encoded)[:-1], f"<u{item_bytes}")
+    return np.left_shift(bits, 32 - 8 * item_bytes, dtype=np.uint32).view(np.float32)
 
 
 class GroupIdList(sa.TypeDecorator[tuple[bytes, ...]]):

@@ -5,8 +5,6 @@ import secrets
 from collections.abc import Sequence
 from typing import Any
 
-import sqlalchemy as sa
-
 from splittune.store import schema
 from splittune.store.column_types import GROUP_ID_BYTES
 from splittune.store.phones import lock_phones, write_phones
@@ -19,12 +17,8 @@ from splittune.store.steps import (
     request_saved_steps,
 )
 from splittune.store.submissions import RunConstants, StreamSum, Submission, combine_sums
-from splittune.store.transaction import RUN_ID, RunTransaction
+from splittune.store.transaction import RunTransaction
 from splittune.store.update_rules import AnyUpdate, LedgerExcerpt, Outcome
-
-_COVER_STEP = schema.shard_updates.update().filter_by(
-    run_id=RUN_ID, phone_id=sa.bindparam("phone_key"), step_index=sa.bindparam("step_key")
-)
 
 
 class GroupCommit:
@@ -119,7 +113,7 @@ class GroupCommit:
             _build_update_row(update, excerpt) | {"group_id": group_id, "sketch": sketch}
             for update, sketch in zip(updates, total.sketches, strict=True)
         ]
-        transaction.defer_writes(schema.UPDATE_TABLES[stream].insert(), rows)
+        transaction.insert_rows(schema.UPDATE_TABLES[stream], rows)
         losses = [
             (update.loss_sum, update.token_count)
             for update in updates
@@ -162,8 +156,8 @@ def _cover_steps(transaction: RunTransaction, updates: Sequence[AnyUpdate]) -> N
     """Record in each step's row the phone update that covers it."""
     rows = [
         {
-            "phone_key": update.phone_id,
-            "step_key": index,
+            "phone_id": update.phone_id,
+            "step_index": index,
             "phone_update_index": lowest_index,
         }
         for update in updates
@@ -171,4 +165,4 @@ def _cover_steps(transaction: RunTransaction, updates: Sequence[AnyUpdate]) -> N
         for lowest_index in [min(update.step_indices)]
         for index in update.step_indices
     ]
-    transaction.defer_writes(_COVER_STEP, rows)
+    transaction.replace_columns(schema.shard_updates, rows)

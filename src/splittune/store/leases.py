@@ -78,9 +78,9 @@ def read_leases(transaction: RunTransaction) -> dict[bytes, ShardLease]:
 
 def write_aggregator_lease(transaction: RunTransaction, lease: AggregatorLease) -> None:
     delete_aggregator_lease(transaction, url=lease.url)
-    transaction.defer_writes(
-        transaction.database.build_insert(aggregator_leases).on_conflict_do_nothing(),
-        [{"renewal_id": secrets.token_bytes(8), **vars(lease)}],
+    statement = transaction.database.build_insert(aggregator_leases).values(run_id=RUN_ID)
+    transaction.defer_statement(
+        statement.on_conflict_do_nothing(), renewal_id=secrets.token_bytes(8), **vars(lease)
     )
 
 

@@ -12,7 +12,7 @@ import sqlalchemy as sa
 
 from splittune.store.records import PhoneRecord
 from splittune.store.schema import PHONE_PARTITION_COUNT, phone_totals, phones
-from splittune.store.transaction import RUN_ID, RunTransaction, select_records
+from splittune.store.transaction import RunTransaction, select_records
 
 # Sorted keys keep two transactions that lock the same phones from deadlocking.
 _LOCK_PHONES = (
@@ -21,7 +21,6 @@ _LOCK_PHONES = (
     .order_by(phones.c.phone_id)
     .with_for_update()
 )
-_UPDATE_PHONE = phones.update().where(phones.c.run_id == RUN_ID, phones.c.phone_id == sa.bindparam("key"))
 
 
 def lock_phones(
@@ -37,10 +36,7 @@ def write_phones(
 ) -> None:
     """Write those of `records` that differ from the locked rows in `stored`, and update the run's total."""
     changed = [record for record in records if record != stored[record.phone_id]]
-    rows = [dict(vars(record)) for record in changed]
-    for row in rows:
-        row["key"] = row.pop("phone_id")
-    transaction.defer_writes(_UPDATE_PHONE, rows)
+    transaction.replace_columns(phones, map(vars, changed))
     differences = Counter[int]()
     for record in changed:
         difference = record.planned_token_count - stored[record.phone_id].planned_token_count

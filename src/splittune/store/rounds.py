@@ -115,5 +115,5 @@ def _insert_round(transaction: RunTransaction, proposal: RoundProposal, parent: 
         "sketch": compute_sketch(proposal.gradient_sum, transaction.run_id) - rounding_sketch,
         "group_ids": [group.group_id for group in groups],
     }
-    statement = rounds.insert().values(committed_at=transaction.database.current_time)
-    transaction.defer_writes(statement, [row | counts])
+    statement = rounds.insert().values(run_id=RUN_ID, committed_at=transaction.database.current_time)
+    transaction.defer_statement(statement, **row, **counts)

@@ -2,10 +2,12 @@
 
 import functools
 import hashlib
+import math
 
 import numpy as np
 
 SKETCH_SIZE = 16
+MAX_BLOCK_SIZE = 1024
 
 
 @functools.lru_cache(maxsize=4)
@@ -20,6 +22,10 @@ def compute_sketch(gradient: np.ndarray, seed: bytes) -> np.ndarray:
 
     The expected squared norm of the sketch equals the squared norm of `gradient`.
     """
-    signed = np.zeros(gradient.size + -gradient.size % SKETCH_SIZE, np.float32)
-    np.multiply(gradient, _derive_signs(seed, gradient.size), out=signed[: gradient.size])
-    return signed.reshape(SKETCH_SIZE, -1).sum(axis=1)
+    vectors = [gradient.astype(np.float32, copy=False), _derive_signs(seed, gradient.size)]
+    if padding_size := -gradient.size % SKETCH_SIZE:
+        vectors = [np.pad(vector, (0, padding_size)) for vector in vectors]
+    # Short dot products keep the rounding error near that of a pairwise sum.
+    block_size = math.gcd(vectors[0].size // SKETCH_SIZE, MAX_BLOCK_SIZE)
+    values, signs = (vector.reshape(SKETCH_SIZE, -1, block_size) for vector in vectors)
+    return np.vecdot(values, signs).sum(axis=1)

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import sqlalchemy as sa
 
 from splittune.errors import LedgerRollbackError
+from splittune.store.bulk_writes import build_bulk_write
 from splittune.store.database import Database, FetchRows
 from splittune.store.records import RunState, Stream
 from splittune.store.schema import phone_totals, rounds, runs, unclaimed_groups
@@ -120,11 +121,18 @@ class RunTransaction:
             self.connection, statement, {RUN_ID.key: self.run_id, **parameters}
         )
 
-    def defer_writes(self, statement: sa.Insert | sa.Update, rows: Iterable[dict[str, Any]]) -> None:
-        """Defer one execution of `statement` for each of `rows`."""
-        run_key = "run_id" if statement.is_insert else RUN_ID.key
-        if parameters := [{run_key: self.run_id, **row} for row in rows]:
-            self.database.defer_statement(self.connection, statement, parameters)
+    def insert_rows(self, table: sa.Table, rows: Iterable[dict[str, Any]]) -> None:
+        """Defer the insertion of `rows`, which all have the same columns."""
+        self._write_rows(table, rows, is_insert=True)
+
+    def replace_columns(self, table: sa.Table, rows: Iterable[dict[str, Any]]) -> None:
+        """Defer updates. Each of `rows` has a primary key, and new values of the same other columns."""
+        self._write_rows(table, rows, is_insert=False)
+
+    def _write_rows(self, table: sa.Table, rows: Iterable[dict[str, Any]], *, is_insert: bool) -> None:
+        if run_rows := [{"run_id": self.run_id, **row} for row in rows]:
+            write = build_bulk_write(self.connection.dialect.name, table, run_rows, is_insert=is_insert)
+            self.database.defer_statement(self.connection, *write)
 
     def select_rows(self, table: sa.Table, columns: Iterable[Any], *conditions: Any) -> sa.Select[Any]:
         return sa.select(*columns).select_from(table).where(table.c.run_id == self.run_id, *conditions)
@@ -151,7 +159,7 @@ class RunTransaction:
         return None if row is None else record_type(**row._asdict())
 
     def insert_row(self, table: sa.Table, **values: Any) -> None:
-        self.defer_writes(table.insert(), [values])
+        self.database.defer_statement(self.connection, table.insert(), {"run_id": self.run_id, **values})
 
     def update_rows(self, table: sa.Table, *conditions: Any, **values: Any) -> int:
         """Return the number of updated rows."""

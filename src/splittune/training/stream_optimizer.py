@@ -1,7 +1,8 @@
 """The arithmetic of a round of one stream."""
 
+import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -71,10 +72,13 @@ class StreamOptimizer:
         """Without `regularization_planner`, `settings` give the learning rate and the weight decay."""
         self.settings = settings
         self.project = project
+        self.map_matrices: Callable[..., Iterable[RowCovariance]] = map
+        """An executor's `map` updates the matrices in parallel, with the same results."""
         self._plan_traffic = plan_traffic
         self.plan_regularization = regularization_planner or self._get_configured_regularization
         self._shapes = shapes
         sizes = [math.prod(shape) for shape in shapes]
+        self.value_count = sum(sizes)
         self._gains = np.resize(np.array([1, up_matrix_gain], np.float32), len(shapes)).repeat(sizes)
         self._matrix_ends = np.cumsum(sizes)
         self._covariance_ends = np.cumsum([RowCovariance.count_values(max(shape)) for shape in shapes])
@@ -99,11 +103,10 @@ class StreamOptimizer:
         # The covariance is that of the deviations, so that a steady gradient is not whitened away.
         deviation = gradient - previous_momentum
         momentum = previous_momentum + (1 - MOMENTUM_DECAY) * deviation
-        covariances = self._update_covariances(previous_covariances, deviation)
-        # Each version lies one step ahead, about where the weights will be when its gradients arrive.
-        exponent = regularization.whitening_exponent
-        direction = 2 * self._compute_direction(momentum, covariances, exponent)
-        direction -= self._compute_direction(previous_momentum, previous_covariances, exponent)
+        direction = np.empty_like(momentum)
+        update_matrix = functools.partial(_update_matrix, regularization.whitening_exponent)
+        matrices = map(self._split_rows, (deviation, previous_momentum, momentum, direction))
+        covariances = list(self.map_matrices(update_matrix, previous_covariances, *matrices))
         change = schedule.learning_rate * self.project(self._gains * direction)
         weights = schedule.weight_decay_factor * weights - change
         average = state.average if state.average.size else weights
@@ -125,28 +128,6 @@ class StreamOptimizer:
         weight_decay = self.settings.weight_decay or 0.0
         return Regularization(learning_rate=self.settings.learning_rate, weight_decay=weight_decay)
 
-    def _update_covariances(
-        self, covariances: list[RowCovariance], deviation: np.ndarray
-    ) -> list[RowCovariance]:
-        updated = []
-        for covariance, rows in zip(covariances, self._split_rows(deviation), strict=True):
-            # Orthogonalization makes the rows, which are strongly correlated, samples of equal weight.
-            samples = compute_orthogonalizer(covariance.whiten_rows(rows)) @ rows
-            updated.append(covariance.add_rows(samples, 1 - COVARIANCE_DECAY))
-        return updated
-
-    def _compute_direction(
-        self, momentum: np.ndarray, covariances: list[RowCovariance], whitening_exponent: float
-    ) -> np.ndarray:
-        """Return the direction of ascent, with an RMS of 1 in each matrix."""
-        direction = np.empty_like(momentum)
-        for covariance, momentum_rows, direction_rows in zip(
-            covariances, self._split_rows(momentum), self._split_rows(direction), strict=True
-        ):
-            whitened = covariance.whiten_rows(momentum_rows, whitening_exponent)
-            direction_rows[:] = compute_orthogonalizer(whitened) @ whitened
-        return direction
-
     def _split_covariances(self, values: np.ndarray) -> list[RowCovariance]:
         # A new run has no values. A migrated run has fewer axes, and estimates them again during its warm-up.
         if values.size != self._covariance_ends[-1]:
@@ -158,6 +139,29 @@ class StreamOptimizer:
         """Return a [short side, long side] view of each matrix."""
         matrices = map(np.reshape, np.split(vector, self._matrix_ends[:-1]), self._shapes)
         return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
+
+
+def _update_matrix(
+    whitening_exponent: float,
+    previous_covariance: RowCovariance,
+    deviation: np.ndarray,
+    previous_momentum: np.ndarray,
+    momentum: np.ndarray,
+    direction: np.ndarray,
+) -> RowCovariance:
+    """Write one matrix's direction of ascent to `direction`, and return its new covariance."""
+
+    def normalize_rows(rows: np.ndarray, covariance: RowCovariance) -> np.ndarray:
+        whitened = covariance.whiten_rows(rows, whitening_exponent)
+        return (compute_orthogonalizer(whitened) @ whitened).astype(direction.dtype)
+
+    # Orthogonalization makes the rows, which are strongly correlated, samples of equal weight.
+    samples = compute_orthogonalizer(previous_covariance.whiten_rows(deviation)) @ deviation
+    covariance = previous_covariance.add_rows(samples, 1 - COVARIANCE_DECAY)
+    # Each version lies one step ahead, about where the weights will be when its gradients arrive.
+    previous_direction = normalize_rows(previous_momentum, previous_covariance)
+    direction[:] = 2 * normalize_rows(momentum, covariance) - previous_direction
+    return covariance
 
 
 class StreamOptimizers(NamedTuple):
