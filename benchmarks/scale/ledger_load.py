@@ -34,6 +34,7 @@ import sqlalchemy as sa
 import uvloop
 
 from benchmarks.scale.loaded_shard import PHONES_PER_SHARD, Load, LoadedShard, ShardTimes, create_gradients
+from splittune.aggregator.optimizer_process import move_to_child_process
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
 from splittune.config.run import RunSettings
@@ -70,6 +71,8 @@ def run_aggregator(load: Load) -> None:
 
     ledger = Ledger(load.store, load.run_id)
     optimizers = {stream: StreamOptimizer(load.training, shapes) for stream, shapes in load.shapes.items()}
+    for optimizer in optimizers.values():
+        move_to_child_process(optimizer)
     uvloop.run(serve())
 
 

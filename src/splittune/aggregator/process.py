@@ -8,6 +8,7 @@ import numpy as np
 import torch
 import uvloop
 
+from splittune.aggregator.optimizer_process import move_to_child_process
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.codec.registry import create_adapter_codec
 from splittune.model.spec import ModelSpec
@@ -51,6 +52,8 @@ def run_aggregator(
     adapter_codec = create_adapter_codec(settings.codec, spec)
     optimizers = create_run_optimizers(run, spec)
     stop = install_stop_handlers()
+    for optimizer in optimizers.values():
+        move_to_child_process(optimizer)
 
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
         return adapter_codec.quantize(torch.tensor(weights), previous)

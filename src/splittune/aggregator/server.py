@@ -19,14 +19,11 @@ from splittune.aggregator.service import RETRY_SECONDS, Aggregator
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import SplittuneError, StoreUnavailableError
-from splittune.processes import count_usable_cores
 from splittune.store.groups import GroupCommit
 from splittune.store.ledger import Ledger
 from splittune.store.records import AggregatorLease, Stream
 from splittune.training.stream_optimizer import StreamOptimizer
 
-MIN_PARALLEL_VALUE_COUNT = 2**18
-MAX_OPTIMIZER_THREAD_COUNT = 4
 RENEWAL_SECONDS = 0.5
 MAX_RENEWAL_AGE_SECONDS = 2.5
 """With an older renewal, the aggregator refuses all requests, so that its shards move to another."""
@@ -60,10 +57,6 @@ class AggregatorServer:
         self._ledger = ledger
         self._stop = stop
         self._feeds = {stream: VersionFeed(ledger, stream) for stream in Stream}
-        for optimizer in optimizers.values():
-            if optimizer.value_count >= MIN_PARALLEL_VALUE_COUNT:
-                thread_count = min(max(count_usable_cores() // 2, 1), MAX_OPTIMIZER_THREAD_COUNT)
-                optimizer.map_matrices = ThreadPoolExecutor(thread_count, "optimizer").map
         # With differential privacy, the rounds of both streams close together.
         parts = (
             [optimizers]
