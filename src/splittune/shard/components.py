@@ -7,6 +7,7 @@ from typing import Any
 from aiohttp import web
 
 from splittune.codec.half_precision import count_half_precision_bytes
+from splittune.codec.weights.package import read_description
 from splittune.codec.weights.shard_model import load_shard_model
 from splittune.processes import count_usable_cores
 from splittune.protocol.messages import ShardAddress
@@ -95,6 +96,9 @@ class ShardComponents:
             candidates=CandidateTracker(settings=self._settings, store=self._store, run_tracker=self.tracker),
             model=self._model,
             phone_head=self._phone_head,
+            package_excess_loss_nats=read_description(run.bundle.files).excess_loss_nats
+            if run.bundle.has_package
+            else 0,
             executor=self.steps.workers.executor,
         )
         self._api = self._create_api()

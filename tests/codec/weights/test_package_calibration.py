@@ -6,7 +6,7 @@ import torch
 from splittune import load_phone_runtime
 from splittune.codec.weights import builder, calibration
 from splittune.codec.weights.calibration_text import read_message_groups
-from splittune.codec.weights.package import PackageWeights
+from splittune.codec.weights.package import PackageWeights, read_description
 from splittune.codec.weights.shard_model import load_shard_model
 from splittune.config.package import PackageSettings
 from splittune.errors import ConfigurationError, DataError, ModelError
@@ -70,10 +70,12 @@ def measure_divergence(run, is_repaired=True):
     return compute_excess_loss(head, exact, head, approximate, batch.layout) / batch.layout.token_count
 
 
-def test_repair_reduces_the_divergence(tmp_path, monkeypatch, model_directory):
+def test_repair_reduces_the_divergence_and_the_rest_is_recorded(tmp_path, monkeypatch, model_directory):
     monkeypatch.setattr(calibration, "_NOISE_NATS_PER_VALUE", 1e-8)
     run = create_run(tmp_path / "run", model_directory, noise_factor=1000)
     assert measure_divergence(run) < 0.95 * measure_divergence(run, is_repaired=False)
+    excess_loss_nats = read_description(run.bundle.files).excess_loss_nats
+    assert excess_loss_nats == pytest.approx(0.4 * measure_divergence(run), rel=0.25)
 
 
 def test_cut_gradient_is_that_of_the_repaired_model(tmp_path, monkeypatch, model_directory):

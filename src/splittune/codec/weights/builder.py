@@ -22,6 +22,8 @@ MIN_COMPRESSED_VALUE_COUNT = 100_000
 """A smaller tensor keeps its stored type. A model that has no larger one needs no calibration."""
 _CALIBRATION_VERSION = 6
 """Part of the cache key. It changes whenever the same inputs would give other files."""
+_PRIOR_FILE_NOISE_FACTOR = 0.7
+"""More of the users' tokens then have coarse rows, whose error would bias the federated evaluation."""
 _MAX_THREAD_COUNT = 8
 """A thread holds up to 2 GB for a 1B model."""
 
@@ -40,8 +42,9 @@ def build_model_files(
     package = settings.package
     groups = read_message_groups(package.language_codes)
     public_messages = [] if package.prior_file is None else read_public_messages(Path(package.prior_file))
+    noise_factor = package.noise_factor * (_PRIOR_FILE_NOISE_FACTOR if public_messages else 1)
     if not modules:
-        return _assemble_files(spec, tensor_file, {}, None)
+        return _assemble_files(spec, tensor_file, {}, None, 0.0)
 
     def calibrate_package() -> bytes:
         # Imported on use, because numba takes time and memory that a 16-bit package does not need.
@@ -49,15 +52,15 @@ def build_model_files(
 
         with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
             calibration = PackageCalibration(spec, groups, public_messages, on_progress)
-            matrices, repair = calibration.build_matrices(modules, tensor_file, package.noise_factor)
-        return msgspec.msgpack.encode(_assemble_files(spec, tensor_file, matrices, repair))
+            result = calibration.build_matrices(modules, tensor_file, noise_factor)
+        return msgspec.msgpack.encode(_assemble_files(spec, tensor_file, *result))
 
     key = (
         _CALIBRATION_VERSION,
         spec.digest,
         spec.settings.cut_block,
         modules,
-        package.noise_factor,
+        noise_factor,
         groups,
         public_messages,
     )
@@ -84,13 +87,18 @@ def _extract_tensors(spec: ModelSpec, quantizes_weights: bool) -> tuple[bytes, l
 
 
 def _assemble_files(
-    spec: ModelSpec, tensor_file: bytes, matrices: dict[str, bytes], repair: bytes | None
+    spec: ModelSpec,
+    tensor_file: bytes,
+    matrices: dict[str, bytes],
+    repair: bytes | None,
+    excess_loss_nats: float,
 ) -> ModelFiles:
     description = ModelDescription(
         config=read_json_object(spec.directory / "config.json"),
         digest=spec.digest.hex(),
         phone_weight_bytes=spec.phone_weight_bytes,
         repair=None if repair is None else FileEntry.from_content(repair),
+        excess_loss_nats=excess_loss_nats,
     )
     contents = {
         MODEL_FILE: msgspec.json.encode(description),

@@ -36,6 +36,8 @@ _NOISE_NATS_PER_VALUE = 2.25e-10
 _MAX_UNSCALED_VALUE_COUNT = 77_000_000
 """A larger package's noise grows with the root of its size, since each further bit costs more bytes."""
 _MAX_DIVERGENCE_NATS = 0.05
+_LOSS_PER_DIVERGENCE = 0.4
+"""On users' text, the loss rises by less than the divergence (journal/phone-package.md)."""
 _MAX_FREQUENT_ROW_ERROR = 0.05
 _MAX_ATTEMPT_COUNT = 4
 _REFINEMENT_MARGIN = 1.3
@@ -81,8 +83,8 @@ class PackageCalibration:
 
     def build_matrices(
         self, modules: Sequence[str], tensor_file: bytes, noise_factor: float
-    ) -> tuple[dict[str, bytes], bytes]:
-        """Return the files of the modules' weights by logical name, and the shard's repair."""
+    ) -> tuple[dict[str, bytes], bytes, float]:
+        """Return the weights' files by logical name, the shard's repair, and the excess loss in nats."""
         spec, held_out = self._spec, self._held_out_batches
         exact = compute_cut_activations(PhoneModel(spec, ComputeSettings()), held_out + self._batches)
         value_count = sum(self._checkpoint.map_tensor(f"{module}.weight").numel() for module in modules)
@@ -108,7 +110,7 @@ class PackageCalibration:
             excess = divergence / (tolerance * _MAX_DIVERGENCE_NATS)
             row_excesses = torch.stack(errors).amax(0) / (tolerance * _MAX_FREQUENT_ROW_ERROR)
             if excess <= 1 and row_excesses.max() <= 1:
-                return matrices, repair
+                return matrices, repair, _LOSS_PER_DIVERGENCE * divergence
             if excess > 1:
                 nats_per_value /= _REFINEMENT_MARGIN * excess
             refined_frequencies = (

@@ -38,6 +38,8 @@ class ModelDescription(msgspec.Struct, frozen=True, kw_only=True):
     phone_weight_bytes: int
     repair: FileEntry | None = None
     """Identifies the file with which shards repair this package's cut activations."""
+    excess_loss_nats: float = 0.0
+    """The expected rise of a token's loss from the error that remains after the repair."""
 
 
 def read_description(files: PackageFiles) -> ModelDescription:

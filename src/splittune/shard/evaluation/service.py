@@ -65,6 +65,7 @@ class EvaluationService:
     candidates: CandidateTracker
     model: ShardModel
     phone_head: OutputHead
+    package_excess_loss_nats: float
     executor: Executor
     _grants: dict[bytes, _OpenEvaluation] = field(default_factory=dict)
     """By phone ID."""
@@ -201,6 +202,7 @@ class EvaluationService:
         excess_loss = compute_excess_loss(
             self.model.head, final_hidden, self.phone_head, decode_activation(frame, *shape), grant.layout
         )
+        excess_loss += self.package_excess_loss_nats * grant.layout.token_count
         self._counters["evaluation_tokens_total"] += grant.layout.token_count
         self._counters["evaluation_compute_seconds_total"] += (
             time.thread_time() - start_time
