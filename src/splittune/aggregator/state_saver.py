@@ -1,17 +1,22 @@
 """Saves the momentum and covariances of large streams, which are 9 times their weights, beside the rounds."""
 
-import contextlib
+import dataclasses
+import logging
 import math
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from splittune.errors import StoreUnavailableError
+from splittune.errors import SplittuneError
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import Stream, StreamHead
 
 MIN_INTERVAL_ROUND_COUNT = 16
 MIN_INTERVAL_SECONDS = 30.0
+TIMEOUT_RATIO = 4
+"""The write may take this multiple of the store's `timeout_seconds`, since no request waits for it."""
+
+logger = logging.getLogger(__name__)
 
 
 class StateSaver:
@@ -30,15 +35,22 @@ class StateSaver:
         version = head.version
         stream = version.stream
         is_due = version.number >= self._due_numbers[stream] and self._clock() >= self._due_times[stream]
-        if is_due and version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT:
+        is_idle = self._write is None or self._write.done()
+        if is_due and is_idle and version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT:
             self.finish_writes()
             self._due_numbers[stream] = version.number + MIN_INTERVAL_ROUND_COUNT
             self._due_times[stream] = self._clock() + MIN_INTERVAL_SECONDS
-            self._write = self._executor.submit(
-                self._ledger.save_optimizer_state, head, MIN_INTERVAL_ROUND_COUNT
-            )
+            self._write = self._executor.submit(self._write_state, head)
 
     def finish_writes(self) -> None:
         if self._write is not None:
-            with contextlib.suppress(StoreUnavailableError):
-                self._write.result()
+            self._write.result()
+
+    def _write_state(self, head: StreamHead) -> None:
+        timeout_seconds = min(TIMEOUT_RATIO * self._ledger.settings.timeout_seconds, 3600)
+        settings = dataclasses.replace(self._ledger.settings, timeout_seconds=timeout_seconds)
+        try:
+            with Ledger(settings, self._ledger.run_id) as ledger:
+                ledger.save_optimizer_state(head, MIN_INTERVAL_ROUND_COUNT)
+        except SplittuneError as error:
+            logger.warning("the optimizer's state of round %d is not saved: %s", head.version.number, error)
