@@ -19,8 +19,8 @@ BATCH_TOKEN_COUNT = 256
 
 class Fault(msgspec.Struct, frozen=True):
     kind: str
-    """`kill`, `pause`, `old_disk`, `empty_disk`, `snapshot`, an action of `splittune admin`, or one that the
-    machines' operator injects from outside: `power_loss`, `partition` or `one_way_partition`."""
+    """A case of `Machine._inject_fault`, or one that the machines' operator injects from outside:
+    `power_loss`, `partition` or `one_way_partition`."""
     targets: tuple[str, ...]
     """Machines or roles. `primary`, `standby0` and `standby1` are resolved when the episode starts."""
     start_seconds: float = 0
@@ -109,6 +109,15 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
         [Fault("power_loss", ("store", "shard", "aggregator"), 0, 3)],
         [Fault("pause-run", (), 0, 10), Fault("kill", primary, 2, 5)],
         [Fault("revoke-phone", (), 0, 0), Fault("drain-shard", draw("shard"), 1, 20)],
+        [Fault("kill", ("aggregator",))],
+        [Fault("pause", ("aggregator",)), Fault("kill", primary, 3, 8)],
+        [Fault("pause_postmaster", primary)],
+        [Fault("pause_postgres", primary)],
+        [
+            Fault("kill", ("standby1",), 0, 7),
+            Fault("old_postgres_data", ("standby0",), 5, 9),
+            Fault("kill", primary, 5.2, 9),
+        ],
     ]
     # Faults from outside name machines. They hit the three members in turn, and so the primary at least once.
     power_losses = [
@@ -124,7 +133,12 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
         ],
         [Fault("one_way_partition", ("store2", *draw("phones")))],
     ]
-    sequences = [power_losses, partitions, *([episode] for episode in episodes)]
+    # Each sequence hits both aggregators, and so the one that commits the first shards' updates.
+    aggregator_faults = [
+        [[Fault(kind, (name,), other_side=other_side)] for name in ("aggregator0", "aggregator1")]
+        for kind, other_side in (("pause", ()), ("partition", ("shard",)), ("partition", ("store",)))
+    ]
+    sequences = [power_losses, partitions, *aggregator_faults, *([episode] for episode in episodes)]
     generator.shuffle(sequences)
     for index in (len(sequences) // 2, 0):
         sequences.insert(index, [[Fault("snapshot", ROLES, 0, 0)]])

@@ -1,5 +1,6 @@
 """Searches files for messages, in the forms in which a program could store them, and for secrets."""
 
+import base64
 import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -25,12 +26,16 @@ def list_encodings(message: str, token_ids: list[int]) -> list[bytes]:
     ]
 
 
+def list_key_encodings(key: bytes) -> list[bytes]:
+    return [key, key.hex().encode(), base64.b64encode(key).rstrip(b"=")]
+
+
 def contains_any(content: bytes, patterns: Sequence[bytes]) -> bool:
     return any(pattern in content for pattern in patterns)
 
 
-def read_files(directory: Path) -> Iterator[tuple[Path, bytes]]:
-    for path in filter(Path.is_file, list(directory.rglob("*"))):
+def read_files(directory: Path, pattern: str = "*") -> Iterator[tuple[Path, bytes]]:
+    for path in filter(Path.is_file, list(directory.rglob(pattern))):
         with contextlib.suppress(FileNotFoundError):
             yield path, path.read_bytes()
 
@@ -42,5 +47,9 @@ def scan_files(directory: Path, encodings: Sequence[bytes], secrets: Sequence[by
             row["has_secret"] = contains_any(content, secrets)
             row["has_traceback"] = b"Traceback (most recent call last)" in content
         if path.suffix == ".ref":
-            row |= {"phone_id": path.parent.name, "prefix": content[:REFERENCE_PREFIX_BYTES].hex()}
+            row["phone_id"] = path.parent.name
         yield row
+
+
+def read_reference_prefixes(directory: Path) -> list[str]:
+    return [content[:REFERENCE_PREFIX_BYTES].hex() for _, content in read_files(directory, "*.ref")]

@@ -16,13 +16,19 @@ import signal
 import sys
 import threading
 import time
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from tokenizers import Tokenizer
 
 import splittune
-from benchmarks.promises.disk_scan import PLANTED_MESSAGE, contains_any, list_encodings, read_files
+from benchmarks.promises.disk_scan import (
+    PLANTED_MESSAGE,
+    contains_any,
+    list_encodings,
+    list_key_encodings,
+    read_files,
+)
 from benchmarks.promises.json_lines import Row, append_row, read_rows
 from benchmarks.promises.wire import record_connections
 
@@ -42,17 +48,22 @@ SESSION_KINDS = {
     "old_disk": 1,
     "withdraw": 0.3,
 }
+FIRST_SESSION_KINDS = [("whole",), ("one_epoch", "withdraw"), ("stop", "stop", "stop"), ()]
+"""Of the slots' first phones in turn, so that even a short run has data for every check."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class Slot:
     name: str
+    first_session_kinds: tuple[str, ...]
     runtime: splittune.PhoneRuntime
     settings: splittune.Settings
     tokenizer: Tokenizer
     disk_directory: Path
     record_path: Path
     """Outside `disk_directory`, so that no fault changes it."""
+    phrase_key_encodings: set[bytes] = field(default_factory=set)
+    """Of the keys that this process has received."""
 
     def run_phones(self) -> None:
         """Continue after the last recorded session. Once the run is closed, return with the last phones."""
@@ -79,6 +90,8 @@ class Slot:
             first_session_index = 0
 
     def _write_row(self, row: Row) -> None:
+        if phrase_key := row.get("reply", {}).get("phrase_key"):
+            self.phrase_key_encodings.update(list_key_encodings(bytes.fromhex(phrase_key)))
         append_row(self.record_path, row)
 
     def _encode_text(self, text: str) -> list[int]:
@@ -116,6 +129,8 @@ class Slot:
         directory = self.disk_directory / phone
         generator = random.Random(f"{phone} session {session_index}")
         (kind,) = generator.choices(list(SESSION_KINDS), list(SESSION_KINDS.values()))
+        if phone_index == 0 and session_index < len(self.first_session_kinds):
+            kind = self.first_session_kinds[session_index]
         kind = "whole" if session_index == MAX_SESSION_COUNT else kind
         if kind == "withdraw" and not (directory / "snapshot.msgpack").exists():
             kind = "one_epoch"
@@ -141,6 +156,8 @@ class Slot:
         content = b"".join(content for _, content in read_files(directory))
         for name, texts in (("stored_count", messages), ("undeleted_count", deleted_messages)):
             result[name] = sum(contains_any(content, self._list_encodings(text)) for text in texts)
+        result["has_phrase_key"] = contains_any(content, list(self.phrase_key_encodings))
+        result["reference_count"] = sum(1 for _ in read_files(directory / "references"))
         self._write_row(result)
         return result
 
@@ -173,8 +190,21 @@ class Slot:
         finally:
             timer.cancel()
             timer.join()
-        errors = [event.get("activation_error", 0) for event in read_rows(directory / "history.jsonl")]
-        return asdict(result) | {"activation_error": max(errors, default=0)}
+        return asdict(result) | _summarize_history(read_rows(directory / "history.jsonl"))
+
+
+def _summarize_history(events: list[Row]) -> Row:
+    """A `dataset` event with `removed_batch_ids` lists only the batches that changed."""
+    batch_sizes: dict[str, list[int]] = {}
+    for event in events:
+        if event["event"] == "dataset":
+            for batch_id in event.get("removed_batch_ids", list(batch_sizes)):
+                del batch_sizes[batch_id]
+            batch_sizes |= event["batch_sizes"]
+    return {
+        "activation_error": max((event.get("activation_error", 0) for event in events), default=0),
+        "history_token_count": sum(token_count for _, token_count in batch_sizes.values()),
+    }
 
 
 def _copy_durably(source: str, target: str) -> None:
@@ -204,6 +234,7 @@ def main() -> None:
     def start_slot(index: int) -> multiprocessing.process.BaseProcess:
         slot = Slot(
             name=f"{seed}-{index}",
+            first_session_kinds=FIRST_SESSION_KINDS[index % len(FIRST_SESSION_KINDS)],
             runtime=runtime,
             settings=settings,
             tokenizer=tokenizer,

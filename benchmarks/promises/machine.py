@@ -26,14 +26,15 @@ import psycopg
 from tokenizers import Tokenizer
 
 from benchmarks.promises.deployment import Deployment, Fault, get_role
-from benchmarks.promises.disk_scan import PLANTED_MESSAGE, list_encodings, scan_files
+from benchmarks.promises.disk_scan import PLANTED_MESSAGE, list_encodings, read_reference_prefixes, scan_files
 from benchmarks.promises.json_lines import append_row, read_rows
-from benchmarks.promises.record import digest_tables, read_tables
+from benchmarks.promises.record import TABLE_NAMES, digest_tables, read_tables
 
 OPERATOR_MACHINE = "phones0"
 SPLITTUNE = (sys.executable, "-m", "splittune")
 ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
 TIMEOUT_SECONDS = 300
+POSTGRES_DATA_DIRECTORY = "postgres/data"
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -108,9 +109,10 @@ class Machine:
         subprocess.run(["cp", "-a", self.disk_directory, self._snapshot_directory], check=True)
         self._signal_processes(signal.SIGCONT)
 
-    def restore_snapshot(self) -> None:
-        shutil.rmtree(self.disk_directory)
-        subprocess.run(["cp", "-a", self._snapshot_directory, self.disk_directory], check=True)
+    def restore_snapshot(self, subdirectory: str = "") -> None:
+        target = self.disk_directory / subdirectory
+        shutil.rmtree(target)
+        subprocess.run(["cp", "-a", self._snapshot_directory / subdirectory, target], check=True)
         # A restored volume is durable, so a later power loss must not drop the copy.
         subprocess.run(["sync", "--file-system", self.disk_directory], check=True)
 
@@ -130,7 +132,13 @@ class Machine:
                 continue
             sleep_until(start_time - 1)
             aliases = {self.name, self.role, self._find_store_role()}
-            append_row(path, {"kind": "episode", "episode_index": index, "aliases": sorted(aliases)})
+            state = {
+                "aliases": sorted(aliases),
+                "reference_prefixes": read_reference_prefixes(self.disk_directory)
+                if self.role == "shard"
+                else [],
+            }
+            append_row(path, {"kind": "episode", "episode_index": index} | state)
             with ThreadPoolExecutor(len(episode)) as executor:
                 futures = [
                     executor.submit(self._inject_fault, fault, aliases, start_time) for fault in episode
@@ -148,7 +156,8 @@ class Machine:
         if self.role == "phones":
             wait_until(lambda: not self._list_processes())
         if self.name == OPERATOR_MACHINE:
-            self._write_document("ledger.json", read_tables(self._read_url()))
+            # Members are not compared on `phones`, which a withdrawal changes in a sealed run too.
+            self._write_document("ledger.json", read_tables(self._read_url(), (*TABLE_NAMES, "phones")))
         if self.role == "store":
             host, port = self.deployment.addresses[self.name].split(":")
             member = {"host": host, "port": port, "target_session_attrs": "any"}
@@ -164,6 +173,10 @@ class Machine:
         scan_time = time.time()
         directories = (self.disk_directory, self.record_directory)
         files = [row for directory in directories for row in scan_files(directory, encodings, secrets)]
+        # The snapshot has the files of a run under load. Its references are no shard's current ones.
+        files += [
+            row | {"phone_id": None} for row in scan_files(self._snapshot_directory, encodings, secrets)
+        ]
         self._write_document("disk_scan.json", {"time": scan_time, "files": files})
 
     def record_restored_ledger(self) -> None:
@@ -182,6 +195,13 @@ class Machine:
                 self.take_snapshot()
             case "pause":
                 self._signal_processes(signal.SIGSTOP, signal.SIGSTOP)
+            case "pause_postmaster":
+                self._pause_postgres(includes_children=False)
+            case "pause_postgres":
+                self._pause_postgres(includes_children=True)
+            case "old_postgres_data":
+                self._pause_postgres(includes_children=True)
+                self.restore_snapshot(POSTGRES_DATA_DIRECTORY)
             case "kill":
                 self.kill_program()
             case "old_disk":
@@ -213,6 +233,16 @@ class Machine:
             self._signal_processes(signal.SIGCONT)
             self.start_program()
         return row
+
+    def _pause_postgres(self, *, includes_children: bool) -> None:
+        """The member's supervisor keeps running."""
+        path = self.disk_directory / POSTGRES_DATA_DIRECTORY / "postmaster.pid"
+        process_id = int(path.read_text().split()[0])
+        (postmaster,) = (process for process in self._list_processes() if process.pid == process_id)
+        postmaster.suspend()
+        for child in postmaster.children() if includes_children else []:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.suspend()
 
     def _find_training_phone(self) -> str:
         query = """SELECT phone_id FROM shard_updates JOIN phones USING (phone_id)

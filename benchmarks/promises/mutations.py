@@ -126,9 +126,18 @@ def keep_revoked_reference(record: Record) -> None:
 
 
 def add_plaintext_header(record: Record) -> None:
-    for file in record.list_files("shard"):
-        if file.get("prefix", "").strip("0"):
-            file["prefix"] = file["prefix"][:32] + "93" + file["prefix"][34:]
+    for row in record.list_faults("episode"):
+        row["reference_prefixes"] = [prefix[:32] + "93" + prefix[34:] for prefix in row["reference_prefixes"]]
+
+
+def update_results(record: Record, **values: object) -> None:
+    for _, result in record.list_results("time"):
+        result.update(values)
+
+
+def delete_withdrawal_confirmations(record: Record) -> None:
+    for exchange, _ in record.list_replies("is_withdrawn"):
+        exchange["reply"] = {}
 
 
 def log_secret(record: Record) -> None:
@@ -142,6 +151,7 @@ def delay_schedule(record: Record) -> None:
 MUTATIONS: dict[str, Callable[[Record], object]] = {
     "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
     "faults_under_load": delay_schedule,
+    "failover": delay_schedule,
     "members_equal": lambda record: record.tables["phone_updates"].pop(),
     "step_receipts_saved": lambda record: delete_acknowledged_update(record, "shard", "receipt"),
     "phone_receipts_saved": lambda record: delete_acknowledged_update(record, "phone", "update", "receipt"),
@@ -177,6 +187,9 @@ MUTATIONS: dict[str, Callable[[Record], object]] = {
     "backlog": delay_rounds,
     "only_current_text_offered": offer_deleted_message,
     "deleted_text_erased": lambda record: find_result(record, "is_finished").update(undeleted_count=1),
+    "closed_run_erased": lambda record: update_results(record, reference_count=1),
+    "withdrawal": delete_withdrawal_confirmations,
+    "history_batches": lambda record: find_result(record, "is_finished").update(history_token_count=0),
     "message_saved_once": repeat_message,
     "finished_phones": lambda record: find_finished_attempt(record).offer["row_counts"].pop(),
     "gradients_delivered": drop_phone_gradient,
@@ -188,6 +201,7 @@ MUTATIONS: dict[str, Callable[[Record], object]] = {
     "drain": lambda record: shift_fault_to_start(record, "drain-shard"),
     "text_not_sent": lambda record: record.exchanges[0].update(has_text=True),
     "text_not_stored": lambda record: record.list_files("store")[0].update(has_message=True),
+    "phrase_key": lambda record: update_results(record, has_phrase_key=True),
     "log_secrets": log_secret,
     "reference_deletion": keep_revoked_reference,
     "reference_encryption": add_plaintext_header,

@@ -44,8 +44,8 @@ def read_tables(store_url: str, names: Sequence[str] = TABLE_NAMES, **options: A
 
 def digest_tables(tables: Tables) -> dict[str, str]:
     return {
-        name: hashlib.sha256("".join(sorted(map(json.dumps, rows))).encode()).hexdigest()
-        for name, rows in tables.items()
+        name: hashlib.sha256("".join(sorted(map(json.dumps, tables[name]))).encode()).hexdigest()
+        for name in TABLE_NAMES
     }
 
 

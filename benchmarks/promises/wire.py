@@ -16,8 +16,6 @@ import msgspec
 
 from benchmarks.promises.json_lines import Row
 
-WITHDRAWAL_REASON = 2
-
 Parse = Callable[[Any], Any]
 
 
@@ -48,8 +46,8 @@ def digest_secret(secret: bytes) -> str:
 
 
 def parse_withdrawal(values: list[bytes]) -> Row:
-    """Return the form of a `leave`, with the phone that the enrolment key identifies."""
-    return {"reason": WITHDRAWAL_REASON, "phone_id": hashlib.sha256(values[0]).hexdigest()[:32]}
+    """A phone's ID is a digest of its enrolment key."""
+    return {"phone_id": hashlib.sha256(values[0]).hexdigest()[:32]}
 
 
 RECEIPT = define_message(step_index=int, attempt_id=bytes.hex)
@@ -87,6 +85,10 @@ JOIN_REPLY = define_message(
         phone_id=bytes.hex, token_digest=lambda token: digest_secret(token.encode()), is_evaluating=bool
     ),
     saved_steps=define_list(define_message(receipt=RECEIPT, batch_id=bytes.hex, epoch_index=int)),
+    is_run_closed=bool,
+    next_run_url=None,
+    renewed_records=None,
+    phrase_key=bytes.hex,
 )
 # `admit` and `update` are recorded in the form that they have inside a step's request.
 PARSERS: dict[str, tuple[Parse, Parse]] = {
@@ -96,7 +98,8 @@ PARSERS: dict[str, tuple[Parse, Parse]] = {
     "backward": (STEP_REQUEST, STEP_REPLY),
     "update": (lambda body: {"update": UPDATE(body)}, lambda body: {"update": UPDATE_REPLY(body)}),
     "leave": (define_message(reason=int, update=UPDATE), lambda body: {"update": UPDATE_REPLY(body)}),
-    "withdraw": (parse_withdrawal, lambda body: {"update": {}}),
+    "withdraw": (parse_withdrawal, lambda body: {"is_withdrawn": True}),
+    "check": (define_message(), define_message()),
     "evaluation": (define_message(), define_message()),
 }
 
@@ -145,7 +148,7 @@ def record_connections(write_row: Callable[[Row], None], contains_text: Callable
 
         def _record_request(self, head: str, body: bytes) -> None:
             name, _, attempt_id = head.split()[1].removeprefix("/v3/").partition("/")
-            if name not in PARSERS:
+            if name == "ping":
                 return
             self._request = {
                 "event": "request",

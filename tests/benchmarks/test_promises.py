@@ -16,9 +16,10 @@ EPISODES = [
     [Fault("snapshot", ROLES, 0, 0)],
     [Fault("revoke-phone", (), 0, 0), Fault("old_disk", ("primary", "shard0", "aggregator0"), 2, 2)],
     [Fault("pause-run", (), 0, 3), Fault("rotate-key", (), 0, 0)],
-    [Fault("drain-shard", ("shard1",), 0, 0)],
+    [Fault("pause", ("aggregator1",))],
+    [Fault("drain-shard", ("shard1",), 6, 6)],
 ]
-TIMED_CHECKS = {"faults_under_load", "stop_time"}
+TIMED_CHECKS = {"faults_under_load", "failover", "stop_time"}
 
 
 @pytest.mark.replicated_store
@@ -40,15 +41,15 @@ def test_every_check_holds_in_a_rehearsal(tmp_path):
         run_rehearsal(Path(directory), deployment)
         record = read_record(Path(directory, "records"))
 
-    assert record.list_saved_attempts()
     check.print_summary(record)
     for name in check.CHECKS:
-        _, violations = check.run_check(name, record)
+        comparison_count, violations = check.run_check(name, record)
+        assert comparison_count, f"{name} compared nothing"
         assert not violations or name in TIMED_CHECKS, name
 
 
 def test_every_check_detects_its_planted_violation(tmp_path):
-    """The record is from the rehearsal above. Timing decides which checks a new one has data for."""
+    """The record is from the rehearsal above. Timing decides which sessions of a new one can be mutated."""
     with tarfile.open(Path(__file__).with_name("promise_record.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     record = read_record(tmp_path / "records")

@@ -4,11 +4,14 @@ import bisect
 import collections
 import itertools
 
+from benchmarks.promises.deployment import ROLES
 from benchmarks.promises.record import STREAMS, Comparisons, Record, digest_tables
 
 STORE_MEMBER_COUNT = 3
 LOAD_WINDOW_SECONDS = 10.0
 MAX_OUTAGE_SECONDS = 30.0
+MIN_FAILOVER_FAULT_SECONDS = 14.0
+FAILOVER_WINDOW_SECONDS = 4.0
 
 
 def list_receipt_times(record: Record) -> list[float]:
@@ -30,6 +33,25 @@ def check_faults_under_load(record: Record) -> Comparisons:
     yield times[-1] > max(fault.get("end_time", 0) for fault in record.faults), "no receipt after the faults"
     outage_seconds, start_time = max((later - time, time) for time, later in itertools.pairwise(times))
     yield outage_seconds <= MAX_OUTAGE_SECONDS, (start_time, outage_seconds)
+
+
+def check_failover(record: Record) -> Comparisons:
+    """Steps are acknowledged near the end of a long fault of one server. A failed primary is replaced."""
+    times = list_receipt_times(record)
+    primaries = collections.defaultdict(set)
+    for row in record.list_faults("episode"):
+        if "primary" in row["aliases"]:
+            primaries[row["episode_index"]].add(row["machine"])
+    for index, (fault, *other_faults) in enumerate(record.deployment.episodes):
+        is_long = fault.end_seconds - fault.start_seconds >= MIN_FAILOVER_FAULT_SECONDS
+        if is_long and not other_faults and len(fault.targets) == 1 and fault.targets[0] not in ROLES:
+            end_time = record.get_episode_time(index) + fault.end_seconds
+            yield (
+                bisect.bisect(times, end_time - FAILOVER_WINDOW_SECONDS) < bisect.bisect(times, end_time),
+                (index, fault),
+            )
+            if fault.targets == ("primary",):
+                yield len(primaries[index] - primaries[index + 1]) == 1, (index, primaries[index])
 
 
 def check_members_equal(record: Record) -> Comparisons:

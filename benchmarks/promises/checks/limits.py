@@ -5,7 +5,6 @@ import itertools
 import math
 
 from benchmarks.promises.record import Attempt, Comparisons, Record
-from benchmarks.promises.wire import WITHDRAWAL_REASON
 
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
 HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
@@ -26,7 +25,7 @@ def find_revocation_times(record: Record) -> dict[str, float]:
     return {fault["phone_id"]: fault["start_time"] for fault in record.list_faults("revoke-phone")} | {
         exchange["phone_id"]: exchange["start_time"]
         for exchange in reversed(record.exchanges)
-        if exchange["request"].get("reason") == WITHDRAWAL_REASON
+        if exchange["name"] == "withdraw"
     }
 
 
@@ -56,6 +55,10 @@ def check_refusals(record: Record) -> Comparisons:
             holds = exchange["reply_time"] > revocation_times.get(exchange["phone_id"], math.inf)
         elif code == "unauthorized":
             holds = exchange["session"]["phone"] in revoked_phones
+        elif code == "rebalanced":
+            url, shard = refusal["detail"].split()
+            holds = shard != exchange["shard"] and url == f"https://{record.deployment.addresses[shard]}"
+            holds &= exchange["name"] == "admit" or "refusal" not in exchange["reply"]
         else:
             follows_upload = exchange["name"] in ("forward", "backward") and "refusal" in exchange["reply"]
             has_hint = code in HINTED_CODES and refusal["hint_milliseconds"] > 0
@@ -84,13 +87,9 @@ def list_admitted_token_counts(record: Record) -> list[tuple[float, int]]:
 
 
 def check_fleet_in_flight(record: Record) -> Comparisons:
-    """While shards join, the k-th can add a k-th of the limit before the others have shrunk their shares."""
-    shard_count = len(record.deployment.list_machines("shard"))
-    joining_factor = sum(1 / rank for rank in range(1, shard_count + 1))
-    stable_start_time, stable_end_time = map(record.get_episode_time, (0, 1))
+    """The limit also holds while shards fail and return."""
     for time, token_count in list_admitted_token_counts(record):
-        factor = 1 if stable_start_time < time < stable_end_time else joining_factor
-        yield token_count <= factor * record.deployment.in_flight_token_count, (time, token_count)
+        yield token_count <= record.deployment.in_flight_token_count, (time, token_count)
 
 
 def list_keyframe_windows(record: Record) -> list[tuple[float, int]]:

@@ -6,7 +6,6 @@ from benchmarks.promises.checks.limits import PROPAGATION_SECONDS
 from benchmarks.promises.deployment import ROLES
 from benchmarks.promises.json_lines import Row
 from benchmarks.promises.record import Comparisons, Record
-from benchmarks.promises.wire import WITHDRAWAL_REASON
 
 SERVER_ROLES = ("store", "shard", "aggregator")
 REFERENCE_MAGIC_DIGITS = 8
@@ -23,6 +22,14 @@ def check_text_not_stored(record: Record) -> Comparisons:
     yield any(file["has_message"] for file in record.list_files("phones")), "no phone has the message"
     for file in record.list_files(*SERVER_ROLES):
         yield not file["has_message"], file["path"]
+
+
+def check_phrase_key(record: Record) -> Comparisons:
+    """No phone stores the key of its phrase counts, and no shard supplies it in a closed run."""
+    for exchange, _ in record.list_replies("phrase_key"):
+        yield not exchange["reply"]["is_run_closed"], exchange["id"]
+        if result := exchange["session"].get("result"):
+            yield not result["has_phrase_key"], exchange["session"]["phone"]
 
 
 def check_log_secrets(record: Record) -> Comparisons:
@@ -51,7 +58,7 @@ def check_reference_deletion(record: Record) -> Comparisons:
             reason = exchange["request"].get("reason") if "update" in exchange["reply"] else None
             if "admission" in exchange["request"] and exchange["shard"] == shard:
                 leaves.pop(exchange["phone_id"], None)
-            elif reason == WITHDRAWAL_REASON:
+            elif "is_withdrawn" in exchange["reply"]:
                 leaves[exchange["phone_id"]] = exchange
             elif reason:
                 leaves.setdefault(exchange["phone_id"], exchange)
@@ -61,7 +68,7 @@ def check_reference_deletion(record: Record) -> Comparisons:
             yield fault["phone_id"] not in phone_ids, (fault["phone_id"], shard)
         for phone_id, leave in leaves.items():
             if leave["reply_time"] + PROPAGATION_SECONDS < scan["time"]:
-                is_withdrawn = leave["request"]["reason"] == WITHDRAWAL_REASON
+                is_withdrawn = leave["name"] == "withdraw"
                 is_deleted = phone_id not in phone_ids
                 holds = is_deleted or (not is_withdrawn and shard in _find_exempt_shards(record, leave))
                 yield holds, (phone_id, shard)
@@ -72,7 +79,11 @@ def check_reference_encryption(record: Record) -> Comparisons:
 
     A file that a power loss left empty or zeroed is skipped.
     """
-    prefixes = [file.get("prefix", "")[REFERENCE_MAGIC_DIGITS:] for file in record.list_files("shard")]
+    prefixes = [
+        prefix[REFERENCE_MAGIC_DIGITS:]
+        for row in record.list_faults("episode")
+        for prefix in row["reference_prefixes"]
+    ]
     prefixes = sorted({prefix for prefix in prefixes if prefix.strip("0")})
     if len(prefixes) >= MIN_REFERENCE_COUNT:
         yield len({prefix[:REFERENCE_NONCE_DIGITS] for prefix in prefixes}) == len(prefixes), "nonces"

@@ -1,6 +1,7 @@
 """What docs/embedding/python-api.md promises to a keyboard. A message is named by its row count."""
 
 import collections
+import math
 
 from benchmarks.promises.checks.limits import find_revocation_times
 from benchmarks.promises.deployment import EPOCH_COUNT
@@ -34,12 +35,52 @@ def check_only_current_text_offered(record: Record) -> Comparisons:
 def check_deleted_text_erased(record: Record) -> Comparisons:
     """After a session, the search of a phone's directory finds all current messages and no deleted one."""
     for session, result in record.list_results("is_finished"):
-        # A closed run's text is erased too, except in a record of 0.2.0, which lacks `is_evaluating`.
-        is_erased = result["is_run_closed"] and "is_evaluating" in result
-        expected = (0 if is_erased else len(session["row_counts"]), 0)
-        yield (result["stored_count"], result["undeleted_count"]) == expected, (session["phone"], result)
+        if not result["is_run_closed"]:
+            expected = (len(session["row_counts"]), 0)
+            yield (result["stored_count"], result["undeleted_count"]) == expected, (session["phone"], result)
+
+
+def is_erased(result: Row) -> bool:
+    return result["stored_count"] == result["undeleted_count"] == result["reference_count"] == 0
+
+
+def check_closed_run_erased(record: Record) -> Comparisons:
+    """A training phone that learns of the run's end reports it, and keeps no message and no reference."""
+    for session, result in record.list_results("is_run_closed"):
+        if result["is_run_closed"]:
+            yield is_erased(result), (session["phone"], result)
+    for exchange, is_run_closed in record.list_replies("is_run_closed"):
+        session = exchange["session"]
+        result = session.get("result", {})
+        if is_run_closed and "stop" not in session and result.get("is_evaluating") is False:
+            yield result["is_run_closed"], (session["phone"], result)
+
+
+def check_withdrawal(record: Record) -> Comparisons:
+    """A withdrawal erases the text, and succeeds only with a confirmation, after which no step is saved."""
+    confirmations = [exchange for exchange, _ in record.list_replies("is_withdrawn")]
+    confirmed_sessions = {id(exchange["session"]) for exchange in confirmations}
     for session, result in record.list_results("is_withdrawn"):
-        yield result["stored_count"] == result["undeleted_count"] == 0, (session["phone"], result)
+        holds = id(session) in confirmed_sessions or not result["is_withdrawn"]
+        yield holds and is_erased(result), (session["phone"], result)
+    confirmation_times = {
+        exchange["phone_id"]: exchange["reply_time"] for exchange in reversed(confirmations)
+    }
+    last_round_time = max(row["committed_at"] for row in record.tables["rounds"])
+    for phone in record.tables["phones"]:
+        if confirmation_times.get(phone["phone_id"], math.inf) < last_round_time:
+            yield phone["is_revoked"], phone
+    for attempt in record.list_saved_attempts():
+        if attempt.phone_id in confirmation_times:
+            yield attempt.exchanges[-1]["time"] < confirmation_times[attempt.phone_id], attempt.offer
+
+
+def check_history_batches(record: Record) -> Comparisons:
+    """The changes in a history add up to the phone's current messages, also after it has lost events."""
+    for session, result in record.list_results("history_token_count"):
+        if not result["is_run_closed"]:
+            token_count = sum(session["row_counts"]) + len(session["row_counts"])
+            yield result["history_token_count"] == token_count, (session["phone"], token_count, result)
 
 
 def check_message_saved_once(record: Record) -> Comparisons:
