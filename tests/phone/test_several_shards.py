@@ -7,7 +7,7 @@ import pytest
 from splittune import withdraw_phone
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.context import SessionContext
-from splittune.phone.history import GrantEvent
+from splittune.phone.history import GrantEvent, JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session import training
 from splittune.protocol.messages import StepStage
@@ -68,6 +68,26 @@ def test_phone_that_sleeps_on_a_long_hint_wakes_early(tmp_path, monkeypatch, eve
         result = harness.train_phone(0, ["hello"])
     assert result.is_finished
     assert result.acknowledged_step_count == (0 if event == "end_of_run" else result.planned_step_count)
+
+
+def test_phone_joins_again_if_check_is_unauthorized_during_a_step_delay(phone, monkeypatch):
+    call_shard = SessionContext.call_shard
+    run_scheduler = training.TrainingSession._run_scheduler
+    step_delays = [10.0]
+
+    async def delay_first_step(session):
+        return step_delays.pop() if step_delays else await run_scheduler(session)
+
+    async def refuse_first_credential(context, *arguments, **options):
+        if len(phone.read_events(JoinEvent)) < 2:
+            raise RefusalError(RefusalCode.UNAUTHORIZED, "the signing key was rotated")
+        return await call_shard(context, *arguments, **options)
+
+    monkeypatch.setattr(training.TrainingSession, "_run_scheduler", delay_first_step)
+    monkeypatch.setattr(SessionContext, "call_shard", refuse_first_credential)
+    monkeypatch.setattr(training, "MAX_CHECK_INTERVAL_SECONDS", training.FAILOVER_SECONDS)
+    result = phone.train(["hello"])
+    assert result.acknowledged_step_count == result.planned_step_count > 0
 
 
 def test_withdrawal_erases_the_state_and_the_references(phone):

@@ -134,7 +134,7 @@ class TrainingSession:
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds
                 return
-            await self._sleep(delay_seconds)
+            await self._sleep_and_rejoin(delay_seconds)
 
     async def _run_scheduler(self) -> float | None:
         self._plan.rebuild_queue()
@@ -157,7 +157,7 @@ class TrainingSession:
             if math.isfinite(self._context.settings.max_wait_seconds):
                 self.retry_after_seconds = delay_seconds
                 return
-            await self._sleep(delay_seconds)
+            await self._sleep_and_rejoin(delay_seconds)
         self._has_evaluated_all = True
 
     async def _recover_from_failure(self, error: Exception) -> None:
@@ -182,6 +182,11 @@ class TrainingSession:
                 await self._sleep(error.retry_after_seconds)
             else:
                 self.retry_after_seconds = error.retry_after_seconds
+
+    async def _sleep_and_rejoin(self, seconds: float) -> None:
+        await self._sleep(seconds)
+        if not self._membership.is_joined:
+            await self._join_run()
 
     async def _sleep(self, seconds: float) -> None:
         """Return early if the phone's shard fails or the run ends."""
