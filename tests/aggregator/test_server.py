@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import threading
+import time
 
 import aiohttp
 import msgspec
@@ -11,10 +12,13 @@ import numpy as np
 import pytest
 
 from splittune.aggregator import api
+from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.errors import LedgerRollbackError
 from splittune.protocol import aggregation
+from splittune.shard import run_tracker
 from splittune.shard.aggregator_client import AggregatorClient
+from splittune.shard.store_client import StoreClient
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import ShardLease, Stream
@@ -24,6 +28,7 @@ from tests.ledger_fixtures import (
     RUN_ID,
     TRAINING,
     VALUE_COUNT,
+    build_phone_update,
     build_receipt,
     build_update,
     quantize,
@@ -85,6 +90,41 @@ def test_aggregator_commits_a_sum_and_serves_only_descendants(sqlite_ledger, mon
     assert (version.number, version.digest) == (1, stored.digest)
     np.testing.assert_allclose(version.weights, stored.weights, rtol=2**-8)
     assert np.array_equal(version.weights, stored.weights) != rounds_weights
+
+
+def test_versions_of_both_streams_are_adopted_between_lease_renewals(sqlite_ledger, monkeypatch):
+    for name in ("MIN_RENEWAL_SECONDS", "MAX_RENEWAL_SECONDS", "MAX_VIEW_AGE_SECONDS"):
+        monkeypatch.setattr(run_tracker, name, 3600)
+
+    async def follow_rounds():
+        async with start_aggregators(sqlite_ledger) as (client, _):
+            tracker = run_tracker.RunTracker(StoreClient(sqlite_ledger), client, lambda phone_id: None)
+            task = asyncio.create_task(tracker.follow_ledger(lambda: LEASE))
+            await wait_for_condition(lambda: tracker.has_view)
+            updates = [*(build_update(0, index) for index in range(6)), build_phone_update(0, range(6))]
+            await client.commit_submission(build_submission(sqlite_ledger.run_constants, "a", updates))
+            await wait_for_condition(lambda: tracker.shard_version.number and tracker.phone_version.number)
+            assert set(tracker.view.version_numbers.values()) == {0}
+            task.cancel()
+
+    asyncio.run(follow_rounds())
+
+
+@pytest.mark.parametrize("aggregator_count", [1, 8])
+def test_commit_interval_keeps_all_aggregators_within_the_write_budget(sqlite_ledger, aggregator_count):
+    ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, write_budget_bytes_per_second=1000), RUN_ID)
+    combiner = CommitCombiner(ledger, lambda commit: None)
+    combiner.aggregator_count = aggregator_count
+
+    async def commit_twice():
+        task = asyncio.create_task(combiner.run())
+        for index in range(2):
+            await combiner.commit_submission(build_steps_submission(ledger, [index]))
+        task.cancel()
+
+    start_time = time.monotonic()
+    asyncio.run(commit_twice())
+    assert time.monotonic() - start_time >= aggregator_count * 4 * VALUE_COUNT / 1000
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
