@@ -1,0 +1,68 @@
+# The commit path
+
+The problem: in 0.2.0 every shard wrote its own sum to the store and polled it for versions. A byte budget was divided among the
+shards, so each added shard lengthened every commit. Current figures are in docs/reference/ledger.md.
+
+## The roofline at the pythia-1b shape
+
+The shard stream has 917,504 weights and the phone stream 131,072, so a sum of both is 2.1 MB in bfloat16.
+
+| Resource | Cost | 0.2.0 |
+| --- | --- | --- |
+| Round trips | 3 for a group commit. 3 for a round, 2 for its poll, 2 for another aggregator's sums. | 12 to 15, and 37 |
+| Log | 2.1 MB for each commit of an aggregator, 7.3 MB a round, 33 MB of state every 30 s | 2.1 MB for each commit of each shard |
+| The primary's link | Three times the log, since two standbys copy it | Also 3.7 MB for each shard and version |
+| An aggregator's link | 2.1 MB a submission, 1.8 MB for each shard and version | |
+| Optimizer | About 2.2 GFLOP of covariance products and 28 eigendecompositions a round | The same |
+
+Throughput is at most the limit on computing tokens over the time from a pass's start to its receipt. A million tokens a second need
+620 ms at a limit of 620,000. A step waits for its shard's previous submission and then for its own, which is 2 to 4 transactions.
+So a p99 of 250 ms needs transactions of about 60 ms. Two aggregators then write 70 MB/s, and three rounds a second 22 MB/s more. The
+primary's link must carry about 280 MB/s.
+
+The test machines do not. With plain TCP, 2 MB took 46 ms to a store member across the 5 ms link: 42 MB/s on one connection and 86 MB/s
+on eight. Without the delay it was 142 and 261 MB/s. The log reached 31 to 39 MB/s in every saturated run with several aggregators.
+
+## Decisions
+
+| Question | Choice | Alternatives |
+| --- | --- | --- |
+| A sum with one duplicate key | All or nothing. The other updates are returned and summed again, and a submission that conflicts with itself is halved. | A vector for each update would cost 1.8 GB/s at a million tokens a second. |
+| Authentication | A certificate and token for each process, published in the store. The token is signed with the run's key. | The run's certificate names only shards' hosts. A key derived from `server.json` alone would survive a change of the store's password. |
+| No aggregator reachable | The shard runs the same transaction itself. A 0.2.0 deployment behind a firewall keeps training. | Refusing steps |
+| Round trips | Deferred statements in psycopg's pipeline mode | A stored procedure would repeat the rules that SQLite also needs. |
+| Versions in 16 bits | Only for shards that multiply in bfloat16 anyway | The digest covers 32 bits, so the aggregator checks it, and shards rely on TLS. |
+| Computing a round while its parent commits | Not built. By calculation it cuts a version's delay by at most 15%, for about 60% more bytes of versions. | |
+| Vectors in an object store | Not built. It would have used the same tunnels. | |
+
+## Following the bottleneck
+
+All runs have the 1B shape and passes of 10 ms, and each is a single run of 6 to 20 s.
+
+The first version reached 93,000 tokens/s on virtual machines, with 16 shards and a limit of 620,000. A round took 2.6 s, and a
+third of the submissions were hedged. The standby's takeover delay of 1 s was then shorter than a round, and a takeover reads 37 MB; this
+cause is inferred, not traced. The delay now follows the rounds' duration, and hedging starts at 1 s before it adapts. With all changes
+below, and the shards on eight machines instead of two, the same load reached 764,000.
+
+These ran on one busy machine, with 6 shards, one aggregator and a limit of 100,000. Repeats differ by about 15%.
+
+| Change, cumulative | Tokens/s | Receipt p50, ms | Round, ms |
+| --- | --- | --- | --- |
+| First version | 296,000 | 253 | 487 |
+| Rows as one JSON array, and sketches as dot products | 259,000 | 256 | 489 |
+| The optimizer on four threads of the aggregator (dropped) | 211,000 | 437 | 409 |
+| The optimizer on four threads of a child process | 347,000 to 352,000 | 255 to 260 | 313 to 319 |
+| The aggregator pinned to one core (dropped) | 212,000 | 419 | 510 |
+| Waiting for busy shards before the next transaction | 306,000 to 346,000 | 255 to 279 | 321 to 359 |
+
+Wrong guesses:
+
+- Statements for each row looked like the cost of a transaction. Removing them gained nothing measurable at 20 updates a commit. Over half of a
+  transaction's 65 ms is PostgreSQL writing and replicating the 2 MB.
+- Threads should have sped up the optimizer, since numpy releases the GIL. They slowed receipts instead, probably because TLS takes the
+  GIL again for every 16 kB.
+- Waiting for busy shards should have halved the latency. It did not change it, but it writes a third fewer sums, so it stays.
+- Falling back to the store at once looked harmless. With 256 shards on one 32-core machine, late answers caused 1,149 direct commits, which
+  made all answers later: 22,000 tokens/s of a possible 131,000. A shard now waits 3 s first.
+
+Not tried: 8-bit sums, and writing the running average less often. Each would halve one of the two large parts of the log.
