@@ -247,6 +247,21 @@ def test_new_phone_is_not_starved(are_others_displaced, max_step_count, arrival_
     assert "new" in names
 
 
+@pytest.mark.parametrize("remaining_token_count", [0, 20_000])
+def test_endless_series_of_new_phones_does_not_starve_the_others(remaining_token_count):
+    driver = QueueDriver(1000)
+    for name in "ab":
+        driver.request_step(name, remaining=20_000)
+        driver.release_step(name, 0.01, Outcome.COMPLETED)
+    for name in ("admitted", "a", "b"):
+        driver.request_step(name, remaining=19_000)
+    names = ["admitted"]
+    for index in range(8):
+        driver.request_step(str(index), remaining=remaining_token_count)
+        names += driver.release_step(names[-1], 0.01, Outcome.COMPLETED)
+    assert names.index("a") <= 4 and names.index("b") <= 8
+
+
 @pytest.mark.parametrize("outcome", list(Outcome))
 def test_only_a_saved_step_delays_the_next_one(outcome):
     driver = QueueDriver(10_000)
