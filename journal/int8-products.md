@@ -59,8 +59,7 @@ int8 on simulated phones also added 0.3 to 0.7% to the traffic, and real phones 
 
 ## Not built
 
-- The head is half of a distilgpt2 step, so this model gains little. If the shard computed its cancelled term with the same rounded
-  rows, the bias would mostly cancel. That and int8 logits need paired runs of their own.
+- int8 in the head's second product. [head-sampling.md](head-sampling.md) replaced that product instead.
 - A first pass without some blocks, or a phone's softmax over part of the vocabulary. Both are free of bias, since the shard
   cancels them, but they enlarge the head gradient, which is a large part of the traffic.
 - Batching steps. At 1,024 rows the products are already at their peak rate on a CPU, and update weights need each step's gradient.

@@ -124,3 +124,36 @@ The sections above describe 925b52a and earlier. [pacing.md](pacing.md) and [int
 1,413 tokens/s for 1,140 processor seconds, and six with `GOMP_SPINCOUNT=30000` gave 1,570 for 1,580 (one run each, with 7-bit products). So further
 threads mostly wait. The head is 52% of a distilgpt2 step's time over three epochs, the blocks 35% and the codec 10%. Dividing a
 pass among processes, or smaller batches in short runs, are the untested leads.
+
+## Start-up, and threads that wait
+
+A warm `simulate` of six phones on 4 cores spent 23 s before its first step and 16 s after its last. [head-sampling.md](head-sampling.md) has the largest change to a step.
+
+| Change | Its own gain |
+| --- | --- |
+| Children import their modules while the parent does (`cli/standby.py`) | It overlaps 3.7 s for a shard and 6.3 s for the fleet, from a profile. They hold 1.6 GB during a calibration. |
+| The head and the blocks load on several threads | Not isolated. With the row above, the first step came after 14 to 16 s on 8 or 32 cores. |
+| Suggestions, the curve and the final evaluation run at once; no garbage collection at exit | Not isolated. The end still takes 9 to 13 s. It evaluates 14,000 tokens in float32 for the curve alone. |
+| Decoding precedes the gradient pass, and encoding overlaps the commit | On 8 cores a gradient pass went from 0.60 to 0.56 s, with other thread counts and the long spin below. The run's rate did not rise: 2,727 before and 2,557 tokens/s after, one run each. |
+
+A run of 185,000 tokens may have 1,290 tokens in gradient passes, which is one step on each of two shards. Its rate is therefore two steps over a pass's duration, however many
+cores it has. Two ways to shorten that pass failed.
+
+**A long OpenMP spin.** Alone, the blocks' forward pass of 787 rows took 174 ms on one thread and 163 ms on eight, because the threads slept between operations. With
+`GOMP_SPINCOUNT=100000` it took 64 ms. That looked decisive, was briefly the default (411db3c), and did not carry over to whole runs:
+
+| Spin count | 8 Zen 5 cores, tokens/s | User seconds | 32 cores on a busy host |
+| --- | --- | --- | --- |
+| 2,000 | 1,409, 1,514 | 242, 236 | 1,306 tokens/s on 4G, for 580 user seconds |
+| 20,000 | 1,424 | 259 | |
+| 100,000 | 1,463, 1,601 | 282, 273 | 1,366 unthrottled, for 980. Three runs on 4G, with 5 to 12 threads, passed a timeout that the short spin met. |
+
+**Steps of 256 tokens**, so that more passes run at once. They gave 1,244 tokens/s against 1,945 on 32 cores, and 1,561 against 2,727 on 8. A pass with 0.33 s of processor time
+lasted 0.98 s while three of the 8 cores were idle, and each shard process used under two cores. The likely cause is the GIL: a pass makes about 3,000 calls, and a thread that has to wait
+for the lock is slow to wake on a virtual machine. Four shards instead of two gave 1,564 against 863 tokens/s, one run each. Phones with three messages have the same limit.
+
+Not built: one pass for several waiting steps, or worker processes that share the weights. The first needs each step's own adapter gradient for the update weights, and is the
+lead for tiny phones and for a GPU. No GPU was available.
+
+On 16 machines, commits were slower than in the run of b62daf0: 74% took under 1 s, against 99%. The runs differ in the commit path, and this one had shards of half the size and one-core store members. The primary
+cancelled at least four writes of the optimizer's state for their duration. The causes were not separated.
