@@ -270,3 +270,25 @@ Shares from different views could sum to more than the limit. A shard now writes
 next renewal has shown the others' claims. One renewal is not enough, because two concurrent ones can miss each other. A tenth of
 the limit is divided equally, or else an idle shard's first step would wait for those renewals. Two exceptions remain: a step larger
 than a shard's share runs alone, and an expired lease has no claim.
+
+## Slow links
+
+At b62daf0, 96 phones on `3g` reached 41% of the unthrottled rate on 32 cores. That run was not repeated. The runs below stand in for
+it, on 8-core virtual machines with links slowed by 4 in `simulation/link.py`: distilgpt2, 96 equal phones of 130 packed messages,
+3 epochs, 519,000 tokens, seed 201. Each is one run on a machine of its own, and such machines differ in speed by up to a factor of 2.
+
+| Link | Tokens/s | Mean admitted tokens | Grant to receipt | Training bytes | Perplexity |
+| --- | --- | --- | --- | --- | --- |
+| `none` | 2,050 | 11,300 | 6.0 s | 135 MB | 25.42 |
+| `3g` | 2,120 | 20,400 | 9.7 s | 137 MB | 25.73 |
+| `mixed` | 1,746 | 15,700 | 9.3 s | 136 MB | 25.55 |
+| `3g`, steps of 384 tokens | 1,601 | 14,700 | 9.1 s | 175 MB | 25.63 |
+| `3g`, a limit of 110,000 admitted tokens (stopped at 97%) | 1,373 | 19,100 | | | |
+
+The ratios of 103% and 85% prove little, because **the unthrottled run was nearly idle for a minute**. Its steps took 20 s while the
+phones started, and 1 s from the 80th second. Hints still had a median of 30 to 50 s then, with no step waiting, since the mean
+duration covers 64 steps. Its best three tenths ran at about 2,950 tokens/s, of which `3g` is 72% and `mixed` 59%.
+
+On `3g` the admitted tokens were near their limit of 25,900 for most of the run. That limit is a twentieth of the run, so no run
+is shorter than 20 step durations. A higher limit admitted most phones at once, which made the first steps take 39 s and the idle
+period longer. Smaller steps cost 28% more bytes, and were no faster.
