@@ -137,6 +137,18 @@ def test_hints_are_spaced_just_below_the_measured_step_interval():
     assert hints == pytest.approx([0.05, 0.6, 1.95, 3.3, 4.65])
 
 
+def test_hints_follow_the_throughput_after_slow_steps_end_and_the_capacity_shrinks():
+    driver = QueueDriver(64_000)
+    for index in range(64):
+        driver.request_step(index)
+    for index in range(64):
+        driver.release_step(index, 8.0, Outcome.COMPLETED)
+    driver.poll_slots(8.0, create_capacity(1000))
+    driver.request_step("admitted", now=8.0)
+    hints = [driver.get_refusal(name, now=8.0, may_wait=False).retry_after_seconds for name in "abcdefgh"]
+    assert max(hints) < 1
+
+
 def test_longest_hint_grows_with_the_age_of_the_queue_and_hints_stay_spread():
     driver = QueueDriver(1000)
     driver.request_step("admitted")

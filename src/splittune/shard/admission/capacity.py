@@ -103,6 +103,7 @@ class StepRate:
         self.mean_token_count = 0.0
         self.mean_seconds = 1.0
         self.keyframe_fraction = 0.0
+        self._mean_concurrent_token_count = 0.0
         self._admitted_count = 0
         self._completed_count = 0
         self._last_completion_at = 0.0
@@ -117,7 +118,7 @@ class StepRate:
         self.mean_token_count += (token_count - self.mean_token_count) / self._admitted_count
         self.keyframe_fraction += (sends_keyframes - self.keyframe_fraction) / self._admitted_count
 
-    def record_completion(self, admitted_at: float, now: float) -> None:
+    def record_completion(self, admitted_at: float, concurrent_token_count: int, now: float) -> None:
         is_outage = now - self._last_completion_at > OUTAGE_DURATION_RATIO * self.mean_seconds
         if is_outage and self._completed_count == AVERAGED_STEP_COUNT:
             # Delayed steps count as longer than the mean, so that a lasting slowdown is still measured.
@@ -126,10 +127,18 @@ class StepRate:
         self._completed_count = min(self._completed_count + 1, AVERAGED_STEP_COUNT)
         duration_seconds = max(now - max(admitted_at, self._outage_ended_at), 0.001)
         self.mean_seconds += (duration_seconds - self.mean_seconds) / self._completed_count
+        self._mean_concurrent_token_count += (
+            concurrent_token_count - self._mean_concurrent_token_count
+        ) / self._completed_count
 
     def estimate_tokens_per_second(self, admitted_token_count: float) -> float:
-        """Little's law. Unlike a count of recent completions, this does not fall to zero in an outage."""
-        return max(admitted_token_count, self.mean_token_count, 1.0) / self.mean_seconds
+        """Little's law. Unlike a count of recent completions, this does not fall to zero in an outage.
+
+        When steps become faster, the capacity shrinks long before `mean_seconds` does. So the tokens are at
+        least those that were in flight while the durations were measured.
+        """
+        token_count = max(admitted_token_count, self._mean_concurrent_token_count, self.mean_token_count, 1.0)
+        return token_count / self.mean_seconds
 
 
 def compute_token_fraction(own_load: float, other_loads: Sequence[float]) -> float:

@@ -61,6 +61,8 @@ class Slot:
     next_step_delay_seconds: float | None = None
     """None if the phone may request its next step at once."""
     admitted_at: float = math.inf
+    concurrent_token_count: int = 0
+    """The shard's admitted tokens at `admitted_at`."""
 
 
 class AdmissionQueue:
@@ -244,6 +246,7 @@ class AdmissionQueue:
             phone, slot.token_count, slot.remaining_token_count, step_count, ends_burst=is_behind
         )
         slot.admitted_at = now
+        slot.concurrent_token_count = self.admitted_token_count
         slot.timeout_factor = 2 ** min(phone.expired_attempt_count, MAX_TIMEOUT_DOUBLINGS)
         has_predecessor = any(position < phone.position for position in positions)
         if slot.remaining_token_count and (has_predecessor or self._is_ahead(slot)):
@@ -265,7 +268,7 @@ class AdmissionQueue:
         if outcome is Outcome.COMPLETED:
             phone.has_completed_step = True
             phone.expired_attempt_count = 0
-            self._rate.record_completion(slot.admitted_at, now)
+            self._rate.record_completion(slot.admitted_at, slot.concurrent_token_count, now)
             return
         self._order.undo_admission(phone)
         if outcome is Outcome.EXPIRED:
