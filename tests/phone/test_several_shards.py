@@ -7,7 +7,7 @@ import pytest
 from splittune import withdraw_phone
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.context import SessionContext
-from splittune.phone.history import GrantEvent, JoinEvent
+from splittune.phone.history import FailureEvent, GrantEvent, JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session import training
 from splittune.protocol.messages import StepStage
@@ -88,6 +88,26 @@ def test_phone_joins_again_if_check_is_unauthorized_during_a_step_delay(phone, m
     monkeypatch.setattr(training, "MAX_CHECK_INTERVAL_SECONDS", training.FAILOVER_SECONDS)
     result = phone.train(["hello"])
     assert result.acknowledged_step_count == result.planned_step_count > 0
+
+
+def test_shard_that_was_silent_for_an_update_gets_no_further_request(phone, monkeypatch):
+    call_shard = SessionContext.call_shard
+    silent_process = None
+
+    async def pause_shard_after_first_step(context, path, *arguments, **options):
+        nonlocal silent_process
+        if path != "admit" or silent_process or not context.state.progress.saved_step_count:
+            return await call_shard(context, path, *arguments, **options)
+        silent_process = phone.harness.cluster.processes[context.state.progress.shards[0].shard_id]
+        silent_process.send_signal(signal.SIGSTOP)
+        raise RefusalError(RefusalCode.AHEAD_OF_RUN, retry_after_seconds=6)
+
+    monkeypatch.setattr(SessionContext, "call_shard", pause_shard_after_first_step)
+    try:
+        assert phone.train(["hello"]).is_finished
+    finally:
+        silent_process.send_signal(signal.SIGCONT)
+    assert {event.request for event in phone.read_events(FailureEvent)} == {"update", "ping"}
 
 
 def test_withdrawal_erases_the_state_and_the_references(phone):

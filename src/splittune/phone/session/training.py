@@ -195,9 +195,13 @@ class TrainingSession:
         if self._membership.is_joined:
             if end_time - self._last_receipt_time > MAX_UPDATE_DELAY_SECONDS:
                 await self._outbox.close_sum()
-            with contextlib.suppress(*REQUEST_ERRORS):
+            try:
                 while self._outbox.unsent_update_count:
                     await self._outbox.send_update()
+            except REQUEST_ERRORS as error:
+                if isinstance(error, ShardUnreachableError) and error.is_timeout:
+                    self._membership.record_failure(error)
+                    return
         while self._membership.is_joined and not self._progress.is_run_closed:
             delay_seconds = min(end_time - FAILOVER_SECONDS - time.monotonic(), MAX_CHECK_INTERVAL_SECONDS)
             if delay_seconds < FAILOVER_SECONDS:
