@@ -10,16 +10,16 @@ import numpy as np
 PANELS = (
     ("Running phones", 1, {"running_phones": None}),
     ("Acknowledged tokens/s\n(thousands)", 1e3, {"tokens_per_second": None}),
-    (
-        "Step latency (s), phones\nof surviving shards",
-        1,
-        {"latency_p99_seconds": "p99", "latency_p50_seconds": "p50"},
-    ),
+    ("Step latency (s)", 1, {"latency_p99_seconds": "p99", "latency_p50_seconds": "p50"}),
     ("Keyframe uplink (MB/s)", 1e6, {"keyframe_bytes_per_second": None}),
     ("Largest shard's\nresident memory (MiB)", 1, {"max_shard_resident_mebibytes": None}),
 )
 """Axis label, unit, and the legend label of each series."""
-FAULT_LABELS = {"shard_loss": "shard machine destroyed", "store_loss": "store primary destroyed"}
+FAULT_LABELS = {
+    "shard_loss": "shard machine destroyed",
+    "store_loss": "store primary destroyed",
+    "aggregator_loss": "aggregator machine destroyed",
+}
 
 
 def main() -> None:
@@ -34,7 +34,7 @@ def main() -> None:
     for axes, (axis_label, unit, legend_labels) in zip(all_axes, PANELS, strict=True):
         for name, legend_label in legend_labels.items():
             axes.plot(seconds, series[name] / unit, label=legend_label, linewidth=1.2)
-        for name, color in zip(FAULT_LABELS, ("tab:red", "tab:purple"), strict=True):
+        for name, color in zip(FAULT_LABELS, ("tab:red", "tab:purple", "tab:green"), strict=True):
             if name in summary:
                 label = FAULT_LABELS[name] if axes is all_axes[0] else None
                 axes.axvline(

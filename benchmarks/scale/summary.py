@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--lost-shards", nargs="+", default=[], metavar="SHARD_ID")
     parser.add_argument("--store-loss", action="store_true", help="the store's primary failed once at peak")
+    parser.add_argument("--aggregator-loss", type=float, metavar="UNIX_TIME")
     return parser.parse_args()
 
 
@@ -62,8 +63,7 @@ def select_next_steps(timeline: Timeline, fault_time: float) -> Table:
 
 
 def summarize_delays(delays: np.ndarray) -> dict[str, float | None]:
-    percentiles = {f"p{percent}": compute_percentile(delays, percent) for percent in (50, 90, 99, 100)}
-    return {"phones": len(delays), **percentiles}
+    return {"phones": len(delays), **summarize_latencies(delays)}
 
 
 def find_running_phones(timeline: Timeline, time: float) -> np.ndarray:
@@ -71,9 +71,12 @@ def find_running_phones(timeline: Timeline, time: float) -> np.ndarray:
     return sessions["phone"][(sessions["start"] <= time) & (sessions["end"] > time)]
 
 
-def find_phones_of_shards(timeline: Timeline, shard_ids: list[str]) -> np.ndarray:
-    indexes = [timeline.shard_ids.index(shard_id) for shard_id in shard_ids]
-    return np.unique(timeline.steps["phone"][np.isin(timeline.steps["shard"], indexes)])
+def find_phones_of_shards(timeline: Timeline, shard_indexes: list[int], time: float) -> np.ndarray:
+    """Return the phones whose latest step at `time` was on one of the shards."""
+    steps = timeline.select_steps(-np.inf, time + DELIVERY_SECONDS)
+    order = np.argsort(-steps["time"])
+    phones, first_indexes = np.unique(steps["phone"][order], return_index=True)
+    return phones[np.isin(steps["shard"][order[first_indexes]], shard_indexes)]
 
 
 def summarize_shard_loss(timeline: Timeline, lost_ids: list[str]) -> dict[str, Any]:
@@ -81,7 +84,7 @@ def summarize_shard_loss(timeline: Timeline, lost_ids: list[str]) -> dict[str, A
     lost_indexes = [timeline.shard_ids.index(shard_id) for shard_id in lost_ids]
     grant_times = timeline.steps["time"] - timeline.steps["service_seconds"]
     fault_time = grant_times[np.isin(timeline.steps["shard"], lost_indexes)].max()
-    moved_phones = find_phones_of_shards(timeline, lost_ids)
+    moved_phones = find_phones_of_shards(timeline, lost_indexes, fault_time)
     before = timeline.select_steps(fault_time - BASELINE_SECONDS, fault_time)
     is_surviving = ~np.isin(before["shard"], lost_indexes)
     remaining_rate = before["tokens"][is_surviving].sum() / BASELINE_SECONDS
@@ -138,13 +141,47 @@ def summarize_store_loss(timeline: Timeline) -> dict[str, Any]:
     }
 
 
-def build_series(timeline: Timeline, moved_phones: np.ndarray) -> dict[str, list[float | None]]:
+def find_affected_steps(steps: Table, fault_time: float) -> np.ndarray:
+    """Return a mask of the steps that were pending within `RECOVERY_SECONDS` after the fault."""
+    return (steps["time"] > fault_time) & (steps["time"] - steps["latency"] < fault_time + RECOVERY_SECONDS)
+
+
+def summarize_latencies(latencies: np.ndarray) -> dict[str, float | None]:
+    return {f"p{percent}": compute_percentile(latencies, percent) for percent in (50, 90, 99, 100)}
+
+
+def summarize_aggregator_loss(timeline: Timeline, fault_time: float) -> dict[str, Any]:
+    before = summarize_window(timeline, fault_time - BASELINE_SECONDS, fault_time)
+    rate = before["tokens_per_second"] or 0
+    next_steps = select_next_steps(timeline, fault_time)
+    was_waiting = next_steps["time"] - next_steps["latency"] <= fault_time + DELIVERY_SECONDS
+    return {
+        "at_seconds": round(fault_time - timeline.start_time, 1),
+        "before": before,
+        "after": summarize_window(timeline, fault_time, fault_time + RECOVERY_SECONDS),
+        "recovery_seconds": measure_recovery(timeline, fault_time, RECOVERED_RATIO * rate),
+        "waiting_phones_seconds_from_fault": summarize_delays(next_steps["time"][was_waiting] - fault_time),
+    }
+
+
+def split_latencies(timeline: Timeline, faults: dict[str, Any]) -> dict[str, Any]:
+    """Return the latencies of the steps around each fault, and of all other steps at peak."""
+    steps = timeline.select_steps(*find_peak_window(timeline))
+    masks = {
+        name: find_affected_steps(steps, timeline.start_time + fault["at_seconds"])
+        for name, fault in faults.items()
+    }
+    masks["no_fault"] = sum(masks.values(), np.zeros(len(steps["time"]))) == 0
+    return {name: summarize_latencies(steps["latency"][mask]) for name, mask in masks.items()}
+
+
+def build_series(timeline: Timeline) -> dict[str, list[float | None]]:
     """Return one value for each `BIN_SECONDS`. Keyframe bytes are counted by the shards."""
     rows = []
     for start in np.arange(timeline.start_time, timeline.end_time, BIN_SECONDS):
         end = start + BIN_SECONDS
         steps = timeline.select_steps(start, end)
-        latencies = steps["latency"][~np.isin(steps["phone"], moved_phones)]
+        latencies = steps["latency"]
         keyframe_bytes = timeline.sum_shard_increases("keyframe_bytes_total", start, end)
         resident_bytes = [
             np.interp(end, log.columns["time"], log.columns["resident_bytes"]) for log in timeline.shard_logs
@@ -190,13 +227,16 @@ def summarize_run(timeline: Timeline) -> dict[str, Any]:
 def main() -> None:
     arguments = parse_arguments()
     timeline = load_timeline(arguments.directories)
-    summary = summarize_run(timeline)
+    faults = {}
     if arguments.lost_shards:
-        summary["shard_loss"] = summarize_shard_loss(timeline, arguments.lost_shards)
+        faults["shard_loss"] = summarize_shard_loss(timeline, arguments.lost_shards)
     if arguments.store_loss:
-        summary["store_loss"] = summarize_store_loss(timeline)
+        faults["store_loss"] = summarize_store_loss(timeline)
+    if arguments.aggregator_loss:
+        faults["aggregator_loss"] = summarize_aggregator_loss(timeline, arguments.aggregator_loss)
+    summary = {**summarize_run(timeline), **faults, "latency_seconds": split_latencies(timeline, faults)}
     print(json.dumps(summary))
-    series = build_series(timeline, find_phones_of_shards(timeline, arguments.lost_shards))
+    series = build_series(timeline)
     sections = {**summary, "bin_seconds": BIN_SECONDS, "series": series}
     lines = [f" {json.dumps(name)}: {json.dumps(section)}" for name, section in sections.items()]
     arguments.output.write_text("{\n" + ",\n".join(lines) + "\n}\n")

@@ -3,7 +3,6 @@
 import itertools
 import json
 import math
-import os
 from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -13,7 +12,6 @@ from pathlib import Path
 import numpy as np
 
 from splittune.errors import RefusalCode
-from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.history import (
     HISTORY_FILE_NAME,
     AnyEvent,
@@ -30,6 +28,7 @@ from splittune.phone.history import (
     StepEndEvent,
     read_history,
 )
+from splittune.report.records import find_record_files
 
 REQUEST_OVERHEAD_BYTES = 180
 """HTTP headers and the TLS record of a small request, rounded up."""
@@ -54,7 +53,7 @@ class ShardLog:
 class Timeline:
     steps: Table
     """Acknowledged steps: time, latency, service_seconds, tokens, samples, phone, shard, compute_seconds,
-    and failed_requests, the requests without a reply since the phone's previous acknowledgement.
+    and, since the phone's previous acknowledgement, gap_seconds and failed_requests (those without a reply).
 
     `latency` begins with the phone's first request for the step, or with its session's `join`. It includes
     every later wait, across sessions, except a sleep until the step is due.
@@ -163,14 +162,17 @@ class _HistoryReader:
         grants = {event.attempt_id: event for event in events if type(event) is GrantEvent}
         commits = {event.attempt_id: event for event in events if type(event) is CommitEvent}
         ends = {event.attempt_id: event.compute_seconds for event in events if type(event) is StepEndEvent}
+        previous_time = None
         for receipt, wait in pair_receipts_with_waits(events):
+            latency = max(receipt.latency_seconds, receipt.time - wait.start_time)
             grant = grants[receipt.attempt_id]
             commit = commits[receipt.attempt_id]
             self.totals["later_epoch_steps"] += commit.epoch_index > 0
             self.totals["steps_with_reference"] += commit.reference_version > 0
             self.steps.add_row(
                 time=receipt.time,
-                latency=max(receipt.latency_seconds, receipt.time - wait.start_time),
+                latency=latency,
+                gap_seconds=latency if previous_time is None else receipt.time - previous_time,
                 failed_requests=wait.failed_request_count,
                 service_seconds=receipt.time - grant.time,
                 tokens=commit.token_count,
@@ -179,6 +181,7 @@ class _HistoryReader:
                 shard=self.shard_indexes.setdefault(grant.shard_id, len(self.shard_indexes)),
                 compute_seconds=commit.compute_seconds + ends.get(receipt.attempt_id, 0.0),
             )
+            previous_time = receipt.time
 
 
 def pair_receipts_with_waits(events: list[AnyEvent]) -> Iterator[tuple[ReceiptEvent, _Wait]]:
@@ -205,14 +208,6 @@ def pair_receipts_with_waits(events: list[AnyEvent]) -> Iterator[tuple[ReceiptEv
                 is_deferred = wait.is_interrupted
 
 
-def _find_logs(directories: Iterable[Path]) -> Iterator[Path]:
-    for directory in directories:
-        for parent, child_names, file_names in os.walk(directory):
-            for name in {HISTORY_FILE_NAME, METRICS_FILE_NAME}.intersection(file_names):
-                child_names.clear()
-                yield Path(parent, name)
-
-
 def _read_shard_log(path: Path) -> ShardLog:
     # The last element is empty, or a line that is still being written.
     rows = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
@@ -225,7 +220,7 @@ def load_timeline(directories: Iterable[Path]) -> Timeline:
     """Read every history and metrics log under `directories`. No shard may have restarted."""
     reader = _HistoryReader()
     shard_logs = []
-    for path in sorted(_find_logs(directories)):
+    for path in sorted(find_record_files(directories)):
         if path.name == HISTORY_FILE_NAME:
             reader.add_history(path)
         else:
@@ -261,9 +256,12 @@ def summarize_window(timeline: Timeline, start_time: float, end_time: float) -> 
         "phone_rounds": timeline.count_rounds("phone_version", start_time, end_time),
         "latency_p50_seconds": compute_percentile(steps["latency"], 50),
         "latency_p99_seconds": compute_percentile(steps["latency"], 99),
+        "receipt_gap_p50_seconds": compute_percentile(steps["gap_seconds"], 50),
+        "receipt_gap_p99_seconds": compute_percentile(steps["gap_seconds"], 99),
         "admitted_p50_seconds": compute_percentile(steps["service_seconds"], 50),
         "admitted_p99_seconds": compute_percentile(steps["service_seconds"], 99),
         "busy_shard_cores": round(shard_seconds / seconds, 2),
+        "live_shards": round(timeline.sum_shard_increases("time", start_time, end_time) / seconds, 2),
         "shard_cpu_milliseconds_per_step": round(1000 * shard_seconds / step_count, 1),
         "phone_compute_milliseconds_per_step": round(1000 * steps["compute_seconds"].sum() / step_count, 1),
     }

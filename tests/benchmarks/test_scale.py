@@ -6,7 +6,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from benchmarks.scale.summary import summarize_shard_loss, summarize_store_loss
+from benchmarks.scale.summary import (
+    split_latencies,
+    summarize_aggregator_loss,
+    summarize_shard_loss,
+    summarize_store_loss,
+)
 from benchmarks.scale.timeline import Timeline, pair_receipts_with_waits
 from splittune.phone.history import DatasetEvent, ExitEvent, ReceiptEvent, RefusalEvent
 from tests.cluster_harness import run_command, start_harness, write_config_file, write_data_file
@@ -30,7 +35,9 @@ def create_timeline(times_by_phone, get_shard_index):
         "shard": np.array([get_shard_index(time, phone) for time, phone, _ in rows]),
         "latency": latencies,
         "tokens": np.where(phones < 2, 100, 0),
-        **dict.fromkeys(["service_seconds", "compute_seconds", "failed_requests"], np.zeros(len(rows))),
+        **dict.fromkeys(
+            ["service_seconds", "compute_seconds", "failed_requests", "gap_seconds"], np.zeros(len(rows))
+        ),
     }
     sessions = {"start": np.zeros(3), "end": np.full(3, 300), "phone": np.arange(3)}
     return Timeline(steps=steps, sessions=sessions, shard_ids=SHARD_IDS, shard_logs=[], totals={})
@@ -66,6 +73,16 @@ def test_store_loss_lasts_until_the_throughput_has_returned():
     assert summary["waiting_phones_seconds_from_fault"]["phones"] == 2
     assert summary["waiting_phones_seconds_from_fault"]["p100"] == 40
     assert summary["running_phones_seconds_from_fault"]["p100"] == 100
+
+
+def test_steps_that_an_aggregator_loss_delays_count_for_that_fault_only():
+    timeline = create_timeline([range(300), [*range(101), *range(107, 300)]], lambda time, phone: 0)
+    summary = summarize_aggregator_loss(timeline, 100)
+    latencies = split_latencies(timeline, {"aggregator_loss": summary})
+
+    assert summary["waiting_phones_seconds_from_fault"]["p100"] == 7
+    assert (latencies["aggregator_loss"]["p100"], latencies["no_fault"]["p100"]) == (7, 1)
+    assert split_latencies(timeline, {})["no_fault"]["p100"] == 7
 
 
 @pytest.mark.parametrize(("code", "expected_start_time"), [("overloaded", 0), ("ahead_of_run", 50)])
