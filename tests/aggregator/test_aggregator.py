@@ -174,6 +174,28 @@ def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatc
     assert_applied_exactly_once(sqlite_ledger)
 
 
+def test_store_outage_does_not_lengthen_the_takeover(sqlite_ledger, monkeypatch):
+    clock = ManualClock()
+    stop = threading.Event()
+    commit_round = sqlite_ledger.commit_round
+
+    def commit_without_reply(proposal):
+        commit_round(proposal)
+        clock.seconds += 5
+        stop.set()
+        raise StoreUnavailableError("no reply")
+
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    commit_steps(sqlite_ledger, range(3))
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite_ledger, "commit_round", commit_without_reply)
+        aggregator.run(stop)
+    commit_steps(sqlite_ledger, range(3, 6))
+    assert not aggregator.poll_ledger()
+    clock.seconds += TAKEOVER_SECONDS
+    assert aggregator.poll_ledger()
+
+
 def test_halted_run_gets_no_further_version(sqlite_ledger):
     commit_steps(sqlite_ledger, range(6))
     sqlite_ledger.halt_run("test")

@@ -127,6 +127,8 @@ class Aggregator:
                     logger.warning("retrying: %s", error)
                 has_failed = True
                 self._metrics["store_errors_total"] += 1
+                # Counted as the duration of a round, an outage would delay the takeover that follows it.
+                self._last_round_time = self._clock()
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
             has_failed = False
