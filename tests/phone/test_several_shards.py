@@ -107,7 +107,7 @@ def test_shard_that_was_silent_for_an_update_gets_no_further_request(phone, monk
         assert phone.train(["hello"]).is_finished
     finally:
         silent_process.send_signal(signal.SIGCONT)
-    assert {event.request for event in phone.read_events(FailureEvent)} == {"update", "ping"}
+    assert sorted(event.request for event in phone.read_events(FailureEvent)) == ["ping", "update"]
 
 
 def test_withdrawal_erases_the_state_and_the_references(phone):
