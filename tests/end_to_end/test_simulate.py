@@ -11,6 +11,7 @@ import pytest
 from splittune.config.codec import CODEC_NAMES
 from splittune.phone.history import ReceiptEvent, StartEvent
 from splittune.run.directory import RunDirectory
+from splittune.simulation.local_cluster import LocalCluster
 from tests.cluster_harness import (
     build_command,
     read_events,
@@ -132,27 +133,42 @@ def test_phones_that_drop_out_and_train_one_epoch_per_launch_still_finish(build_
 
 
 COUNT_LOOPBACK_BYTES = """
-import fcntl, socket, struct, subprocess, sys, psutil
+import fcntl, json, socket, struct, subprocess, sys, psutil
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
-subprocess.run(sys.argv[1:], check=True, stdout=sys.stderr)
+shard_command, fleet_command = json.loads(sys.argv[1])
+with subprocess.Popen(shard_command, stdout=sys.stderr) as shard:
+    try:
+        subprocess.run(fleet_command, check=True, stdout=sys.stderr)
+    finally:
+        shard.terminate()
 print(psutil.net_io_counters(pernic=True)["lo"].bytes_sent)
 """
 
 
-def test_reported_bytes_match_the_kernel_count(build_arguments, tmp_path):
+def test_reported_bytes_match_the_kernel_count(tmp_path):
     isolate = ["unshare", "--net", "--map-root-user"]
     if sys.platform != "linux" or subprocess.run([*isolate, "true"], check=False).returncode:
         pytest.skip("needs a network namespace")
     # The kernel also counts TCP/IP headers, so the frames must be nearer to a real model's size.
     wide_model = create_tiny_model("gpt2", tmp_path / "wide", hidden_size=256)
-    arguments = build_arguments("--model", wide_model, "--codec", "svd", "--link", "4g")
+    data_path = write_data_file(tmp_path / "train.jsonl", MESSAGE_COUNTS)
+    run_path = tmp_path / "run"
+    url = "https://127.0.0.1:8443"
+    config = ["--config", write_config_file(tmp_path / "settings.toml", {})]
+    run_command("init", run_path, *config, "--model", wide_model, "--codec", "svd", "--shard-url", url)
+    shard = build_command("shard", run_path, *config, "--url", url, "--state-dir", run_path / "shard")
+    fleet_options = ["--data", data_path, "--link", "4g", "--state-dir", run_path / "phones"]
+    commands = json.dumps([shard, build_command("fleet", run_path / "phone", *config, *fleet_options)])
 
-    output = subprocess.check_output(
-        [*isolate, sys.executable, "-c", COUNT_LOOPBACK_BYTES, *build_command(*arguments)]
-    )
+    with LocalCluster(tmp_path / "logs") as cluster:
+        # The shard cannot reach it from the namespace, and commits directly. So only phones' bytes count.
+        cluster.start_process("aggregator", ["aggregator", run_path])
+        output = subprocess.check_output([*isolate, sys.executable, "-c", COUNT_LOOPBACK_BYTES, commands])
 
-    summary = read_summary(tmp_path / "run")
+    run_command("report", run_path)
+    assert_each_sample_once_per_epoch(run_path)
+    summary = read_summary(run_path)
     assert summary["uplink_bytes"] + summary["downlink_bytes"] == pytest.approx(int(output), rel=0.05)
 
 
