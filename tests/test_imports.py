@@ -8,7 +8,7 @@ from pathlib import Path
 import splittune
 
 LAYERS = (
-    {"errors", "processes", "example", "kernels"},
+    {"errors", "event_loop", "processes", "example", "kernels"},
     {"files", "monitoring"},
     {"config"},
     {"model", "replication"},

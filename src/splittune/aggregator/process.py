@@ -6,11 +6,11 @@ import threading
 
 import numpy as np
 import torch
-import uvloop
 
 from splittune.aggregator.optimizer_process import move_to_child_process
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.codec.registry import create_adapter_codec
+from splittune.event_loop import run_server_loop
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import collect_process_metrics, serve_monitoring
 from splittune.run.directory import RunDirectory
@@ -72,4 +72,4 @@ def run_aggregator(
 
     # A full collection of the objects that torch creates on import would stall every commit for 0.1 s.
     gc.freeze()
-    uvloop.run(serve())
+    run_server_loop(serve())

@@ -9,10 +9,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
-import uvloop
 from cryptography import x509
 
 from splittune.errors import SplittuneError
+from splittune.event_loop import run_server_loop
 from splittune.files import lock_directory
 from splittune.model.backend import set_thread_count
 from splittune.monitoring import (
@@ -52,7 +52,7 @@ def run_shard(run: RunDirectory, options: ShardOptions) -> None:
         await shard.serve()
 
     with lock_directory(options.directory):
-        uvloop.run(serve())
+        run_server_loop(serve())
 
 
 class Shard:
