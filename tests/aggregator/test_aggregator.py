@@ -40,7 +40,7 @@ class ManualClock:
 
 def commit_steps(ledger, step_indices):
     """Commit both updates of each step, on the latest versions."""
-    numbers = ledger.peek_version_numbers()
+    numbers = ledger.peek_backlog().version_numbers
     for index in step_indices:
         updates = [
             build_update(index % len(PHONE_IDS), index, version_number=numbers[Stream.SHARD]),
@@ -201,7 +201,7 @@ def test_halted_run_gets_no_further_version(sqlite_ledger):
     sqlite_ledger.halt_run("test")
     create_aggregator(sqlite_ledger).run(threading.Event())
     assert sqlite_ledger.read_status().state is RunState.HALTED
-    assert set(sqlite_ledger.peek_version_numbers().values()) == {0}
+    assert set(sqlite_ledger.peek_backlog().version_numbers.values()) == {0}
 
 
 def test_finished_run_trains_through_a_short_cool_down_at_a_falling_rate(sqlite_ledger):

@@ -1,4 +1,4 @@
-"""The MessagePack messages between shards and aggregators (docs/ledger.md). Phones never import this."""
+"""The MessagePack messages between shards and aggregators (docs/reference/ledger.md)."""
 
 import functools
 import hmac

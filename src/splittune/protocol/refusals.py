@@ -1,4 +1,4 @@
-"""What each refusal code means, for both sides of the protocol (docs/protocol.md)."""
+"""What each refusal code means, for both sides of the protocol (docs/reference/protocol.md)."""
 
 import enum
 import random

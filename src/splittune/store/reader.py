@@ -259,10 +259,6 @@ class LedgerReader:
                 return
             last_key = (page[-1].phone_id, page[-1].step_index)
 
-    def peek_version_numbers(self) -> dict[Stream, int]:
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
-            return transaction.version_numbers
-
     def peek_backlog(self) -> Backlog:
         with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
             transaction.defer_totals()
