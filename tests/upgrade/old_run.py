@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import shutil
 import sqlite3
 import tarfile
 from pathlib import Path
@@ -10,11 +11,13 @@ import msgspec
 import psycopg
 import pytest
 
+from splittune import load_phone_runtime
 from splittune.audit.verification import verify_run
 from splittune.run.certificates import create_authority
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import renew_certificate
 from splittune.store.postgresql import parse_url
+from splittune.store.records import RunState
 from tests.cluster_harness import run_command
 
 SAMPLE_COUNT = 151
@@ -80,3 +83,15 @@ def assert_simulation_resumes(run, old_phones, old_steps):
         assert sum(step.sample_count for step in steps if step.epoch_index == epoch_index) == SAMPLE_COUNT
     assert {step.phone_id for step in steps} == {row["phone_id"] for row in old_phones}
     assert {step.attempt_id for step in steps} > {row["attempt_id"] for row in old_steps}
+
+
+def assert_next_run_has_complete_package(run):
+    with run.open_ledger() as ledger:
+        ledger.set_run_state(RunState.DRAINING)
+    assert run_command("aggregator", run.path).returncode == 0
+    result = run_command("init", "next", "--after", run.path)
+    assert result.returncode == 0, result.stderr
+
+    expected_digest = run.bundle.inspect_model().digest
+    shutil.rmtree("model")
+    assert load_phone_runtime("next/phone").spec.digest == expected_digest

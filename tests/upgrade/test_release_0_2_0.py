@@ -4,8 +4,14 @@ from pathlib import Path
 
 from splittune.audit.findings import Check
 from splittune.store.records import RunState, Stream
+from splittune.training.progress import RunProgress
+from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
 from tests.cluster_harness import run_command
-from tests.upgrade.old_run import assert_simulation_resumes, verify_directory
+from tests.upgrade.old_run import (
+    assert_next_run_has_complete_package,
+    assert_simulation_resumes,
+    verify_directory,
+)
 
 FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_2_0.tar.xz")
 
@@ -47,3 +53,13 @@ def test_unclaimed_updates_enter_a_round_and_the_run_verifies(run, old_tables):
 
 def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(run, old_tables):
     assert_simulation_resumes(run, old_tables["phones"], old_tables["shard_updates"])
+
+
+def test_next_run_has_a_complete_package(run):
+    assert_next_run_has_complete_package(run)
+
+
+def test_data_rich_run_keeps_its_noise_targets(run):
+    plan_traffic = create_traffic_planner(run.bundle.manifest.settings, run.bundle.inspect_model())
+    progress = RunProgress(reported_token_count=10**9, acknowledged_token_count=10**9)
+    assert plan_traffic(progress) == TrafficPlan(run_progress=1.0)

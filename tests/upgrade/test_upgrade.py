@@ -13,7 +13,11 @@ from splittune.store.migrations import two_streams
 from splittune.store.records import RunState, Stream
 from tests.cluster_harness import run_command
 from tests.ledger_fixtures import execute_statement
-from tests.upgrade.old_run import assert_simulation_resumes, verify_directory
+from tests.upgrade.old_run import (
+    assert_next_run_has_complete_package,
+    assert_simulation_resumes,
+    verify_directory,
+)
 
 FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_1_0.tar.xz")
 
@@ -110,3 +114,7 @@ def test_size_of_the_phone_stream_follows_from_the_canonical_form(
 
 def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(run, old_tables):
     assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
+
+
+def test_next_run_has_a_complete_package(run):
+    assert_next_run_has_complete_package(run)

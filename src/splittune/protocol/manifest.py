@@ -62,9 +62,16 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
         format_version = msgspec.json.decode(manifest_json, type=_FormatHeader).format_version
         if not 1 <= format_version <= MANIFEST_FORMAT_VERSION:
             raise ValueError(f"its manifest has format version {format_version}; upgrade splittune")
-        return msgspec.json.decode(manifest_json, type=RunManifest)
+        manifest = msgspec.json.decode(manifest_json, type=RunManifest)
+        stored_targets = msgspec.json.decode(manifest_json)["settings"].get("codec", {}).get("calibrated", {})
     except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
+    if "data_rich_noise_factor" in stored_targets:
+        return manifest
+    # A run that was created without this setting keeps its noise targets at every size.
+    calibrated = dataclasses.replace(manifest.settings.codec.calibrated, data_rich_noise_factor=1.0)
+    codec = dataclasses.replace(manifest.settings.codec, calibrated=calibrated)
+    return msgspec.structs.replace(manifest, settings=dataclasses.replace(manifest.settings, codec=codec))
 
 
 @dataclass(frozen=True, kw_only=True)

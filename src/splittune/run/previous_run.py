@@ -66,7 +66,8 @@ class PreviousRun:
     def read_model_files(self, settings: RunSettings) -> ModelFiles | None:
         """Return the package's other files, or None if `settings` need others."""
         own = self.settings
-        if (settings.package, settings.quantizes_weights) != (own.package, own.quantizes_weights):
+        is_unchanged = (settings.package, settings.quantizes_weights) == (own.package, own.quantizes_weights)
+        if not (is_unchanged and self.directory.bundle.has_package):
             return None
         files = self.directory.bundle.files
         contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}

@@ -15,7 +15,7 @@ from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
 from splittune.simulation.corpus import Corpus, ObservedCorpus, compute_corpus_digest
 
-SIMULATION_FORMAT_VERSION = 2
+SIMULATION_FORMAT_VERSION = 3
 IDENTITY_FILE_NAME = "simulation.json"
 SETTINGS_FILE_NAME = "settings.toml"
 ADAPTER_DIRECTORY_NAME = "adapter"
