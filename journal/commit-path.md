@@ -55,6 +55,17 @@ These ran on one busy machine, with 6 shards, one aggregator and a limit of 100,
 | The aggregator pinned to one core (dropped) | 212,000 | 419 | 510 |
 | Waiting for busy shards before the next transaction | 306,000 to 346,000 | 255 to 279 | 321 to 359 |
 
+Against 0.2.0, with the same closed loop added to its benchmark: one 32-core machine ran everything, the three store members and two
+aggregators included. The versions alternated, for 10 s each.
+
+| Shards, pass, limit | Runs | 0.2.0, tokens/s | Receipt p99, ms | Now, tokens/s | Receipt p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 16, 10 ms, 620,000 | 3 | 703,000 to 929,000 | 705 to 1,015 | 1,214,000 to 1,233,000 | 629 to 660 |
+| 16, 10 ms, 155,000 | 3 | 215,000 to 221,000 | 705 to 759 | 387,000 to 425,000 | 426 to 493 |
+| 256, 2 s, 620,000 | 1 | 18,000 | 11,154 | 136,000 | 1,175 |
+
+The passes of the last row allow 131,000. A short window can count more, from receipts that were late when it began.
+
 Wrong guesses:
 
 - Statements for each row looked like the cost of a transaction. Removing them gained nothing measurable at 20 updates a commit. Over half of a
