@@ -94,3 +94,10 @@ That run had 32 pythia-14m phones of about 500 full samples on `mixed` links, an
 
 A tiny phone pays for what does not shrink with its text. In a run of 5,100 such phones, the first sync was 30 kB of 185, two later syncs 19 kB, and the adapter gradient 20 kB. Its batch is also too small for many rotations,
 and since such phones replace each other, the run's progress stays near 1 and its first activation has the final precision.
+
+## What is left
+The final pythia-1b run extrapolates to 50 MB, not 40. The activation (20 MB) and the head gradient (12 MB) are the bottleneck, and both are at the precision that the gate allows.
+That run enrolled its phones gradually, so its first visits were finer and its residuals smaller than in a fleet whose phones all join early.
+
+In all final runs, simulated phones still sampled the head's second product, which real phones do not. That overstates the head gradient by about 5%.
+Real data-rich runs of pythia-14m would have taken 47 minutes each on 8 cores, so the gate at that size is emulated.
