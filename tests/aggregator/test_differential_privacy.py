@@ -1,9 +1,12 @@
 """One phone's effect on everything that the optimizer sees stays within the accounted bound."""
 
 import dataclasses
+import itertools
 import math
 import random
 import secrets
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import dp_accounting
 import numpy as np
@@ -19,6 +22,7 @@ from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, RefusalCode, StoreUnavailableError
 from splittune.store import schema
 from splittune.store.records import RunState, Stream
+from splittune.store.submissions import build_submission
 from splittune.training.differential_privacy import (
     compute_noise_deviations,
     compute_spent_epsilon,
@@ -185,6 +189,27 @@ def test_ledger_refuses_a_second_update_in_a_round_and_a_step_past_the_limit(sto
         assert ledger.read_participation(PHONE_IDS[0]).has_unclaimed_update
         oversized = build_update(0, 2, token_count=10 * TOKEN_COUNT + 1)
         assert ledger.commit_group("s", [oversized]) == [RefusalCode.RUN_CLOSED]
+
+
+def test_concurrent_combined_commits_put_one_update_of_a_phone_in_each_round(store_settings):
+    aggregator_count, shard_count = 3, 2
+    barrier = threading.Barrier(aggregator_count)
+    step_indices = itertools.count()
+
+    def commit_steps(_):
+        submissions = [
+            build_submission(ledger.run_constants, str(index), [build_update(0, next(step_indices))])
+            for index in range(shard_count)
+        ]
+        barrier.wait()
+        return [outcome for (outcome,) in ledger.commit_submissions(submissions).outcomes]
+
+    with open_new_run(store_settings, PRIVACY) as ledger, ThreadPoolExecutor(aggregator_count) as executor:
+        for round_count in range(1, 9):
+            outcomes = list(itertools.chain(*executor.map(commit_steps, range(aggregator_count))))
+            assert outcomes.count(RefusalCode.AHEAD_OF_RUN) == aggregator_count * shard_count - 1
+            assert len(ledger.list_saved_steps(PHONE_IDS[0])) == round_count
+            assert ledger.commit_round(propose_round(ledger))
 
 
 def test_ledger_that_does_not_limit_phones_is_refused_by_the_aggregator_and_fails_verify(sqlite_ledger):
