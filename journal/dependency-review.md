@@ -240,3 +240,46 @@ Not read: the rest of `store/` and `model/`; e3d715e, 80fe438, the fourth review
 
 Judged from memory, with no documentation or source opened: PostgreSQL's reloads, `pg_basebackup`, WAL retention, isolation levels and
 row locks; psycopg, SQLAlchemy, SQLite, asyncio, ssl and msgspec.
+
+## Sixth review: release 0.3.0
+
+Another model read part of the changes since 0.2.0. Versions: psycopg 3.3.11, SQLAlchemy 2.1.11, aiohttp 3.14.5, urllib3 2.8.1.
+It found no fault that loses an update or breaks the privacy accounting.
+
+### Faults
+
+| Assumption | What is true | Fix |
+| --- | --- | --- |
+| A manifest holds all settings, so new defaults do not change a run. | A setting that it lacks gets today's default. A resumed data-rich run of 0.2.0 got six times its noise energy. | A missing `data_rich_noise_factor` is 1. |
+| The run before `init --after` has a package. | One of 0.1.0 has none. `init` succeeded, and loading the new package raised `KeyError`. | The package is built. |
+
+Both tests, in `tests/upgrade/`, were seen to fail before their fixes.
+
+### Assumptions that hold
+
+| Assumption | Evidence |
+| --- | --- |
+| Private updates are clipped before any sum, and no sum of them is rounded to 16 bits. | `submit_updates` and `rounds_sums` in `store/submissions.py` |
+| A round holds one update of a phone, also if aggregators commit at once. | A new test in `tests/aggregator/test_differential_privacy.py`, which fails on PostgreSQL without the row lock |
+| No rate, decay or noise target depends on gradients. | The regularization and the schedule read only counts, since `add_noise` replaces the weights. A private run has no traffic plan. |
+| Pipelined statements run in order, so reads follow the lock. | psycopg.org/psycopg3/docs/advanced/pipeline.html |
+| With `AUTOCOMMIT` and our own `BEGIN`, a commit or rollback still reaches the server. | `_commit_gen` and `_rollback_gen` in psycopg test the transaction's status. SQLAlchemy's `skip_autocommit_rollback` is off by default. |
+| A `do_execute` listener that returns true replaces the execution. | SQLAlchemy's `engine/base.py` |
+| aiohttp checks a pinned certificate before it sends the token, and pools connections by pin. | `connector.py`, and `connection_key` in `client_reqrep.py` |
+| The `tcp_info` fields are at offsets 128, 144, 200 and 208. | `offsetof` on `linux/tcp.h` |
+
+### Known, and left
+
+- A resumed run's derived rate, decay and limits follow the new rules, and a configured rate is scaled by them too.
+- A store of 0.2.0 does not tell a withdrawal from a revocation, so `init --after` keeps such a user's token ID revoked.
+- A phone sends its enrolment secret to any server of an enrolment file's URL that answers 401, not only to a shard.
+- aiohttp ignores a pin on an `http://` URL. Only a writer of the store could put one in a lease.
+- The optimizer's child process uses pickle on a private socket pair, and replaces `apply_round` on the instance.
+- `PhoneUpdate`, `SavedStep` and `Membership` still have two meanings, and `step_indexes` and `step_indices` both remain.
+
+### Coverage
+
+Read: `aggregator/`, and most changes in `store/`, `training/`, `run/`, `config/`, `phone/`, `shard/api/` and `shard/step/`.
+
+Not read: `shard/admission/`, routing, `report/`, `kernels/`, and most of `replication/`, `codec/`, `model/`, `simulation/` and `cli/`.
+Not checked against their source: asyncio, ssl, safetensors and PostgreSQL's replication.
