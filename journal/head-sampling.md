@@ -33,13 +33,14 @@ automatic ones changed nothing measurable, and neither did replacing a variable 
 
 ## Paired runs
 
-`python -m benchmarks.accuracy.emulation`, seeds 1 to 3, on users split from the training files. Every head was sampled, the phone's too. The emulation builds the
-shard's head from the phone's, so these runs do not cover the int8 logits; runs of `simulate` do.
+`python -m benchmarks.accuracy.emulation`, seeds 1 to 3, on users split from the training files. In the first two rows every head was sampled, the phone's too, without int8 logits.
+The emulation builds the shard's head from the phone's, so it no longer samples. For the last row it was changed to use a shard's head.
 
 | Run | Perplexity against the dense head | Bytes |
 | --- | --- | --- |
 | distilgpt2, four languages, 139,000 tokens an epoch, default codec | +0.30, +0.11, -0.19% | **+1.6, +1.2, +1.9%** |
 | SmolLM2-135M, chat, 67,000 tokens an epoch, codec `none` | +0.07, -0.18, +0.04% | equal |
+| The same with 41,000 tokens and two seeds: only the shard samples, with int8 logits (chosen) | -0.19, +0.02% | |
 
 ## Why phones do not sample
 

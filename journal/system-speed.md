@@ -157,3 +157,12 @@ lead for tiny phones and for a GPU. No GPU was available.
 
 On 16 machines, commits were slower than in the run of b62daf0: 74% took under 1 s, against 99%. The runs differ in the commit path, and this one had shards of half the size and one-core store members. The primary
 cancelled at least four writes of the optimizer's state for their duration. The causes were not separated.
+
+The side-by-side run of a pythia-1b shard against 925b52a gave no usable ratio. On one machine of 32 GB, 925b52a finished one of four repeats, at 57 tokens per processor second. The new
+code gave 33, 109, 79 and 75, and its first repeat had a step of 301 s. Memory had nearly run out before they started to train, which is the probable cause. Relative to each run's own
+matrix peak, the new code alone reached 83, 108 and 89% of the bfloat16 roofline, where 925b52a had 61 to 64% and b62daf0 79 to 82% in earlier runs.
+
+With 1,000 phones of three messages, each shard used 1.4 cores, half of the machine was idle, and 2,961 requests were refused with `store_unavailable`. In a profile, joins, commits and leases
+waited for SQLite's write lock. b62daf0 was not run on that corpus.
+Six threads with steps of 36 rows completed 10 to 12 passes a second, and 8 at b62daf0. Skipping int8 up to 64 rows instead of 32 gave 13 to 15. That
+was not tried in a whole run, and is not adopted.
