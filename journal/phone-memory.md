@@ -147,3 +147,8 @@ reaches 600 MB in float32, so none was adopted. Not built:
 - Applying the codec's reflections directly would remove the matrices, but change the rounding.
 - Loading the kernels without numba would save up to 124 MB, and needs ahead-of-time compilation. It is the only single change
   that is large enough.
+
+## Decoding once
+The decoded matrices are named files with a checksum, written under a lock, so a killed or concurrent start only repeats the work.
+The peak did not fall: 673 MB in bfloat16, 726 MB in float32, and 665 MB in bfloat16 with one step in flight. In a process with only the model,
+which peaked at 588 MB, parts of 12 MiB gave 592, tiles of half the size 586, a cache of 8 kernels 580, and `M_MMAP_THRESHOLD` of 3 MiB 580.

@@ -32,12 +32,12 @@ from splittune.model.spec import ModelSpec
 from splittune.model.task_pool import map_tasks
 
 _NOISE_NATS_PER_VALUE = 2.25e-10
-"""The weighted rise of the loss from one value's error (journal/phone-package.md)."""
+"""The weighted rise of the loss from one value's error (journal/smaller-package.md)."""
 _MAX_UNSCALED_VALUE_COUNT = 77_000_000
 """A larger package's noise grows with the root of its size, since each further bit costs more bytes."""
 _MAX_DIVERGENCE_NATS = 0.05
 _LOSS_PER_DIVERGENCE = 0.4
-"""On users' text, the loss rises by less than the divergence (journal/phone-package.md)."""
+"""On users' text, the loss rises by less than the divergence (journal/smaller-package.md)."""
 _MAX_FREQUENT_ROW_ERROR = 0.05
 _MAX_ATTEMPT_COUNT = 4
 _REFINEMENT_MARGIN = 1.3

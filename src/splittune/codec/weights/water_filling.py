@@ -1,4 +1,4 @@
-"""Reverse water-filling of a matrix's rows, for a decoder that knows no basis (journal/phone-package.md).
+"""Reverse water-filling of rows, for a decoder that knows no basis (journal/smaller-package.md).
 
 An entropy code for Gaussian values spends bits in proportion to `|q|^2` on a row `q`. So the best `q` for a
 row `w` minimizes `(w - q) H (w - q) + level * |q|^2`, where `H` weights the error. That is the point nearest
