@@ -41,6 +41,8 @@ _LOSS_PER_DIVERGENCE = 0.4
 _MAX_FREQUENT_ROW_ERROR = 0.05
 _MAX_ATTEMPT_COUNT = 4
 _REFINEMENT_MARGIN = 1.3
+_ROW_REFINEMENT_MARGIN = 16
+"""A few rows cost little, and a further attempt costs minutes."""
 _TOKENS_PER_DIMENSION = 16
 _TOKEN_COUNT_RANGE = (3072, 32768)
 _HELD_OUT_BATCH_COUNT = 2
@@ -114,9 +116,9 @@ class PackageCalibration:
             if excess > 1:
                 nats_per_value /= _REFINEMENT_MARGIN * excess
             refined_frequencies = (
-                self._token_frequencies.clamp(min=MIN_FREQUENT_SHARE) * _REFINEMENT_MARGIN * row_excesses
+                self._token_frequencies.clamp(min=MIN_FREQUENT_SHARE) * _ROW_REFINEMENT_MARGIN * row_excesses
             )
-            self._token_frequencies = refined_frequencies.where(row_excesses > 1, self._token_frequencies)
+            self._token_frequencies = refined_frequencies.where(row_excesses > 0.5, self._token_frequencies)
         raise ModelError(
             f"the quantized weights of {spec.settings.name!r} stay too coarse, with a divergence of "
             f"{divergence:.2g} nats; set package.quantize = false"
