@@ -78,7 +78,7 @@ English was an eighth of the prompts, and is now 30%. With that, the embedding's
 `forum`, and 0.91 to 0.74 on chat. A power of 0.8 on the frequencies was best. At 1, `forum` had 10.5 at 13 MB.
 
 With `--languages en` and the messages of half of the `forum` users, the weights had 41.5 MB, and cost +0.46 in training on the other half (one run).
-But the federated evaluation read 3.2% high, so a prior file now multiplies the noise by 0.7.
+But the federated evaluation read 3.2% high, so a prior file now multiplies the noise by 0.7, which gives 48.0 MB.
 
 ## The repair
 It lowers the blocks' divergence by 15 to 22%, and the embedding's not at all, yet it halves the cost of both. Adapters fit the linear part of an error first.
@@ -111,7 +111,7 @@ Evaluating phones compute with the package. Percent of perplexity over the exact
 | After | +1.5 | +0.7 |
 
 That is well below the divergence, so subtracting all of it would read too low. The shard subtracts 0.4 of what `init` measured, about 1.0.
-The factor was chosen on these four figures.
+The factor was chosen on these four figures. With the prior file it falls short: the error is +0.3 before training, and +1.5 after.
 
 ## Calibration time
 Sampling tasks now mix prompts, in batches of 96 sequences instead of 22. For distilgpt2's package that took 35 s of processor time for 12,000 tokens,
