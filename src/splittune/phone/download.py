@@ -79,6 +79,8 @@ def _fetch_enrolment_file(downloader: Downloader, url: str, directory: Path) -> 
     except DownloadError as error:
         if previous is None or error.status != HTTPStatus.UNAUTHORIZED:
             raise
+        # Only a shard may receive the secret, so public authorities are not trusted here.
+        context = create_client_context(previous.authority_pem)
         source = downloader.create_source(url, context, previous.enrolment_secret)
         content = downloader.fetch_document(source, MAX_ENROLMENT_FILE_BYTES)
     return decode_enrolment_file(content.decode("utf-8-sig", "replace"), url)
