@@ -1,5 +1,7 @@
 import asyncio
+import gc
 import socket
+import ssl
 
 import pytest
 
@@ -26,3 +28,27 @@ def test_only_a_tls_write_to_a_closed_socket_is_not_logged(caplog):
     run_server_loop(report_errors())
     assert caplog.messages == ["Fatal error on SSL protocol", "Exception in callback"]
     assert "another cause" in caplog.text
+
+
+def test_cancelled_connection_logs_no_traceback_but_other_abandoned_errors_do(caplog):
+    async def cancel_connections(listener):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        for iteration_count in range(1, 8):
+            connection = socket.create_connection(listener.getsockname())
+            peer, _ = listener.accept()
+            peer.shutdown(socket.SHUT_WR)
+            task = asyncio.create_task(
+                asyncio.open_connection(sock=connection, ssl=context, server_hostname="a")
+            )
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.sleep(0.01)
+            await asyncio.gather(task, return_exceptions=True)
+            peer.close()
+        asyncio.Future().set_exception(ConnectionResetError("unrelated"))
+        gc.collect()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        run_server_loop(cancel_connections(listener))
+    assert [str(record.exc_info[1]) for record in caplog.records] == ["unrelated"]

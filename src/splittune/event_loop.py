@@ -1,6 +1,7 @@
 """The event loop of a shard or an aggregator."""
 
 import asyncio
+import traceback
 from collections.abc import Coroutine
 from typing import Any
 
@@ -14,8 +15,15 @@ def run_server_loop(main: Coroutine[Any, Any, None]) -> None:
 
 
 def _handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """uvloop's TLS layer can write to a socket that the peer has just reset. That is only a disconnection."""
-    error = context.get("exception")
-    is_write_after_close = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
-    if not (is_write_after_close and context["message"] == "Fatal error on SSL protocol"):
+    if not _is_tls_disconnection(context):
         loop.default_exception_handler(context)
+
+
+def _is_tls_disconnection(context: dict[str, Any]) -> bool:
+    """uvloop reports a write to a socket that was just reset, and the handshake of a cancelled connection."""
+    error = context.get("exception")
+    if isinstance(error, ConnectionResetError) and "future" in context:
+        frames = traceback.extract_tb(error.__traceback__)
+        return bool(frames) and frames[0].name.endswith("_on_handshake_complete")
+    is_write_after_close = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return is_write_after_close and context["message"] == "Fatal error on SSL protocol"

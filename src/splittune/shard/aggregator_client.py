@@ -5,7 +5,6 @@ import io
 import logging
 import math
 import time
-import traceback
 from collections.abc import AsyncIterator, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
@@ -78,7 +77,6 @@ class AggregatorClient:
     @asynccontextmanager
     async def open_connections(self) -> AsyncIterator[None]:
         """The other methods work only inside this context."""
-        asyncio.get_running_loop().set_exception_handler(_log_loop_error)
         async with aiohttp.ClientSession(read_bufsize=aggregation.READ_BUFFER_BYTES) as self._session:
             try:
                 yield
@@ -225,16 +223,6 @@ class AggregatorClient:
         self._start_probe(peer)
         error_type = LedgerRollbackError if response.status == HTTPStatus.CONFLICT else _AggregatorError
         raise error_type(reply.decode(errors="replace"))
-
-
-def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """Omit the error that uvloop leaves in a future if a connection is cancelled before its handshake."""
-    error = context.get("exception")
-    if isinstance(error, ConnectionResetError) and "future" in context:
-        frames = traceback.extract_tb(error.__traceback__)
-        if frames and frames[0].name.endswith("_on_handshake_complete"):
-            return
-    loop.default_exception_handler(context)
 
 
 def _start_task(coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
