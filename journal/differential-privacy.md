@@ -52,3 +52,9 @@ The scaled noise does not fall with more users, while the run without it improve
 97%, although the participation limit leaves out 31% of its tokens. So the noise is the main cost, and against a run of 40,000 real
 phones without it, the share that is kept would be lower still. Noise that is correlated between rounds, as in DP-FTRL, was not
 tried; it needs a minimum separation between a phone's rounds.
+
+With the unscaled noise of epsilon 10, the 277 phones of the Slack corpus reached only 83.4 (25%).
+
+The optimizer of 0.3.0 improved epsilon 10 from 36.2, 52.0 and 54.2 to 35.7, 50.2 and 51.6 on the three corpora. The share that is kept on eight
+languages still fell from 85% to 81%, because the baseline is now a real run at 43.3, where it was an emulation at 48.1. The participation
+limit leaves out 27% of that corpus's tokens.

@@ -76,3 +76,21 @@ A leak to every keyboard is worse than a trace on the user's own disk, so the ph
 
 With numpy and AES as the keyed hash, 100,000 messages (1.5 million tokens) take 4.4 s once, and a table of 20 MB. Later sessions count only
 new text. Against the exact counter, 32-bit hashes gave 99 other marks and lacked 33, of 155,850. For 5,000 messages they added 2 to 15,629, and for 500 none.
+
+With all text replaced nine times, pythia-1b gave away 0 of 48 secrets. We did not run that case on b62daf0, so only the phone's tests show the difference.
+Those runs precede the halving of small runs' codec noise.
+
+## The runs of b62daf0
+
+One run each on The Self-dialogue Corpus, with 8 to 12 AMD EPYC cores. "Off" is `max_phrase_repetitions = 0`. Perplexity is on held-out users,
+after training on the text with the planted messages.
+
+| Run | Limit | Secrets decoded | Shared phrases decoded | Exposure at 1 / 50 copies | Perplexity |
+| --- | --- | --- | --- | --- | --- |
+| distilgpt2, 300 phones (`--seed 101 --active-phones 40`) | Default, 4 copies | **0 of 48** | 6 of 6 | 1.5 / 4.7 | 35.13 |
+| | Off | 5 of 48 | 6 of 6 | 1.2 / 6.0 | 35.33 |
+| pythia-1b, 14 phones (`--seed 102 --shards 1`) | Default, 1 copy | **0 of 48** | 6 of 6 | 4.7 / 5.8 | 17.84 |
+| | Off | 24 of 48 | 6 of 6 | 4.7 / 6.0 | 17.88 |
+
+Without planted messages, the limit changed distilgpt2's perplexity by 0.0% on that corpus, +0.4% on `forum` and +0.6% on `languages`, in one
+emulated pair each. The rule was chosen on the last two, where one real pair each gave -0.3% and +1.1%.

@@ -166,3 +166,6 @@ With 1,000 phones of three messages, each shard used 1.4 cores, half of the mach
 waited for SQLite's write lock. b62daf0 was not run on that corpus.
 Six threads with steps of 36 rows completed 10 to 12 passes a second, and 8 at b62daf0. Skipping int8 up to 64 rows instead of 32 gave 13 to 15. That
 was not tried in a whole run, and is not adopted.
+
+Side by side on the 32-wide load-test model, 600 phones of three messages trained at 639 tokens/s, and at 627 on b62daf0, with similar refusals (90 s each, 8 busy cores).
+A GIL switch interval of 0.2 ms gave 681, and a store in memory 589, so neither the switch interval nor fsync is the limit.
