@@ -193,9 +193,16 @@ Data-rich runs, on all three corpora together:
 | --- | --- |
 | pythia-14m, 150, 3 (mean of two seeds) | 870: 103.95; 440: 104.72; 220: 105.40 (one seed) |
 | distilgpt2 at rank 1, 210, 1 | 490: 62.08; 250: 62.75; 120: 63.93 |
-| pythia-14m at rank 4, 310, 10 | 1,540: 107.46; 800: 107.29 |
+| pythia-14m at rank 4, 310, 10 (seeds 1, 201, 202) | 1,540, the old limit: 107.46, 107.95, 107.44; 800: 107.29, 108.28, 108.66 |
 
 **Wrong guess:** that `T / 450`, or 900 rounds, is free. It costs 0.7%. The limit is `T / 800`, up to `16 x sqrt(T)`. That bound applies from
 164 million tokens on, where no run was measured, and only gives a run more serial passes than the measured 800.
+
+The choice rested on seed 1 of the last row. With the two later seeds, the new limit costs 0.4% on average, and 0.7% in those two alone. No
+real run of that size was completed.
+
+Real runs on languages then ended 3.6% above centralized training without compression, down from 5.4%. The restricted emulation shows only
+0.8%, so it understates the gap, for a cause that was not found. pythia-1b ends 4.6% above on languages, no better than the 4 to 8% of an earlier
+study's runs with other held-out text, so its emulated gain from less whitening is not confirmed.
 
 Raising the limit on admitted tokens was rejected: on pythia-14m with momentum 0.93, `T / 20` already costs 4.7% against `T / 80`.
