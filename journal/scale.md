@@ -154,3 +154,55 @@ None of these causes is fixed.
 | Primary | Up to 71 s | The queue advances a phone at admission, and does not undo that when the step fails. The retry gets `ahead_of_run`. |
 
 After the seal, the evaluating phones still slept on hints from before `admin finish`, so the fleets were stopped, and the last version was not evaluated by all of them.
+
+## Default limits, with commits through aggregators
+
+The result files of the two runs above are in `benchmarks/results/` at b62daf0.
+
+### Rehearsals
+
+8 shards, 2 aggregators and 626 active phones. The first, at d1b229d, had no fault: 122,000 tokens/s at peak, shards 90% busy, and a p99 of 4.5 s.
+The second had the first fix below, and paused a shard, an aggregator and the primary.
+
+| Symptom | Cause | Fix | Gain by itself |
+| --- | --- | --- | --- |
+| 60 s after the start, throughput had fallen from 115,000 to 15,000 tokens/s, and phones slept on `overloaded` hints of up to 45 s | The first wave saturates the phones' machines, so steps take 10 s and the capacity grows. Then it shrinks at once, while the mean duration needs 64 steps. Little's law divided the new capacity by the old duration. | Average the tokens in flight over the same steps as the durations | The lowest rate after the wave was 81,000, of a steady 92,000. The full run still dips to 530,000 of 830,000 for 30 s. |
+| A phone needed 20 s to leave the paused shard | The timeout of the `update` before its sleep was ignored, so `check` and a second `update` waited again | That timeout makes it join again | In a test, 2 unanswered requests instead of 4. Not timed alone. |
+| After the failover, shards refused steps with `aggregation_backlog` for 4 s | The takeover delay is 4 times the last round's duration, which included the outage. A round of unknown outcome makes its own aggregator a standby. | An outage restarts that clock | 1,493 such refusals in the rehearsal, and none in the full run |
+
+Wrong guess: a step cost 57 ms in the first rehearsal and 78 ms in the second, which looked like a regression. The model's own time had grown in proportion,
+and one shard of the first rehearsal varied between 34 and 65 ms. It was the hosts.
+
+### The full run
+
+It started with the source of **2b738b0**. After about 200 s, three of the four aggregators were replaced, one at a time, by those of **2dd60ba**, which has the third fix.
+The fourth was the first to be destroyed. It turned out not to commit rounds, so one that did was destroyed as well.
+
+The shards' machines had a fifth core for the tunnel, the phones 16 machines instead of 13, and the aggregators 4 instead of 1. Part of the gain is that hardware.
+
+| | Target | 0f661d2, raised limit | This run, default limit |
+| --- | --- | --- | --- |
+| Tokens, and duration | | 521 million, 14.6 min | 652 million, 14.8 min |
+| Tokens/s at peak, with the faults | 800,000 | 629,000 (349,000 at the default limit) | **787,000: missed**. 832,000 while all 64 shards ran. |
+| Busy shard cores | 90% | 49.7 | 56.2, or 92% |
+| Rounds | | 4,044 and 1,917 | 6,782 and 2,133 |
+| The primary's cores | | 6 | 3.5 |
+| p99 without a fault | 5 s | 9.8 s in the minute before the first | 4.99 s, with no margin. The first 35 s, before the peak, reach 16 s. |
+| Lost shards, waiting phones: p99 and longest | 10 s, 20 s | 23 s, 27 s | 9.9 s, 10.0 s. **The slowest step of the next 30 s took 33 s: missed.** |
+| Lost aggregator, the worse of two | 10 s, 20 s | | 8.8 s, 10.5 s |
+| Lost primary | 15 s, 30 s | 25 s, 78 s | **20.7 s, 41 s: missed**. 4 of 3,617 phones took over 30 s. |
+| Its median, outage, and time to 90% of the throughput | | 13 s, 5.8 s, 15 s | 15 s, 7.2 s, 20 s: all worse |
+| `verify` | No violation | No violation | No violation |
+
+A step now waits on its shard only if it is due within 3 s, where it was 7.5 s, so part of the lower p99 is waiting that became sleep. The summary
+therefore also has the time between receipts. The latency of a phone whose `check` fails starts at that failure.
+
+### Not fixed
+
+| Observation | What is known | To try |
+| --- | --- | --- |
+| The new primary was elected after 5.3 s, but throughput returned after 14 s | In between, commits took 2 to 5 s, and shards were half idle with all slots held. The primary had 3 idle cores. 3,600 phones joined again in those seconds, with a transaction each; that this slowed the commits is a guess. | Retry `admit` without `join` when the store was down for all shards. |
+| 15 s for the primary is near the floor | An outage of 7 s, 3,600 steps at 820 a second, and a step of 1.5 s make 13 s. | Spare shards |
+| A lost aggregator stops the commits of all shards for 4 s | Probably its open transaction holds a lock until the store ends it. | Send the locking statement and `COMMIT` in one round trip. |
+| A later step of a displaced phone can be far slower than its first | In the rehearsal, a phone with four unsaved steps in flight had only the first served at once. The others were paced, and the last took 18 s. The 33 s step's history was not read. | Priority for as many steps as failed |
+| The fleets were still running 25 s after the seal, and were stopped | The three evaluating phones whose histories were read had ended their sessions on hints from before `admin finish`, and only a phone in a session checks its shard. They did not evaluate the last version. | Shorter hints near the end of the plan |

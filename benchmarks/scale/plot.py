@@ -15,11 +15,7 @@ PANELS = (
     ("Largest shard's\nresident memory (MiB)", 1, {"max_shard_resident_mebibytes": None}),
 )
 """Axis label, unit, and the legend label of each series."""
-FAULT_LABELS = {
-    "shard_loss": "shard machine destroyed",
-    "store_loss": "store primary destroyed",
-    "aggregator_loss": "aggregator machine destroyed",
-}
+FAULT_COLORS = {"shard_loss": "tab:red", "store_loss": "tab:purple", "aggregator_loss": "tab:green"}
 
 
 def main() -> None:
@@ -34,12 +30,11 @@ def main() -> None:
     for axes, (axis_label, unit, legend_labels) in zip(all_axes, PANELS, strict=True):
         for name, legend_label in legend_labels.items():
             axes.plot(seconds, series[name] / unit, label=legend_label, linewidth=1.2)
-        for name, color in zip(FAULT_LABELS, ("tab:red", "tab:purple", "tab:green"), strict=True):
-            if name in summary:
-                label = FAULT_LABELS[name] if axes is all_axes[0] else None
-                axes.axvline(
-                    summary[name]["at_seconds"], color=color, linestyle="--", linewidth=1, label=label
-                )
+        for kind, color in FAULT_COLORS.items():
+            times = [section["at_seconds"] for name, section in summary.items() if name.startswith(kind)]
+            for index, time in enumerate(times):
+                label = kind.replace("_", " ") if axes is all_axes[0] and not index else None
+                axes.axvline(time, color=color, linestyle="--", linewidth=1, label=label)
         axes.set(ylabel=axis_label, ylim=(0, None))
         axes.grid(alpha=0.3)
         if axes.get_legend_handles_labels()[0]:

@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--lost-shards", nargs="+", default=[], metavar="SHARD_ID")
     parser.add_argument("--store-loss", action="store_true", help="the store's primary failed once at peak")
-    parser.add_argument("--aggregator-loss", type=float, metavar="UNIX_TIME")
+    parser.add_argument("--aggregator-loss", type=float, nargs="+", default=[], metavar="UNIX_TIME")
     return parser.parse_args()
 
 
@@ -232,9 +232,12 @@ def main() -> None:
         faults["shard_loss"] = summarize_shard_loss(timeline, arguments.lost_shards)
     if arguments.store_loss:
         faults["store_loss"] = summarize_store_loss(timeline)
-    if arguments.aggregator_loss:
-        faults["aggregator_loss"] = summarize_aggregator_loss(timeline, arguments.aggregator_loss)
+    for index, fault_time in enumerate(arguments.aggregator_loss):
+        faults[f"aggregator_loss:{index}"] = summarize_aggregator_loss(timeline, fault_time)
     summary = {**summarize_run(timeline), **faults, "latency_seconds": split_latencies(timeline, faults)}
+    if faults:
+        fault_time = timeline.start_time + min(fault["at_seconds"] for fault in faults.values())
+        summary["peak_before_faults"] = summarize_window(timeline, find_peak_window(timeline)[0], fault_time)
     print(json.dumps(summary))
     series = build_series(timeline)
     sections = {**summary, "bin_seconds": BIN_SECONDS, "series": series}
