@@ -1,8 +1,19 @@
+import itertools
 import json
+from contextlib import nullcontext
 
-from splittune.phone.history import CommitEvent
+from splittune.errors import RefusalCode, RefusalError
+from splittune.phone.history import CommitEvent, RefusalEvent
+from splittune.phone.step.updates import UpdateOutbox
 from splittune.run.directory import RunDirectory
-from tests.cluster_harness import read_events, run_command, write_config_file, write_data_file
+from tests.cluster_harness import (
+    create_messages,
+    read_events,
+    run_command,
+    start_harness,
+    write_config_file,
+    write_data_file,
+)
 from tests.tiny_models import create_tiny_model
 
 MAX_PHONE_TOKEN_COUNT = 900
@@ -42,3 +53,30 @@ def test_private_simulation_limits_every_phone_and_states_its_epsilon(tmp_path):
     assert statement in run_command("export", run_path, "--output-dir", tmp_path / "exported").stdout
     for directory in (run_path / "adapter", tmp_path / "exported"):
         assert json.loads((directory / "differential_privacy.json").read_text()) == guarantee
+
+
+def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tmp_path, monkeypatch):
+    take_update, send_update = UpdateOutbox.take_update, UpdateOutbox.send_update
+    late_attempts = itertools.count()
+
+    def is_at_limit():
+        return RefusalCode.RUN_CLOSED in {event.code for event in read_events(tmp_path, RefusalEvent)}
+
+    async def send_after_limit(outbox):
+        if not (is_at_limit() and next(late_attempts)):
+            raise RefusalError(RefusalCode.AGGREGATION_BACKLOG, retry_after_seconds=0.05)
+        await send_update(outbox)
+
+    monkeypatch.setattr(UpdateOutbox, "send_update", send_after_limit)
+    monkeypatch.setattr(
+        UpdateOutbox, "take_update", lambda outbox: take_update(outbox) if is_at_limit() else nullcontext()
+    )
+    values = {
+        "training.differential_privacy.epsilon": 4,
+        "training.differential_privacy.max_phone_token_count": 400,
+        "training.round_timeout_seconds": 0.5,
+    }
+    with start_harness(tmp_path, values) as harness:
+        assert harness.train_phone(0, create_messages(100)).is_run_closed
+        status = harness.ledger.read_status()
+    assert status.phone_stream.token_count == status.token_count > 0

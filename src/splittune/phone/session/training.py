@@ -173,6 +173,8 @@ class TrainingSession:
             self._retries.record_invalid_attempt(error)
             self._context.client.close_connections()
         elif error.code is RefusalCode.RUN_CLOSED:
+            if self._context.runtime.settings.training.differential_privacy.is_enabled:
+                await self._send_last_updates()
             self._progress.is_run_closed = True
         else:
             may_wait = self._retries.record_refusal(error, time.monotonic())
@@ -182,6 +184,19 @@ class TrainingSession:
                 await self._sleep(error.retry_after_seconds)
             else:
                 self.retry_after_seconds = error.retry_after_seconds
+
+    async def _send_last_updates(self) -> None:
+        """At the participation limit, the run still accepts the updates of saved steps, one in each round."""
+        await self._outbox.close_sum()
+        with contextlib.suppress(TimeoutError, *REQUEST_ERRORS):
+            async with asyncio.timeout(2 * MAX_UPDATE_DELAY_SECONDS):
+                while self._outbox.unsent_update_count:
+                    try:
+                        await self._outbox.send_update()
+                    except RefusalError as refusal:
+                        if refusal.code is not RefusalCode.AGGREGATION_BACKLOG:
+                            raise
+                        await asyncio.sleep(refusal.retry_after_seconds)
 
     async def _sleep_and_rejoin(self, seconds: float) -> None:
         await self._sleep(seconds)
