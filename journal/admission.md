@@ -273,8 +273,8 @@ than a shard's share runs alone, and an expired lease has no claim.
 
 ## Slow links
 
-At b62daf0, 96 phones on `3g` reached 41% of the unthrottled rate on 32 cores. That run was not repeated. The runs below stand in for
-it, on 8-core virtual machines with links slowed by 4 in `simulation/link.py`: distilgpt2, 96 equal phones of 130 packed messages,
+At b62daf0, 96 phones on `3g` reached 41% of the unthrottled rate on 32 cores. The first runs below approximate that
+setup on 8-core virtual machines with links slowed by 4 in `simulation/link.py`: distilgpt2, 96 equal phones of 130 packed messages,
 3 epochs, 519,000 tokens, seed 201. Each is one run on a machine of its own, and such machines differ in speed by up to a factor of 2.
 
 | Link | Tokens/s | Mean admitted tokens | Grant to receipt | Training bytes | Perplexity |
@@ -292,3 +292,34 @@ duration covers 64 steps. Its best three tenths ran at about 2,950 tokens/s, of 
 On `3g` the admitted tokens were near their limit of 25,900 for most of the run. That limit is a twentieth of the run, so no run
 is shorter than 20 step durations. A higher limit admitted most phones at once, which made the first steps take 39 s and the idle
 period longer. Smaller steps cost 28% more bytes, and were no faster.
+
+### On 32 cores
+
+    splittune simulate --data TRAINING.jsonl --eval-data HELD_OUT.jsonl --pack --seed 201 --link LINK
+
+These runs used e04e965 with default settings and unmodified links, on 32 Zen 3 cores without bfloat16: distilgpt2, 96 equal phones of
+99 consecutive messages of the Self-dialogue Corpus, 3 epochs, 394,557 tokens. Its last 200 messages were held out. Each link ran once,
+in the table's order, on one machine, after a small warm-up run. `simulate` does not transfer the package, so the rates exclude its download.
+
+| | `none` | `3g` | `mixed` |
+| --- | --- | --- | --- |
+| Acknowledged tokens/s | 1,798 | 1,858 (103%) | Unknown: the benchmark's timeout stopped it after 66% |
+| Tokens/s by tenth of the duration, second half | 2,047 to 2,198 | 2,025 to 2,177 | |
+| Tokens/s in four progress lines, 50% to 66% of the tokens | | | 1,981 to 2,161 |
+| Mean tokens in gradient passes (limit on computing tokens: 1,885) | 1,646 | 1,639 | |
+| Mean admitted tokens (limit: 19,700) | 15,561 | 17,186 | |
+| Mean `worker_pending_tokens` | 14,262 | 13,012 | |
+| Mean grant to receipt | 8.7 s | 9.4 s | |
+| Mean busy cores, whole command | 13.8 | 14.1 | |
+| Training bytes | 103 MB | 103 MB | |
+| Perplexity | 34.19 | 34.62 | |
+
+The difference of 3% is no gain: during `none`, the virtual processors waited 150 s in total for the host, against 2 s during `3g`.
+The idle minute did not recur.
+
+**The likely bottleneck is the limit on computing tokens, not the link.** It allows two or three gradient passes of the mean 743 tokens
+at once. On both links the passes held 87% of it, most admitted tokens were pending at the shards' workers, and more than half of the
+cores were idle. No run varied the limit to confirm this.
+
+So `3g` exceeds the target of 80% here, but of a low unthrottled rate. Its admitted tokens were already at 87% of their limit, so faster
+passes, as with bfloat16, may lower the ratio. b62daf0 was not timed on this machine or data, so its 41% is no paired baseline.
