@@ -14,7 +14,7 @@ history is written by the product, lives on the disk that the faults replace, an
 Each message of a phone has a different token count, so an offer's `sample_row_counts` name its messages. "No deleted message
 is offered" and "a message is saved once in an epoch" can then be read from the traffic alone.
 
-## Runs
+## Runs of 0.2.0
 
 Twelve AMD EPYC virtual machines: three store members, four shards, two aggregators, and three with 32 keyboards each, behind
 60 ms of delay and 0.2% loss. pythia-14m with the default codec, batches of 256 tokens, four epochs, and generated text. Each
@@ -45,3 +45,69 @@ the guarantees allow while shards return.
   phone tries its own shard once more. That attempt keeps its references after a short outage of its own link, so it stays.
 - The first rehearsal had 59 `malformed` refusals within 2 s. I had updated the codec's source under the running rehearsal, and a
   restarted shard loaded it. They did not recur.
+
+## Release 0.3.0
+
+### New promises
+
+| Promise | Check |
+| --- | --- |
+| Commits pass through aggregators, and survive their loss | Eight new episodes kill or pause both, or pause each, or cut each off from the shards or the store. Five shards make the run use both. |
+| A primary that serves no new connection is replaced | `failover`: a step is acknowledged in the last 4 s of any 14 s fault of one server, and a failed primary has a successor. The old limit of 30 s on an outage could not fail, since faults end sooner. |
+| Replaced data ends a vote | An episode replaces a paused standby's data under its supervisor, with the other members dead. |
+| `withdraw` succeeds only with a confirmation | `withdrawal` compares the result with the traffic and the ledger. |
+| A closed run's text is erased | `closed_run_erased`, which also counts references. The exemption for records of 0.2.0 is gone. |
+| The phrase key is never stored | `phrase_key`: the keyboard takes it from the traffic, and searches its directory after each session for the raw, hexadecimal and base64 forms. |
+| A history lists only changed batches | `history_batches` replays the changes, and compares the tokens with the current messages. |
+| The limit on admitted tokens is exact | `fleet_in_flight` no longer allows more while shards join. |
+| Rebalancing | `refusals`: it names another shard of the run, and precedes the upload. |
+
+Unknown requests used to go unrecorded, which would have hidden `check`. Only `ping` does now.
+
+The short rehearsal in the tests had stopped requiring a comparison of each check, because chance decided whether it had a
+withdrawal, a stop or ten references. The slots' first sessions now have fixed kinds, and shards sample their references before
+every episode. The requirement is back, and held in three of three runs with a load average of up to 79 on 32 cores.
+
+### Runs
+
+Thirteen virtual machines: three store members, five shards and two aggregators with 2 cores each, and three with 8 cores and 32
+keyboards. The other conditions were as above. The injector of power losses and partitions covered ten minutes, so other episodes
+were moved behind the last of those. Both seeds were drawn at random.
+
+| Commit, seed | Phones | Sessions | Shard and phone updates | Result |
+| --- | --- | --- | --- | --- |
+| 0e23a70, 172451 | 837 | 4,951 | 24,116 and 14,360 | 48 of 50 held. `session_errors` and `failover` failed, for the two reasons below. |
+RUN2
+
+- **A key rotation ended 25 sessions with an error that is not retryable.** A phone that slept until its next step got
+  `unauthorized` from `check`, and noted that it must join. It then sent `admit` instead, and took that refusal for one of `join`.
+  The first local rehearsal had shown it once. The phone now joins after such a sleep.
+- One store member began its schedule 3 s late. In two episodes it had just been elected, took itself for the primary of the
+  episode, and was killed too, once with an old disk. Nothing was lost, but a single fault had become a double one. The second run
+  wrote the start time before it started Python.
+- The slowest recovery after a single fault, 44 s, was a pacing hint of 17 s that ended within the next episode's outage.
+
+### The main job through the store's worst faults
+
+pythia-14m with default settings, 20,954 forum messages of 277 users, mixed links, two shards, two aggregators and the replicated
+store, on six cores. The source was 5dc4641 with the fix above. Phones ran from `deploy/phone`, installed without the project's
+constraints. Training took 758 s.
+
+| Fault | First new step |
+| --- | --- |
+| One standby killed, the other paused and given old data under its supervisor, the primary killed | No election in 20 s without the primary; 5 s after its restart |
+| The primary's postmaster paused | 10.5 s, on a new primary |
+| Its WAL senders paused for 6.5 s in every 8.5 s, in place of disk stalls | 18.5 s, on a new primary |
+
+All 2,349 step receipts and 1,788 phone receipts were in the ledger, by plain SQL, and `verify` found no violation. A blocked port
+was not injected.
+
+### Tests, compared with 925b52a and b62daf0
+
+- The bounds of the queue's tests (1.25 and 1.5) are the earlier ones, with and without pacing.
+- New phones no longer get three of four slots; only displaced ones do. That priority cut the diversity of a run's last tenth
+  ([pacing.md](pacing.md)). A new phone's wait is bounded by one burst of each busy phone.
+- The cap on active phones is counted outside the queue again. It counts phones with an admitted step, as the setting is defined
+  now. 925b52a also counted phones between steps.
+- Three tests had been deleted, and are back: the store's write budget, the delivery of versions between lease renewals, and
+  that new phones do not starve the others. All passed at once.

@@ -121,7 +121,10 @@ class Machine:
         wait_until(lambda: all(b'"receipt"' in path.read_bytes() for path in paths))
 
     def inject_faults(self) -> None:
-        """Start the schedule now. After a power loss, continue with its remaining episodes."""
+        """Run the remaining episodes, timed from the first row of `faults.jsonl`, or from now.
+
+        That time must agree within 1 s on all machines, or a fault of `primary` also hits its successor.
+        """
         path = self.record_directory / "faults.jsonl"
         append_row(path, {"kind": "start"})
         schedule_time = read_rows(path)[0]["time"]
