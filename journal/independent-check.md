@@ -77,7 +77,7 @@ were moved behind the last of those. Both seeds were drawn at random.
 | Commit, seed | Phones | Sessions | Shard and phone updates | Result |
 | --- | --- | --- | --- | --- |
 | 0e23a70, 172451 | 837 | 4,951 | 24,116 and 14,360 | 48 of 50 held. `session_errors` and `failover` failed, for the two reasons below. |
-RUN2
+| ba81f1e, 3400 | 571 | 3,499 | 15,298 and 9,336 | All 50 held, and each detected its planted violation. Shards rebalanced 155 times. The run reached 97% of the keyframe budget, but only 57% of the limit on admitted tokens; the first reached 82%. |
 
 - **A key rotation ended 25 sessions with an error that is not retryable.** A phone that slept until its next step got
   `unauthorized` from `check`, and noted that it must join. It then sent `admit` instead, and took that refusal for one of `join`.
@@ -85,7 +85,7 @@ RUN2
 - One store member began its schedule 3 s late. In two episodes it had just been elected, took itself for the primary of the
   episode, and was killed too, once with an old disk. Nothing was lost, but a single fault had become a double one. The second run
   wrote the start time before it started Python.
-- The slowest recovery after a single fault, 44 s, was a pacing hint of 17 s that ended within the next episode's outage.
+- The first run's slowest recovery after a single fault, 44 s, was a pacing hint of 17 s that ended within the next episode's outage.
 
 ### The main job through the store's worst faults
 
