@@ -16,7 +16,7 @@ class ModelSettings:
     """Part of a run's identity."""
 
     name: str = "distilbert/distilgpt2"
-    """Hugging Face Hub name, or directory, of a safetensors checkpoint of a [supported family](models.md).
+    """Hugging Face Hub name, or directory, of a safetensors checkpoint of a supported family.
 
     Its `rope_type`, if any, must be `default`, `dynamic`, `linear` or `llama3` (Llama 3.1 to 3.3).
     """
