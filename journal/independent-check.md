@@ -72,12 +72,13 @@ every episode. The requirement is back, and held in three of three runs with a l
 
 Thirteen virtual machines: three store members, five shards and two aggregators with 2 cores each, and three with 8 cores and 32
 keyboards. The other conditions were as above. The injector of power losses and partitions covered ten minutes, so other episodes
-were moved behind the last of those. Both seeds were drawn at random.
+were moved behind the last of those. All seeds were drawn at random.
 
 | Commit, seed | Phones | Sessions | Shard and phone updates | Result |
 | --- | --- | --- | --- | --- |
 | 0e23a70, 172451 | 837 | 4,951 | 24,116 and 14,360 | 48 of 50 held. `session_errors` and `failover` failed, for the two reasons below. |
 | ba81f1e, 3400 | 571 | 3,499 | 15,298 and 9,336 | All 50 held, and each detected its planted violation. Shards rebalanced 155 times. The run reached 97% of the keyframe budget, but only 57% of the limit on admitted tokens; the first reached 82%. |
+| 440f050, 97496, on one machine | 153 | 705 | 4,452 and 2,186 | All 50 held. |
 
 - **A key rotation ended 25 sessions with an error that is not retryable.** A phone that slept until its next step got
   `unauthorized` from `check`, and noted that it must join. It then sent `admit` instead, and took that refusal for one of `join`.
