@@ -24,9 +24,13 @@ PACKET_HEADER_BYTES = 52
 
 
 def read_loopback_payload_bytes() -> int:
-    """Leave out open connections, which before and after the phone's run are those between the servers."""
-    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--numeric"], text=True)
-    open_bytes = sum(map(int, re.findall(r"bytes_sent:(\d+)", sockets)))
+    """Leave out the servers' open connections, which before and after the phone's run are between them."""
+    sockets = subprocess.check_output(
+        ["ss", "--tcp", "--info", "--numeric", "--processes", "--oneline"], text=True
+    )
+    server_ids = {process.pid for process in psutil.Process().children(recursive=True)}
+    counts = re.findall(r"pid=(\d+).*bytes_sent:(\d+)", sockets)
+    open_bytes = sum(int(count) for process_id, count in counts if int(process_id) in server_ids)
     counters = psutil.net_io_counters(pernic=True)["lo"]
     return counters.bytes_recv - PACKET_HEADER_BYTES * counters.packets_recv - open_bytes
 
