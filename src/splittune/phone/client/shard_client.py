@@ -56,6 +56,7 @@ class ShardClient:
             + get_max_frame_bytes(1, runtime.spec.phone_layout.value_count)
         )
         self._idle_connections: defaultdict[str, list[Connection]] = defaultdict(list)
+        self._failure_counts: defaultdict[str, int] = defaultdict(int)
         self._reply_times: dict[str, float] = {}
         self._probes: dict[str, asyncio.Task[Message]] = {}
         """By URL, as are the two fields above."""
@@ -77,14 +78,18 @@ class ShardClient:
         """
         body = b"" if message is None else encode_message(message)
         request_name = path.partition("/")[0]
+        initial_failure_count = self._failure_counts[url]
         try:
             status, reply = await self._post_body(url, path, body, token, step_count, on_progress)
             self._reply_times[url] = time.monotonic()
             if status == REPLY_TOO_LARGE_STATUS and self.budget.is_limited:
                 raise ByteLimitError(f"the reply to `{request_name}` would exceed max_bytes")
             return decode_reply(status, reply, reply_type)
-        except ShardUnreachableError:
-            self._history.record_event(FailureEvent(request=request_name, url=url))
+        except (ShardUnreachableError, asyncio.CancelledError) as error:
+            self._failure_counts[url] += isinstance(error, ShardUnreachableError)
+            # The first failure cancels the other requests to that shard, which got no reply either.
+            if self._failure_counts[url] > initial_failure_count:
+                self._history.record_event(FailureEvent(request=request_name, url=url))
             raise
         except RefusalError as refusal:
             self._history.record_event(build_refusal_event(request_name, refusal, len(body)))
