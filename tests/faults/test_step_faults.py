@@ -59,7 +59,15 @@ def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec, audit
         cluster.running_phone_count = 2
         shard = cluster.shards[0]
         proxy = cluster.shard_proxies[0]
-        for stage in stages:
+
+        def iterate_stages():
+            """A stage can occur inside another request, so it recurs until its own request has failed."""
+            yield from stages
+            for request, stage in 4 * [("admit", StepStage.ADMITTED), ("backward", StepStage.BEFORE_COMMIT)]:
+                if request not in list_failed_requests(cluster):
+                    yield stage
+
+        for stage in iterate_stages():
             cluster.wait_for_breakpoint(shard, stage)
             if fault == "pause":
                 cluster.pause_process(shard)
@@ -70,8 +78,11 @@ def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec, audit
             shard.resume()
             proxy.heal_partition()
         cluster.finish_and_check()
-        failures = [event for index in cluster.phones for event in cluster.read_events(index, FailureEvent)]
-        assert {"admit", "forward", "backward"} <= {failure.request for failure in failures}
+        assert {"admit", "forward", "backward"} <= set(list_failed_requests(cluster))
+
+
+def list_failed_requests(cluster):
+    return [event.request for index in cluster.phones for event in cluster.read_events(index, FailureEvent)]
 
 
 @pytest.mark.parametrize("stage", [StepStage.BEFORE_COMMIT, StepStage.COMMITTED])
