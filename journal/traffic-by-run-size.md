@@ -101,3 +101,15 @@ That run enrolled its phones gradually, so its first visits were finer and its r
 
 In all final runs, simulated phones still sampled the head's second product, which real phones do not. That overstates the head gradient by about 5%.
 Real data-rich runs of pythia-14m would have taken 47 minutes each on 8 cores, so the gate at that size is emulated.
+
+## Half the noise in small runs
+With the package, small distilgpt2 runs lost 1.4% on `languages`. Commit 36b4d1f halved the noise energy of the three gradients and of the activation's final target, and doubled the data-rich factor to 12.
+In real runs it gained nothing:
+
+| Run | Before | Halved | `none` |
+| --- | --- | --- | --- |
+| `languages`, perplexity by seed | 43.85, 43.59, 43.77 (`mixed` links) | 43.68, 43.86 | 42.82; on `mixed` links 42.93, 43.21, 43.25 |
+| `forum` with 16-bit weights, perplexity | 46.08 | 46.11 | 45.73 |
+| The same, bytes a token | 816 | 978 | 18,552 |
+
+So these four targets are not the cause. Not yet separated: the sync's error, the coarse first activation, the coarse hidden state with the sampled head, and the package.
