@@ -106,7 +106,10 @@ def test_phones_of_a_shard_without_the_store_are_acknowledged_by_another(tmp_pat
         cluster.finish_and_check()
 
         for index in cluster.phones:
-            grants = cluster.read_events(index, GrantEvent)
+            # Rebalancing may have moved a phone earlier, so only attempts after the partition count.
+            grants = [
+                grant for grant in cluster.read_events(index, GrantEvent) if grant.time > partition_time
+            ]
             attempt_ids = {grant.attempt_id for grant in grants if grant.shard_id == "shard-1"}
             receipts = cluster.read_events(index, ReceiptEvent)
             receipt_time = min(receipt.time for receipt in receipts if receipt.attempt_id in attempt_ids)
