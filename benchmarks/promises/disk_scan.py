@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -35,7 +36,9 @@ def contains_any(content: bytes, patterns: Sequence[bytes]) -> bool:
 
 
 def read_files(directory: Path, pattern: str = "*") -> Iterator[tuple[Path, bytes]]:
-    for path in filter(Path.is_file, list(directory.rglob(pattern))):
+    # `Path.rglob` would raise if a subdirectory is deleted meanwhile.
+    paths = [Path(parent, name) for parent, _, names in os.walk(directory) for name in names]
+    for path in (path for path in paths if path.match(pattern) and path.is_file()):
         with contextlib.suppress(FileNotFoundError):
             yield path, path.read_bytes()
 

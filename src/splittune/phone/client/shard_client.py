@@ -59,7 +59,7 @@ class ShardClient:
         self._failure_counts: defaultdict[str, int] = defaultdict(int)
         self._reply_times: dict[str, float] = {}
         self._probes: dict[str, asyncio.Task[Message]] = {}
-        """By URL, as are the two fields above."""
+        """By URL, as are the three fields above."""
 
     async def send_request(
         self,
