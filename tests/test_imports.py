@@ -8,8 +8,8 @@ from pathlib import Path
 import splittune
 
 LAYERS = (
-    {"errors", "event_loop", "processes", "example", "kernels"},
-    {"files", "monitoring"},
+    {"errors", "event_loop", "futures", "processes", "example", "kernels"},
+    {"files", "forking", "monitoring"},
     {"config"},
     {"model", "replication"},
     {"codec"},

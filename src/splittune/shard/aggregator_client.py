@@ -5,7 +5,7 @@ import io
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -15,6 +15,7 @@ from typing import Any
 import aiohttp
 
 from splittune.errors import LedgerRollbackError, StoreUnavailableError
+from splittune.futures import suppress_exception_log
 from splittune.monitoring import create_counters
 from splittune.protocol import aggregation
 from splittune.store import schema
@@ -105,7 +106,8 @@ class AggregatorClient:
                     targets: list[Any] = self._list_available_peers()[:2] if self.has_aggregator else [None]
                     for peer in [target for target in targets if target not in attempts.values()][:1]:
                         self.counters["hedged_commits_total"] += bool(attempts)
-                        attempts[_start_task(self._attempt_commit(peer, submission, body))] = peer
+                        task = asyncio.create_task(self._attempt_commit(peer, submission, body))
+                        attempts[suppress_exception_log(task)] = peer
                     if not attempts:
                         await asyncio.sleep(PROBE_SECONDS)
                         continue
@@ -138,9 +140,8 @@ class AggregatorClient:
         request = aggregation.VersionRequest(
             held.stream, held.number, held.digest, self._rounds_weights and is_large
         )
-        task = _start_task(
-            self._send_request(peers[0], aggregation.VERSION_PATH, aggregation.encode_message(request))
-        )
+        reply = self._send_request(peers[0], aggregation.VERSION_PATH, aggregation.encode_message(request))
+        task = suppress_exception_log(asyncio.create_task(reply))
         try:
             while not task.done() and self._list_available_peers()[:1] == peers:
                 await asyncio.wait([task], timeout=PROBE_SECONDS)
@@ -223,10 +224,3 @@ class AggregatorClient:
         self._start_probe(peer)
         error_type = LedgerRollbackError if response.status == HTTPStatus.CONFLICT else _AggregatorError
         raise error_type(reply.decode(errors="replace"))
-
-
-def _start_task(coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
-    """Start a task whose exception asyncio does not log if the caller abandons it."""
-    task = asyncio.create_task(coroutine)
-    task.add_done_callback(lambda _: task.cancelled() or task.exception())
-    return task

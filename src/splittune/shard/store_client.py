@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.futures import suppress_exception_log
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.store.ledger import Ledger
 
@@ -37,8 +38,8 @@ class StoreClient:
             async with asyncio.timeout(self.ledger.settings.timeout_seconds):
                 await self._free_threads.acquire()
                 call = asyncio.get_running_loop().run_in_executor(self._executor, method, *arguments)
-                call.add_done_callback(self._finish_call)
-                await asyncio.wait([call])
+                call.add_done_callback(lambda _: self._free_threads.release())
+                await asyncio.wait([suppress_exception_log(call)])
                 return call.result()
         except (StoreUnavailableError, TimeoutError) as error:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from error
@@ -46,9 +47,3 @@ class StoreClient:
             raise RefusalError(RefusalCode.LEDGER_ROLLBACK, str(error)) from error
         finally:
             self._pending_count -= 1
-
-    def _finish_call(self, call: asyncio.Future[Any]) -> None:
-        self._free_threads.release()
-        # After a timeout nothing awaits the call, and asyncio logs an exception that was never retrieved.
-        if not call.cancelled():
-            call.exception()

@@ -11,6 +11,7 @@ from typing import Any
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.errors import ByteLimitError, RefusalError, ShardUnreachableError
+from splittune.futures import suppress_exception_log
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES, ByteBudget
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
 from splittune.phone.history import FailureEvent, HistoryWriter, build_refusal_event
@@ -151,7 +152,7 @@ class ShardClient:
             reply = exchange.result()
         except BaseException:
             connection.abort()
-            exchange.add_done_callback(_discard_outcome)
+            suppress_exception_log(exchange)
             raise
         self._idle_connections[url].append(connection)
         return reply
@@ -177,7 +178,7 @@ class ShardClient:
         """All pending requests to a shard share one probe."""
         if url not in self._probes or self._probes[url].done():
             self._probes[url] = asyncio.create_task(self.send_request(url, "ping", None, Message, token=""))
-            self._probes[url].add_done_callback(_discard_outcome)
+            suppress_exception_log(self._probes[url])
         return self._probes[url]
 
 
@@ -188,9 +189,3 @@ def convert_refusal(refusal: Refusal) -> RefusalError:
 
 def _call_in_loop(loop: asyncio.AbstractEventLoop, callback: Callable[[int], None], value: int) -> None:
     loop.call_soon_threadsafe(callback, value)
-
-
-def _discard_outcome(future: asyncio.Future[Any]) -> None:
-    """Keep asyncio from logging an exception that no coroutine awaits."""
-    if not future.cancelled():
-        future.exception()
