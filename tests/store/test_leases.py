@@ -6,8 +6,10 @@ import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError
 from splittune.store import ledger as ledger_module
+from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import ShardLease, Stream
+from splittune.store.schema import shard_leases
 from tests.ledger_fixtures import (
     RUN_ID,
     TOKEN_COUNT,
@@ -51,6 +53,20 @@ def test_lease_expires_on_time_whatever_the_clock_of_the_primary_that_wrote_it(
     assert ledger.observe_leases() == ledger.read_status().shards == (FIRST,)
     ledger.renew_lease(SECOND)
     assert renew_after(1) == (FIRST, SECOND)
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("store_settings", ["postgresql"], indirect=True)
+def test_shard_that_stopped_inside_a_renewal_blocks_no_other_renewal(ledger, renew_after):
+    ledger.renew_lease(SECOND)
+    with ledger._open_transaction(Access.WRITE) as transaction:
+        transaction.update_rows(shard_leases, load=1)
+        assert [renew_after(1) for _ in range(LEASE_SECONDS + 2)][-3:] == [
+            (FIRST, SECOND),
+            (FIRST,),
+            (FIRST,),
+        ]
+    assert renew_after(1) == ledger.observe_leases() == (FIRST,)
 
 
 def test_store_outage_expires_no_lease(ledger, renew_after):

@@ -1,10 +1,12 @@
 import contextlib
+import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+import sqlalchemy as sa
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
@@ -172,6 +174,20 @@ def test_paused_client_loses_its_lock(replicated_store):
 
 
 @pytest.mark.replicated_store
+def test_server_ends_the_transaction_of_a_paused_client_for_which_nobody_waits(replicated_store):
+    settings = StoreSettings(url=replicated_store.url, timeout_seconds=10)
+    with (
+        contextlib.closing(open_database(settings)) as database,
+        pytest.raises(StoreUnavailableError) as error,
+        database.open_transaction(Access.WRITE) as connection,
+    ):
+        connection.exec_driver_sql("SELECT pg_sleep(0.1)")
+        select.select([connection.connection.driver_connection], [], [])
+        connection.exec_driver_sql("SELECT 1")
+    assert "timeout_seconds" not in str(error.value), "the client's own deadline ended the transaction"
+
+
+@pytest.mark.replicated_store
 def test_client_paused_inside_a_statement_loses_its_lock(replicated_store):
     settings = StoreSettings(url=replicated_store.url, timeout_seconds=4)
     with (
@@ -194,7 +210,7 @@ def test_store_without_a_standby_is_refused_unless_declared_durable(replicated_s
     url = replicated_store.url
     with open_new_run(StoreSettings(url=url)) as running:
         # The supervisor owns the real setting.
-        monkeypatch.setattr(postgresql, "_CONFIRM_STATEMENT", "SELECT 0, ''::text, 'on'::text")
+        monkeypatch.setattr(postgresql, "_SELECT_DURABILITY", sa.text("SELECT '' AS names, 'on' AS fsync"))
         with pytest.raises(StoreUnavailableError, match="synchronous_standby_names"):
             running.commit_group("s", [build_update()])
     with (

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-import sqlalchemy as sa
 
 from splittune.audit.findings import Check
 from splittune.audit.verification import verify_run
@@ -10,10 +9,13 @@ from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.errors import LedgerRollbackError
 from splittune.store import schema
-from splittune.store.records import Stream
+from splittune.store.pipeline import PipelinedConnection
+from splittune.store.records import ShardLease, Stream
 from splittune.store.submissions import build_submission
 from tests.ledger_fixtures import (
     LONG_TIMEOUTS,
+    PHONE_IDS,
+    PLANNED_TOKEN_COUNT,
     VALUE_COUNT,
     build_phone_update,
     build_receipt,
@@ -74,18 +76,24 @@ def test_version_that_does_not_match_its_digest_is_not_served(ledger):
 
 
 @pytest.mark.replicated_store
-def test_group_commit_and_round_each_take_two_round_trips_before_their_commit(replicated_store):
-    statements = []
-
-    def record_statement(connection, cursor, statement, parameters, context, is_repeated):
-        if not context.execution_options.get("is_deferred"):
-            statements.append(statement)
-
+def test_commits_take_two_round_trips_and_renewals_and_joins_one(replicated_store, monkeypatch):
+    round_trips = []
+    send_queue = PipelinedConnection.send_queue
     with open_new_run(StoreSettings(url=replicated_store.url, **LONG_TIMEOUTS)) as ledger:
-        commit_together(ledger, [build_update()])
+        commit_together(ledger, [build_update(index) for index in range(3)])
         proposal = propose_round(ledger)
-        sa.event.listen(ledger._database.engine, "before_cursor_execute", record_statement)
-        commit_together(ledger, [build_update(1), build_phone_update()], [build_update(2)])
-        assert len(statements) == 2
-        assert ledger.commit_round(proposal)
-        assert len(statements) == 4
+        phone_updates = [build_phone_update(index) for index in range(3)]
+        monkeypatch.setattr(
+            PipelinedConnection, "send_queue", lambda self: round_trips.append(self) or send_queue(self)
+        )
+        for operation, expected_count in (
+            (lambda: commit_together(ledger, [build_update(3), *phone_updates], [build_update(4)]), 2),
+            (lambda: ledger.commit_round(proposal), 2),
+            # The receipts of any number of duplicate phone updates take one more.
+            (lambda: commit_together(ledger, phone_updates), 3),
+            (lambda: ledger.renew_lease(ShardLease(shard_id="s", url="", load=0)), 1),
+            (lambda: ledger.resume_phone(PHONE_IDS[0], PLANNED_TOKEN_COUNT, {}, 0, 9), 1),
+        ):
+            round_trips.clear()
+            assert operation()
+            assert len(round_trips) == expected_count

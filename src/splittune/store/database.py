@@ -14,7 +14,10 @@ POOL_SIZE = 6
 """An aggregator has five threads that use the store. A shard opens at most four connections."""
 
 FetchRows = Callable[[], Sequence[Any]]
-"""Returns the rows of a deferred statement. The first such call sends all statements that are deferred."""
+"""Returns the rows of a deferred statement.
+
+A call inside the transaction sends all deferred statements. A call after its commit costs no round trip.
+"""
 
 
 class Access(enum.Enum):

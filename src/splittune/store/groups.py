@@ -7,13 +7,13 @@ from typing import Any
 
 from splittune.store import schema
 from splittune.store.column_types import GROUP_ID_BYTES
-from splittune.store.phones import lock_phones, write_phones
+from splittune.store.phones import request_phones, write_phones
 from splittune.store.records import PhoneUpdate, RunState, ShardUpdate, Stream
 from splittune.store.steps import (
     STEP_KEY,
     VISIT_KEY,
     find_unclaimed_phones,
-    read_phone_update,
+    read_phone_updates,
     request_saved_steps,
 )
 from splittune.store.submissions import RunConstants, StreamSum, Submission, combine_sums
@@ -79,7 +79,9 @@ class GroupCommit:
             if step is not None
         }
         visit_keys = {(update.phone_id, update.batch_id, update.epoch_index) for update in shard_updates}
-        fetch_phones = lock_phones(transaction, {update.phone_id for update in self._candidates})
+        fetch_phones = request_phones(
+            transaction, {update.phone_id for update in self._candidates}, locks_rows=True
+        )
         fetch_steps = request_saved_steps(transaction, STEP_KEY, step_keys | covered_keys)
         fetch_visits = request_saved_steps(transaction, VISIT_KEY, visit_keys)
         excerpt = LedgerExcerpt(
@@ -97,9 +99,7 @@ class GroupCommit:
             for key in covered_keys
             if (step := excerpt.steps.get(key)) and step.phone_update_index is not None
         }
-        excerpt.phone_updates = {
-            key: saved for key in covering_keys if (saved := read_phone_update(transaction, *key))
-        }
+        excerpt.phone_updates = read_phone_updates(transaction, covering_keys)
         return excerpt
 
     def _insert_group(

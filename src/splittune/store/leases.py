@@ -68,12 +68,23 @@ def write_lease(transaction: RunTransaction, lease: ShardLease) -> None:
     transaction.defer_statement(statement, renewal_id=secrets.token_bytes(8), **vars(lease))
 
 
-def read_leases(transaction: RunTransaction) -> dict[bytes, ShardLease]:
-    """Return the leases that nobody has marked as expired, by renewal ID."""
-    return {
-        row.renewal_id: ShardLease(**dict(zip(_LEASE_FIELDS, row[:-1], strict=True)))
-        for row in transaction.execute_statement(_SELECT_LEASES)
+def request_leases(transaction: RunTransaction) -> Callable[[], dict[bytes, ShardLease]]:
+    """Defer a read. Return the function that fetches the leases not marked as expired, by renewal ID."""
+    fetch_rows = transaction.defer_statement(_SELECT_LEASES)
+    return lambda: {
+        row.renewal_id: ShardLease(**dict(zip(_LEASE_FIELDS, row[:-1], strict=True))) for row in fetch_rows()
     }
+
+
+def expire_lease(transaction: RunTransaction, table: sa.Table, renewal_id: bytes) -> None:
+    """Mark a shard's lease as expired, or delete an aggregator's, unless its row is locked.
+
+    The owner may have stopped inside a renewal. Waiting for its lock would let the caller's own lease expire.
+    """
+    unlocked = transaction.select_rows(table, [table.c.renewal_id], table.c.renewal_id == renewal_id)
+    is_unlocked = table.c.renewal_id.in_(unlocked.correlate(None).with_for_update(skip_locked=True))
+    statement = table.update().values(is_expired=True) if table is shard_leases else table.delete()
+    transaction.defer_statement(statement.where(table.c.run_id == RUN_ID, is_unlocked))
 
 
 def write_aggregator_lease(transaction: RunTransaction, lease: AggregatorLease) -> None:

@@ -7,6 +7,7 @@ each other only over the same phone, and no update is accepted after a pause or 
 import functools
 import time
 from collections.abc import Mapping, Sequence
+from typing import TypeVar
 
 import sqlalchemy as sa
 
@@ -19,12 +20,13 @@ from splittune.store.groups import GroupCommit
 from splittune.store.leases import (
     LeaseMonitor,
     delete_aggregator_lease,
-    read_leases,
+    expire_lease,
     request_aggregator_leases,
+    request_leases,
     write_aggregator_lease,
     write_lease,
 )
-from splittune.store.phones import insert_phone, write_plan
+from splittune.store.phones import apply_plan, insert_phone, request_phones, write_plan
 from splittune.store.records import (
     AggregatorLease,
     PhoneRecord,
@@ -40,13 +42,22 @@ from splittune.store.records import (
 )
 from splittune.store.rotations import Rotation, decode_rotations, encode_rotations
 from splittune.store.rounds import RoundConflictError, commit_round, write_optimizer_state
-from splittune.store.schema import phones, revocations, runs, shard_leases, unclaimed_groups
-from splittune.store.steps import has_receipt, list_saved_steps
+from splittune.store.schema import (
+    aggregator_leases,
+    phones,
+    revocations,
+    runs,
+    shard_leases,
+    unclaimed_groups,
+)
+from splittune.store.steps import request_attempt_id, request_step_range
 from splittune.store.submissions import RunConstants, Submission, Submit, submit_updates
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.update_rules import AnyUpdate, Outcome
 
 __all__ = ["Ledger", "create_run"]
+
+Lease = TypeVar("Lease", ShardLease, AggregatorLease)
 
 _RELEASED_RENEWAL_ID = b"released"
 _COUNT_REVOCATIONS = sa.select(sa.func.coalesce(sa.func.max(revocations.c.entry_index) + 1, 0)).where(
@@ -70,12 +81,10 @@ class Ledger(EvaluationLedger):
         return RunConstants(self.run_id, value_counts, run.clip_norm)
 
     @functools.cached_property
-    def _lease_monitor(self) -> LeaseMonitor:
-        return LeaseMonitor(self.settings.lease_seconds)
-
-    @functools.cached_property
-    def _aggregator_lease_monitor(self) -> LeaseMonitor:
-        return LeaseMonitor(self.settings.lease_seconds)
+    def _lease_monitors(self) -> dict[sa.Table, LeaseMonitor]:
+        return {
+            table: LeaseMonitor(self.settings.lease_seconds) for table in (shard_leases, aggregator_leases)
+        }
 
     def enrol_phone(
         self,
@@ -110,21 +119,32 @@ class Ledger(EvaluationLedger):
         start_index: int,
         limit: int,
     ) -> PhoneResumption | None:
-        """Do `report_plan`, `has_receipt` and `list_saved_steps` in one transaction.
+        """Do `report_plan`, `has_receipt` and `list_saved_steps`.
 
-        A paced phone joins about once for each step, so separate ones would be most of the store's load.
+        A paced phone joins about once for each step, and all phones join after an outage. So with an
+        unchanged plan, this takes one round trip and no lock.
         """
-        with self._open_transaction(Access.WRITE) as transaction:
-            if write_plan(transaction, phone_id, planned_token_count) is None:
-                return None
-            return PhoneResumption(
-                missing_receipts={
-                    stream: receipt
-                    for stream, receipt in held_receipts.items()
-                    if not has_receipt(transaction, stream, phone_id, receipt)
-                },
-                saved_steps=list_saved_steps(transaction, phone_id, start_index, limit),
-            )
+        with self._open_transaction(defers_reads=True) as transaction:
+            fetch_phones = request_phones(transaction, [phone_id], locks_rows=False)
+            fetch_attempt_ids = {
+                stream: request_attempt_id(transaction, stream, phone_id, receipt.step_index)
+                for stream, receipt in held_receipts.items()
+            }
+            fetch_steps = request_step_range(transaction, phone_id, start_index, limit)
+        transaction.require_run()
+        record = fetch_phones().get(phone_id)
+        if record is None:
+            return None
+        if apply_plan(transaction, record, planned_token_count) != record:
+            self.report_plan(phone_id, planned_token_count)
+        return PhoneResumption(
+            missing_receipts={
+                stream: receipt
+                for stream, receipt in held_receipts.items()
+                if fetch_attempt_ids[stream]() != receipt.attempt_id
+            },
+            saved_steps=fetch_steps(),
+        )
 
     def commit_group(
         self, shard_id: str, updates: Sequence[AnyUpdate], submit: Submit | None = None
@@ -235,19 +255,15 @@ class Ledger(EvaluationLedger):
             transaction.defer_totals()
             fetch_revocation_count = transaction.defer_statement(_COUNT_REVOCATIONS)
             fetch_aggregators = request_aggregator_leases(transaction)
-            leases = read_leases(transaction)
-            ((revocation_count,),) = fetch_revocation_count()
-            aggregators = tuple(fetch_aggregators().values())
-            progress = transaction.progress
-            unclaimed_token_counts = transaction.unclaimed_token_counts
+            fetch_leases = request_leases(transaction)
         return RunView(
             run_state=transaction.run_state,
-            progress=progress,
+            progress=transaction.progress,
             version_numbers=transaction.version_numbers,
-            unclaimed_token_counts=unclaimed_token_counts,
-            shards=self._expire_leases(leases),
-            aggregators=aggregators,
-            revocation_count=revocation_count,
+            unclaimed_token_counts=transaction.unclaimed_token_counts,
+            shards=self._expire_leases(shard_leases, fetch_leases()),
+            aggregators=tuple(fetch_aggregators().values()),
+            revocation_count=fetch_revocation_count()[0][0],
             next_run_url=transaction.run_row.next_run_url,
             rotations=decode_rotations(transaction.run_row.rotations),
         )
@@ -256,12 +272,8 @@ class Ledger(EvaluationLedger):
         """Return the latest version numbers and the number of aggregators. Delete expired leases."""
         with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
             write_aggregator_lease(transaction, lease)
-            leases = request_aggregator_leases(transaction)()
-            version_numbers = transaction.version_numbers
-        for renewal_id in self._aggregator_lease_monitor.find_expired_renewals(leases, time.monotonic()):
-            with self._open_transaction(Access.WRITE) as transaction:
-                delete_aggregator_lease(transaction, renewal_id=renewal_id)
-        return version_numbers, len(leases)
+            fetch_leases = request_aggregator_leases(transaction)
+        return transaction.version_numbers, len(self._expire_leases(aggregator_leases, fetch_leases()))
 
     def release_aggregator_lease(self, lease: AggregatorLease) -> None:
         with self._open_transaction(Access.WRITE) as transaction:
@@ -270,16 +282,15 @@ class Ledger(EvaluationLedger):
     def observe_leases(self) -> tuple[ShardLease, ...]:
         """Return the current leases. Like `renew_lease`, repeated calls expire those that are not renewed."""
         with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
-            leases = read_leases(transaction)
-            transaction.require_run()
-        return self._expire_leases(leases)
+            fetch_leases = request_leases(transaction)
+        transaction.require_run()
+        return self._expire_leases(shard_leases, fetch_leases())
 
-    def _expire_leases(self, leases: dict[bytes, ShardLease]) -> tuple[ShardLease, ...]:
-        """Mark the leases that this process saw expire, and return the others."""
-        for renewal_id in self._lease_monitor.find_expired_renewals(leases, time.monotonic()):
-            with self._open_transaction(Access.WRITE) as transaction:
-                is_unrenewed = shard_leases.c.renewal_id == renewal_id
-                transaction.update_rows(shard_leases, is_unrenewed, is_expired=True)
+    def _expire_leases(self, table: sa.Table, leases: dict[bytes, Lease]) -> tuple[Lease, ...]:
+        """Expire the leases of `table` that this process saw unrenewed, and return the others."""
+        for renewal_id in self._lease_monitors[table].find_expired_renewals(leases, time.monotonic()):
+            with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
+                expire_lease(transaction, table, renewal_id)
             del leases[renewal_id]
         return tuple(leases.values())
 
@@ -311,7 +322,7 @@ class Ledger(EvaluationLedger):
                 is_draining=True,
                 is_drain_requested=True,
             ):
-                shard_ids = [lease.shard_id for lease in read_leases(transaction).values()]
+                shard_ids = [lease.shard_id for lease in request_leases(transaction)().values()]
                 raise ConfigurationError(f"shard_id is {shard_id!r}; the run's shards are {shard_ids}")
 
     def revoke_phone(self, phone_id: bytes) -> None:

@@ -15,19 +15,20 @@ from splittune.store.schema import PHONE_PARTITION_COUNT, phone_totals, phones
 from splittune.store.transaction import RunTransaction, select_records
 
 # Sorted keys keep two transactions that lock the same phones from deadlocking.
-_LOCK_PHONES = (
+_SELECT_PHONES = (
     select_records(phones, PhoneRecord)
     .where(phones.c.phone_id.in_(sa.bindparam("phone_ids", expanding=True)))
     .order_by(phones.c.phone_id)
-    .with_for_update()
 )
+_LOCK_PHONES = _SELECT_PHONES.with_for_update()
 
 
-def lock_phones(
-    transaction: RunTransaction, phone_ids: Collection[bytes]
+def request_phones(
+    transaction: RunTransaction, phone_ids: Collection[bytes], *, locks_rows: bool
 ) -> Callable[[], dict[bytes, PhoneRecord]]:
-    """Defer locking those of the phones that are enrolled. Return the function that fetches their rows."""
-    fetch_rows = transaction.defer_statement(_LOCK_PHONES, phone_ids=list(phone_ids))
+    """Defer a read. Return the function that fetches the rows of those of the phones that are enrolled."""
+    statement = _LOCK_PHONES if locks_rows else _SELECT_PHONES
+    fetch_rows = transaction.defer_statement(statement, phone_ids=list(phone_ids))
     return lambda: {row.phone_id: PhoneRecord(**row._asdict()) for row in fetch_rows()}
 
 
@@ -84,16 +85,20 @@ def insert_phone(
 
 def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
     """Return the phone's updated record, or None if it is not enrolled."""
-    stored = lock_phones(transaction, [phone_id])()
+    stored = request_phones(transaction, [phone_id], locks_rows=True)()
     if not stored:
         return None
-    record = stored[phone_id]
+    record = apply_plan(transaction, stored[phone_id], planned_token_count)
+    write_phones(transaction, stored, [record])
+    return record
+
+
+def apply_plan(transaction: RunTransaction, record: PhoneRecord, planned_token_count: int) -> PhoneRecord:
+    """Return `record` with as much of the plan as the phone may train. Nothing is written."""
     if record.is_revoked or record.is_evaluating:
         planned_token_count = 0
     elif transaction.run_row.max_phone_token_count is not None:
         planned_token_count = min(planned_token_count, transaction.run_row.max_phone_token_count)
-    record = dataclasses.replace(
+    return dataclasses.replace(
         record, planned_token_count=max(planned_token_count, record.acknowledged_token_count)
     )
-    write_phones(transaction, stored, [record])
-    return record

@@ -28,9 +28,10 @@ _BEGIN_STATEMENTS = {
 
 # A row is visible before it is replicated if its writer's replication wait was interrupted. This statement
 # writes a WAL record without locking any row, so COMMIT waits until the standbys hold all that was read.
-_CONFIRM_STATEMENT = (
-    "SELECT pg_logical_emit_message(true, 'splittune', ''), current_setting('synchronous_standby_names'), "
-    "current_setting('fsync')"
+_CONFIRM_STATEMENT = sa.text("SELECT pg_logical_emit_message(true, 'splittune', '')")
+_COMMIT_STATEMENT = sa.text("COMMIT")
+_SELECT_DURABILITY = sa.text(
+    "SELECT current_setting('synchronous_standby_names') AS standby_names, current_setting('fsync') AS fsync"
 )
 
 # No timeout of PostgreSQL before version 17 ends a transaction whose client stopped inside a statement.
@@ -189,7 +190,7 @@ class PostgresqlDatabase(Database):
     def _connect(self) -> psycopg.Connection[Any]:
         try:
             # A generic plan that is prepared while a table is empty keeps scanning it as it grows.
-            connection = psycopg.connect(
+            connection = pipeline.PipelinedConnection.connect(
                 cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters
             )
         except psycopg.OperationalError as error:
@@ -217,9 +218,13 @@ class PostgresqlDatabase(Database):
                     with connection.begin():
                         self.defer_statement(connection, _BEGIN_STATEMENTS[access is Access.WRITE])
                         self.defer_statement(connection, self._setup_statement)
-                        yield connection
-                        if access is not Access.UNCONFIRMED_READ:
-                            self._commit_replicated(connection)
+                        if access is Access.UNCONFIRMED_READ:
+                            yield connection
+                            self.defer_statement(connection, _COMMIT_STATEMENT)
+                        else:
+                            fetch_durability = self.defer_statement(connection, _SELECT_DURABILITY)
+                            yield connection
+                            self._commit_replicated(connection, fetch_durability)
                 finally:
                     # Another thread may take the connection as soon as it is back in the pool.
                     deadline.close()
@@ -246,8 +251,32 @@ class PostgresqlDatabase(Database):
         ):
             connection.execute(_TERMINATE_STATEMENT)
 
-    def _commit_replicated(self, connection: sa.Connection) -> None:
-        _, standby_names, fsync = connection.exec_driver_sql(_CONFIRM_STATEMENT).one()
+    def _commit_replicated(self, connection: sa.Connection, fetch_durability: FetchRows) -> None:
+        """Send COMMIT with the deferred statements. `fetch_durability` is from the transaction's start."""
+        driver_connection: Any = connection.connection.driver_connection
+        if driver_connection.open_pipeline or not self._has_confirmed:
+            self._require_durability(*fetch_durability()[0])
+        self.defer_statement(connection, _CONFIRM_STATEMENT)
+        self.defer_statement(connection, _COMMIT_STATEMENT)
+        # Emptying `synchronous_standby_names` also ends the wait of a COMMIT that is in progress.
+        fetch_durability = self.defer_statement(connection, _SELECT_DURABILITY)
+        warnings: list[str] = []
+
+        def record_warning(notice: psycopg.errors.Diagnostic) -> None:
+            warnings.append(notice.message_primary or "")
+
+        driver_connection.add_notice_handler(record_warning)
+        try:
+            connection.commit()
+        finally:
+            driver_connection.remove_notice_handler(record_warning)
+        if warnings:
+            # After a cancelled replication wait, COMMIT succeeds with only a warning.
+            raise StoreUnavailableError(f"the store did not confirm replication: {warnings[0]}")
+        self._require_durability(*fetch_durability()[0])
+        self._has_confirmed = True
+
+    def _require_durability(self, standby_names: str, fsync: str) -> None:
         # Losing durability during a run is an outage. Never having it is a misconfiguration.
         error_type = StoreUnavailableError if self._has_confirmed else ConfigurationError
         if fsync != "on" and not self._is_declared_durable:
@@ -261,21 +290,6 @@ class PostgresqlDatabase(Database):
                 "failover could lose acknowledged updates; configure synchronous replication, "
                 "or set declared_durable = true"
             )
-        warnings: list[str] = []
-
-        def record_warning(notice: psycopg.errors.Diagnostic) -> None:
-            warnings.append(notice.message_primary or "")
-
-        driver_connection: Any = connection.connection.driver_connection
-        driver_connection.add_notice_handler(record_warning)
-        try:
-            connection.commit()
-        finally:
-            driver_connection.remove_notice_handler(record_warning)
-        if warnings:
-            # After a cancelled replication wait, COMMIT succeeds with only a warning.
-            raise StoreUnavailableError(f"the store did not confirm replication: {warnings[0]}")
-        self._has_confirmed = True
 
     def defer_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         # Unlike FOR SHARE on a row, an advisory lock writes nothing and does not starve an exclusive waiter.

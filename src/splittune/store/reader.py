@@ -41,7 +41,12 @@ from splittune.store.schema import (
     unclaimed_groups,
 )
 from splittune.store.status import read_groups, read_status
-from splittune.store.steps import find_unclaimed_phones, has_receipt, list_saved_steps, read_phone_update
+from splittune.store.steps import (
+    find_unclaimed_phones,
+    read_phone_updates,
+    request_attempt_id,
+    request_step_range,
+)
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import (
     find_version,
@@ -139,12 +144,14 @@ class LedgerReader:
     ) -> list[SavedStep]:
         """Return the phone's first `limit` steps from `start_index` on, in index order."""
         with self._open_transaction() as transaction:
-            return list_saved_steps(transaction, phone_id, start_index, limit)
+            return request_step_range(transaction, phone_id, start_index, limit)()
 
     def has_receipt(self, stream: Stream, phone_id: bytes, receipt: StoredReceipt) -> bool:
         """Return whether the update of `stream` that covers the receipt's step has its attempt ID."""
         with self._open_transaction() as transaction:
-            return has_receipt(transaction, stream, phone_id, receipt)
+            return (
+                request_attempt_id(transaction, stream, phone_id, receipt.step_index)() == receipt.attempt_id
+            )
 
     def find_saved_step(self, phone_id: bytes, step_index: int) -> SavedStep | None:
         with self._open_transaction() as transaction:
@@ -156,7 +163,8 @@ class LedgerReader:
             step = transaction.find_record(shard_updates, SavedStep, phone_id=phone_id, step_index=step_index)
             if step is None or step.phone_update_index is None:
                 return None
-            return read_phone_update(transaction, phone_id, step.phone_update_index)
+            key = (phone_id, step.phone_update_index)
+            return read_phone_updates(transaction, [key]).get(key)
 
     def find_version(self, stream: Stream, number: int | None = None) -> AdapterVersion | None:
         """Return a version, by default the latest, or None if it is pruned or does not exist yet."""

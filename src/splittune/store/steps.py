@@ -8,7 +8,7 @@ from typing import Any
 
 import sqlalchemy as sa
 
-from splittune.store.records import SavedPhoneUpdate, SavedStep, StoredReceipt, Stream
+from splittune.store.records import SavedPhoneUpdate, SavedStep, Stream
 from splittune.store.schema import UPDATE_TABLES, phone_updates, shard_updates, unclaimed_groups
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 
@@ -24,17 +24,24 @@ _SELECT_STEPS = (
     .where(_IS_PHONE, shard_updates.c.step_index >= sa.bindparam("start_index"))
     .order_by(shard_updates.c.step_index)
 )
-_IS_STEP = sa.and_(
-    shard_updates.c.run_id == RUN_ID, _IS_PHONE, shard_updates.c.step_index == sa.bindparam("step_index")
+_STEP_INDEX = sa.bindparam("step_index", type_=sa.BigInteger)
+_IS_STEP = sa.and_(shard_updates.c.run_id == RUN_ID, _IS_PHONE, shard_updates.c.step_index == _STEP_INDEX)
+_SELECT_UPDATE_ID = sa.select(phone_updates.c.attempt_id).filter_by(
+    run_id=RUN_ID, phone_id=sa.bindparam("phone_id")
 )
 _SELECT_ATTEMPT_ID = {
     Stream.SHARD: sa.select(shard_updates.c.attempt_id).where(_IS_STEP),
-    Stream.PHONE: sa.select(phone_updates.c.attempt_id).filter_by(
-        run_id=RUN_ID,
-        phone_id=sa.bindparam("phone_id"),
-        step_index=sa.select(shard_updates.c.phone_update_index).where(_IS_STEP).scalar_subquery(),
+    Stream.PHONE: _SELECT_UPDATE_ID.filter_by(
+        step_index=sa.select(shard_updates.c.phone_update_index).where(_IS_STEP).scalar_subquery()
     ),
 }
+_SELECT_COVERED_STEPS = (
+    sa.select(shard_updates.c.step_index)
+    .filter_by(run_id=RUN_ID, phone_update_index=_STEP_INDEX)
+    .where(_IS_PHONE, shard_updates.c.step_index >= _STEP_INDEX)
+    .add_columns(_SELECT_UPDATE_ID.filter_by(step_index=_STEP_INDEX).scalar_subquery().label("attempt_id"))
+    .order_by(shard_updates.c.step_index)
+)
 
 
 @functools.lru_cache(maxsize=512)
@@ -81,19 +88,24 @@ def request_saved_steps(
     ]
 
 
-def list_saved_steps(
+def request_step_range(
     transaction: RunTransaction, phone_id: bytes, start_index: int, limit: int | None
-) -> list[SavedStep]:
-    rows = transaction.execute_statement(
+) -> Callable[[], list[SavedStep]]:
+    """Defer a read of the phone's first `limit` steps from `start_index` on."""
+    fetch_rows = transaction.defer_statement(
         _SELECT_STEPS.limit(limit), phone_id=phone_id, start_index=start_index
     )
-    return [SavedStep(**row._asdict()) for row in rows]
+    return lambda: [SavedStep(**row._asdict()) for row in fetch_rows()]
 
 
-def has_receipt(transaction: RunTransaction, stream: Stream, phone_id: bytes, receipt: StoredReceipt) -> bool:
-    query = _SELECT_ATTEMPT_ID[stream]
-    result = transaction.execute_statement(query, phone_id=phone_id, step_index=receipt.step_index)
-    return bool(result.scalar() == receipt.attempt_id)
+def request_attempt_id(
+    transaction: RunTransaction, stream: Stream, phone_id: bytes, step_index: int
+) -> Callable[[], bytes | None]:
+    """Defer a read of the attempt ID of the update of `stream` that covers a step."""
+    fetch_rows = transaction.defer_statement(
+        _SELECT_ATTEMPT_ID[stream], phone_id=phone_id, step_index=step_index
+    )
+    return lambda: next((row.attempt_id for row in fetch_rows()), None)
 
 
 def find_unclaimed_phones(
@@ -110,22 +122,18 @@ def find_unclaimed_phones(
     return pairs
 
 
-def read_phone_update(
-    transaction: RunTransaction, phone_id: bytes, update_index: int
-) -> SavedPhoneUpdate | None:
-    """Return the phone update whose lowest step index is `update_index`."""
-    attempt_id = transaction.read_value(
-        phone_updates,
-        phone_updates.c.attempt_id,
-        phone_updates.c.phone_id == phone_id,
-        phone_updates.c.step_index == update_index,
-    )
-    query = transaction.select_rows(
-        shard_updates,
-        [shard_updates.c.step_index],
-        shard_updates.c.phone_id == phone_id,
-        shard_updates.c.step_index >= update_index,
-        shard_updates.c.phone_update_index == update_index,
-    )
-    step_indices = tuple(sorted(transaction.connection.scalars(query)))
-    return None if attempt_id is None else SavedPhoneUpdate(attempt_id=attempt_id, step_indices=step_indices)
+def read_phone_updates(
+    transaction: RunTransaction, keys: Collection[tuple[bytes, int]]
+) -> dict[tuple[bytes, int], SavedPhoneUpdate]:
+    """Return saved phone updates by phone ID and lowest step index, in one round trip for all `keys`."""
+    fetches = {
+        key: transaction.defer_statement(_SELECT_COVERED_STEPS, phone_id=key[0], step_index=key[1])
+        for key in keys
+    }
+    return {
+        key: SavedPhoneUpdate(
+            attempt_id=rows[0].attempt_id, step_indices=tuple(row.step_index for row in rows)
+        )
+        for key, fetch_rows in fetches.items()
+        if (rows := fetch_rows()) and rows[0].attempt_id is not None
+    }
