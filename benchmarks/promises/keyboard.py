@@ -64,6 +64,8 @@ class Slot:
     """Outside `disk_directory`, so that no fault changes it."""
     phrase_key_encodings: set[bytes] = field(default_factory=set)
     """Of the keys that this process has received."""
+    pending_searches: dict[Path, list[str]] = field(default_factory=dict)
+    """The session's directory and deleted messages, until its first request."""
 
     def run_phones(self) -> None:
         """Continue after the last recorded session. Once the run is closed, return with the last phones."""
@@ -92,7 +94,14 @@ class Slot:
     def _write_row(self, row: Row) -> None:
         if phrase_key := row.get("reply", {}).get("phrase_key"):
             self.phrase_key_encodings.update(list_key_encodings(bytes.fromhex(phrase_key)))
+        if row["event"] == "request" and self.pending_searches:
+            count = self._count_stored_messages(*self.pending_searches.popitem())
+            append_row(self.record_path, {"event": "first_request", "undeleted_count": count})
         append_row(self.record_path, row)
+
+    def _count_stored_messages(self, directory: Path, messages: list[str]) -> int:
+        content = _read_directory(directory)
+        return sum(contains_any(content, self._list_encodings(message)) for message in messages)
 
     def _encode_text(self, text: str) -> list[int]:
         return self.tokenizer.encode(text, add_special_tokens=False).ids
@@ -148,15 +157,17 @@ class Slot:
             }
         )
         _replace_or_back_up(directory, kind == "old_disk", session_index == 1)
+        self.pending_searches.clear()
+        if deleted_messages:
+            self.pending_searches[directory] = deleted_messages
         try:
             result = self._call_api(kind, messages, directory, max_bytes, generator.uniform(0.1, 3.0))
         except splittune.SplittuneError as error:
             result = {"error": str(error)}
         result |= {"event": "result", "time": time.time()}
-        content = b"".join(content for _, content in read_files(directory))
-        for name, texts in (("stored_count", messages), ("undeleted_count", deleted_messages)):
-            result[name] = sum(contains_any(content, self._list_encodings(text)) for text in texts)
-        result["has_phrase_key"] = contains_any(content, list(self.phrase_key_encodings))
+        result["stored_count"] = self._count_stored_messages(directory, messages)
+        result["undeleted_count"] = self._count_stored_messages(directory, deleted_messages)
+        result["has_phrase_key"] = contains_any(_read_directory(directory), list(self.phrase_key_encodings))
         result["reference_count"] = sum(1 for _ in read_files(directory / "references"))
         self._write_row(result)
         return result
@@ -191,6 +202,10 @@ class Slot:
             timer.cancel()
             timer.join()
         return asdict(result) | _summarize_history(read_rows(directory / "history.jsonl"))
+
+
+def _read_directory(directory: Path) -> bytes:
+    return b"".join(content for _, content in read_files(directory))
 
 
 def _summarize_history(events: list[Row]) -> Row:

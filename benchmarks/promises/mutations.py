@@ -4,8 +4,9 @@ from collections.abc import Callable
 
 import msgspec
 
+from benchmarks.promises.checks.durability import list_single_faults
 from benchmarks.promises.checks.limits import HINTED_CODES, KEYFRAME_WINDOW_SECONDS
-from benchmarks.promises.deployment import MAX_REFERENCE_AGE
+from benchmarks.promises.deployment import MAX_REFERENCE_AGE, get_role
 from benchmarks.promises.json_lines import Row
 from benchmarks.promises.record import Attempt, Record
 
@@ -148,10 +149,22 @@ def delay_schedule(record: Record) -> None:
     record.deployment = msgspec.structs.replace(record.deployment, warm_up_seconds=3600)
 
 
+def fail_all_shards(record: Record) -> None:
+    """Begin with the first fault of a single shard."""
+    index = next(
+        index for index, fault in list_single_faults(record) if get_role(fault.targets[0]) == "shard"
+    )
+    start_time = record.get_episode_time(index)
+    for exchange in record.exchanges:
+        if exchange["time"] > start_time:
+            exchange["reply"] = {"refusal": {"code": "store_unavailable"}}
+
+
 MUTATIONS: dict[str, Callable[[Record], object]] = {
     "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
     "faults_under_load": delay_schedule,
     "failover": delay_schedule,
+    "rerouting": fail_all_shards,
     "members_equal": lambda record: record.tables["phone_updates"].pop(),
     "step_receipts_saved": lambda record: delete_acknowledged_update(record, "shard", "receipt"),
     "phone_receipts_saved": lambda record: delete_acknowledged_update(record, "phone", "update", "receipt"),

@@ -44,12 +44,16 @@ def test_every_check_holds_in_a_rehearsal(tmp_path):
     check.print_summary(record)
     for name in check.CHECKS:
         comparison_count, violations = check.run_check(name, record)
-        assert comparison_count, f"{name} compared nothing"
+        # `rerouting` needs a long fault of one shard, which only the stored record has.
+        assert comparison_count or name == "rerouting", f"{name} compared nothing"
         assert not violations or name in TIMED_CHECKS, name
 
 
 def test_every_check_detects_its_planted_violation(tmp_path):
-    """The record is from the rehearsal above. Timing decides which sessions of a new one can be mutated."""
+    """The record is from the rehearsal above, after a first episode that pauses `shard1`.
+
+    Timing decides which sessions of a new record can be mutated.
+    """
     with tarfile.open(Path(__file__).with_name("promise_record.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     record = read_record(tmp_path / "records")

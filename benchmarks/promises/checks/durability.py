@@ -4,7 +4,7 @@ import bisect
 import collections
 import itertools
 
-from benchmarks.promises.deployment import ROLES
+from benchmarks.promises.deployment import ROLES, Fault, get_role
 from benchmarks.promises.record import STREAMS, Comparisons, Record, digest_tables
 
 STORE_MEMBER_COUNT = 3
@@ -35,6 +35,18 @@ def check_faults_under_load(record: Record) -> Comparisons:
     yield outage_seconds <= MAX_OUTAGE_SECONDS, (start_time, outage_seconds)
 
 
+def list_single_faults(record: Record) -> list[tuple[int, Fault]]:
+    """Return the index and the fault of each episode that is one long fault of one server."""
+    return [
+        (index, fault)
+        for index, (fault, *other_faults) in enumerate(record.deployment.episodes)
+        if fault.end_seconds - fault.start_seconds >= MIN_FAILOVER_FAULT_SECONDS
+        and not other_faults
+        and len(fault.targets) == 1
+        and fault.targets[0] not in ROLES
+    ]
+
+
 def check_failover(record: Record) -> Comparisons:
     """Steps are acknowledged near the end of a long fault of one server. A failed primary is replaced."""
     times = list_receipt_times(record)
@@ -42,16 +54,50 @@ def check_failover(record: Record) -> Comparisons:
     for row in record.list_faults("episode"):
         if "primary" in row["aliases"]:
             primaries[row["episode_index"]].add(row["machine"])
-    for index, (fault, *other_faults) in enumerate(record.deployment.episodes):
-        is_long = fault.end_seconds - fault.start_seconds >= MIN_FAILOVER_FAULT_SECONDS
-        if is_long and not other_faults and len(fault.targets) == 1 and fault.targets[0] not in ROLES:
-            end_time = record.get_episode_time(index) + fault.end_seconds
-            yield (
-                bisect.bisect(times, end_time - FAILOVER_WINDOW_SECONDS) < bisect.bisect(times, end_time),
-                (index, fault),
-            )
-            if fault.targets == ("primary",):
-                yield len(primaries[index] - primaries[index + 1]) == 1, (index, primaries[index])
+    for index, fault in list_single_faults(record):
+        end_time = record.get_episode_time(index) + fault.end_seconds
+        yield (
+            bisect.bisect(times, end_time - FAILOVER_WINDOW_SECONDS) < bisect.bisect(times, end_time),
+            (index, fault),
+        )
+        if fault.targets == ("primary",):
+            yield len(primaries[index] - primaries[index + 1]) == 1, (index, primaries[index])
+
+
+def check_rerouting(record: Record) -> Comparisons:
+    """Before a long fault of one shard ends, another has answered each session that lost a request to it.
+
+    A shard that acknowledged steps until the fault does not answer `store_unavailable` during it.
+    """
+    for index, fault in list_single_faults(record):
+        (shard,) = fault.targets
+        if get_role(shard) != "shard":
+            continue
+        start_time = record.get_episode_time(index)
+        end_time = start_time + fault.end_seconds
+        serving_shards = set()
+        is_rerouted: dict[str, bool] = {}
+        for exchange in record.exchanges:
+            if not start_time - FAILOVER_WINDOW_SECONDS < exchange["time"] < end_time:
+                continue
+            session, reply = exchange["session"], exchange["reply"]
+            parts = (reply, reply.get("admission", {}), reply.get("update", {}))
+            is_refused = any(part.get("refusal", {}).get("code") == "store_unavailable" for part in parts)
+            is_answered = exchange.get("reply_time", end_time) < end_time and not is_refused
+            if exchange["time"] < start_time:
+                if "receipt" in reply:
+                    serving_shards.add(exchange["shard"])
+            elif exchange["shard"] == shard:
+                is_early = exchange["time"] < start_time + FAILOVER_WINDOW_SECONDS
+                if is_early and not is_answered and session.get("result", {}).get("time", 0) > end_time:
+                    is_rerouted.setdefault(session["phone"], False)
+            else:
+                if exchange["shard"] in serving_shards:
+                    yield not is_refused, (index, exchange["shard"], exchange["time"] - start_time)
+                if is_answered and session["phone"] in is_rerouted:
+                    is_rerouted[session["phone"]] = True
+        for phone, holds in is_rerouted.items():
+            yield holds, (index, phone)
 
 
 def check_members_equal(record: Record) -> Comparisons:

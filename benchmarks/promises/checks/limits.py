@@ -9,6 +9,7 @@ from benchmarks.promises.record import Attempt, Comparisons, Record
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
 HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
 OTHER_EXPECTED_CODES = {"attempt_expired", "step_conflict", "run_closed"}
+MAX_HINT_MILLISECONDS = 6 * 3_600_000
 MAX_WAITING_STEPS = 256
 MAX_RESIDENT_BYTES = 2**31
 PROPAGATION_SECONDS = 5.0
@@ -61,7 +62,7 @@ def check_refusals(record: Record) -> Comparisons:
             holds &= exchange["name"] == "admit" or "refusal" not in exchange["reply"]
         else:
             follows_upload = exchange["name"] in ("forward", "backward") and "refusal" in exchange["reply"]
-            has_hint = code in HINTED_CODES and refusal["hint_milliseconds"] > 0
+            has_hint = code in HINTED_CODES and 0 < refusal["hint_milliseconds"] <= MAX_HINT_MILLISECONDS
             holds = code in OTHER_EXPECTED_CODES or (has_hint and not (code in LOAD_CODES and follows_upload))
         yield holds, (exchange["id"], exchange["name"], refusal)
 

@@ -33,7 +33,13 @@ def check_only_current_text_offered(record: Record) -> Comparisons:
 
 
 def check_deleted_text_erased(record: Record) -> Comparisons:
-    """After a session, the search of a phone's directory finds all current messages and no deleted one."""
+    """A phone's directory has no deleted message at a session's first request, or after the session.
+
+    The second search also finds all current messages.
+    """
+    for session in record.sessions:
+        if "first_request" in session:
+            yield not session["first_request"]["undeleted_count"], (session["phone"], session["time"])
     for session, result in record.list_results("is_finished"):
         if not result["is_run_closed"]:
             expected = (len(session["row_counts"]), 0)
