@@ -67,8 +67,9 @@ def measure_entropy_coded_trellis(values: np.ndarray, bit_cost: float) -> tuple[
 
 def measure_block_quantizer(values: np.ndarray, rate: float) -> tuple[float, float]:
     blocks = values.reshape(-1, 4096)
-    quantized = quantize_blocks(blocks, np.full(len(blocks), rate * 4096), False, np.random.default_rng(0))
-    return rate, np.square(dequantize_blocks(quantized, 4096) - blocks).mean()
+    quantized = quantize_blocks(blocks, np.full(len(blocks), float(rate)), False, np.random.default_rng(0))
+    bit_count = 8 * (len(quantized.paths) + len(quantized.magnitude_stream))
+    return bit_count / values.size, np.square(dequantize_blocks(quantized) - blocks).mean()
 
 
 def main() -> None:
@@ -80,9 +81,7 @@ def main() -> None:
         "entropy-coded trellis": [
             measure_entropy_coded_trellis(values, cost) for cost in (0.8, 0.6, 0.4, 0.1, 0.02)
         ],
-        "fixed-rate trellis": [
-            measure_block_quantizer(values, rate) for rate in (1 / 16, 0.25, 0.5, 1, 2, 4)
-        ],
+        "block quantizer": [measure_block_quantizer(values, rate) for rate in (1 / 16, 0.25, 0.5, 1, 2, 4)],
     }
     for name, points in results.items():
         print(

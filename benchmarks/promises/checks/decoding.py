@@ -18,7 +18,7 @@ def check_granted_references(record: Record) -> Comparisons:
     for attempt in record.index_attempts().values():
         offer = attempt.offer
         identifiers = (manifest["run_id"], manifest["profile_digest"], attempt.phone_id, offer["batch_id"])
-        root_digest = compute_reference_digest(b"splittune reference v2", *map(bytes.fromhex, identifiers))
+        root_digest = compute_reference_digest(b"splittune reference v3", *map(bytes.fromhex, identifiers))
         allowed = [(0, root_digest), (offer.get("reference_version"), offer.get("reference_digest"))]
         yield (attempt.grant["version"], attempt.grant["digest"]) in allowed, offer
 

@@ -11,6 +11,7 @@ import torch
 from splittune.codec.calibrated.matrix_code import decode_matrix, encode_matrix, write_matrix_code
 from splittune.codec.calibrated.reflections import fit_reflections
 from splittune.codec.calibrated.stored_axes import ReflectedAxes
+from splittune.codec.entropy.ans import AnsStack, build_model
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 
 
@@ -34,50 +35,78 @@ def expand_codeword(path, block_size):
     return codeword
 
 
+def expand_lattice_codeword(stack, table_index, block_size):
+    shift = max(table_index - 44, 0) // 8
+    scale = (4 + table_index % 4) * 2.0 ** (table_index // 4 - 6 - 2 * shift)
+    weights, ratio, total = [], 1.0, 0.0
+    for _ in range(256):
+        weights.append(ratio * weights[-1] if weights else 1.0)
+        ratio *= scale / (scale + 1)
+        total += weights[-1]
+    frequencies = np.array([1 + int(weight / total * (2**24 - 256)) for weight in weights])
+    frequencies[0] += 2**24 - frequencies.sum()
+    magnitudes = stack.pop_tokens(block_size, build_model(frequencies)) << shift
+    if shift:
+        magnitudes += stack.pop_uniform(block_size, np.array([2**shift], np.int32))
+    codeword, state = [], 0
+    for magnitude in magnitudes.tolist():
+        integer = magnitude if magnitude % 2 == state % 2 else -1 - magnitude
+        codeword.append(integer + 0.5)
+        state = (state ^ 157 * (state % 2) ^ 86 * (integer // 2 % 2)) // 2
+    return np.array(codeword)
+
+
 def decode_documented_matrix(reader, row_count, column_count):
     def read_deltas(count):
         return np.cumsum(reader.read((count,))).tolist()
 
-    value_count = row_count * column_count
-    block_size = next((size for size in (4096, 1024) if value_count >= 24 * size), 256)
+    def read_bytes(count):
+        return reader.read_uniform(math.ceil(count / 2), 65536).astype(">u2").tobytes()[:count]
+
     rotation_count = reader.read_uniform(1, 4 * row_count + 1)[0]
     pairs = reader.read_uniform(2 * rotation_count, row_count).reshape(-1, 2)
     angle_codes = reader.read_uniform(rotation_count, 32)
-    row_classes = reader.read((row_count,))
-    column_classes = read_deltas(column_count)
+    shifts = (4, 3, 2, 1) if reader.read_uniform(1, 2)[0] else ()
+    classes = np.zeros((row_count, column_count), int)
+    for start in [0, *(column_count >> shift for shift in shifts if column_count >> shift >= 96)]:
+        classes[:, start:] += reader.read((row_count,))[:, None]
+    starts = [0]
+    while (start := starts[-1] + 1 + min(starts[-1] // 8, 128 // row_count)) < column_count:
+        starts.append(start)
+    for start, symbol in zip(starts, reader.read((len(starts),)), strict=True):
+        classes[:, start:] += symbol
+    block_size = 16384 // 4 ** int(reader.read_uniform(1, 4)[0])
     seed = bytes(reader.read_uniform(8, 256).tolist())
-    size_codes = read_deltas(math.ceil(value_count / block_size))
-    bit_counts = [code and (8 + (code - 1) % 8) << ((code - 1) // 8) for code in size_codes]
-    stage_counts = [math.ceil(2 * bit_count / block_size) for bit_count in bit_counts]
-    keys = sorted((stage, block) for block, count in enumerate(stage_counts) for stage in range(count))
-    gain_levels = dict(zip(keys, read_deltas(len(keys)), strict=True))
-    boosted = (
-        [block for block, count in enumerate(stage_counts) if count > 1]
-        if reader.read_uniform(1, 2)[0]
-        else []
-    )
-    boosts = dict(zip(boosted, map(expand_level, read_deltas(len(boosted))), strict=True))
-    bits = np.unpackbits(
-        reader.read_uniform(math.ceil(sum(bit_counts) / 16), 65536).astype(">u2").view(np.uint8)
-    )
+    size_codes = read_deltas(math.ceil(row_count * column_count / block_size))
+    gain_levels = iter(read_deltas(np.count_nonzero(size_codes)))
+    first_lattice_code = 8 * round(math.log2(block_size)) - 30
+    bit_counts = [
+        (8 + (code - 1) % 8) << ((code - 1) // 8) if 0 < code < first_lattice_code else 0
+        for code in size_codes
+    ]
+    bits = np.unpackbits(np.frombuffer(read_bytes(math.ceil(sum(bit_counts) / 8)), np.uint8))
+    stack = AnsStack(read_bytes(int.from_bytes(read_bytes(4), "little")))
     reader.finish()
 
-    signs = generate_signs(seed, max(stage_counts) + 1, block_size)
-    hadamard = scipy.linalg.hadamard(block_size) / math.sqrt(block_size)
+    signs = generate_signs(seed, 2, block_size)
+    # The Sylvester matrix is the Kronecker square of this one.
+    hadamard = scipy.linalg.hadamard(math.isqrt(block_size)) / block_size**0.25
     values = []
-    for block_index, (bit_count, stage_count) in enumerate(zip(bit_counts, stage_counts, strict=True)):
+    for code, bit_count in zip(size_codes, bit_counts, strict=True):
         block = np.zeros(block_size)
-        for stage in reversed(range(stage_count)):
-            path = bits[stage * bit_count // stage_count : (stage + 1) * bit_count // stage_count]
-            gain = expand_level(gain_levels[stage, block_index]) * (1 + boosts.get(block_index, 0))
-            block = hadamard @ (block + gain * expand_codeword(path, block_size)) * signs[stage + 1]
-        values.extend(hadamard @ block * signs[0])
+        if bit_count:
+            block = expand_level(next(gain_levels)) * expand_codeword(bits[:bit_count], block_size)
+        elif code:
+            block = expand_lattice_codeword(stack, code - first_lattice_code, block_size)
+            block *= expand_level(next(gain_levels))
+        for row_signs in signs[::-1]:
+            block = (hadamard @ block.reshape(hadamard.shape) @ hadamard).ravel() * row_signs
+        values.extend(block)
         bits = bits[bit_count:]
+    assert int.from_bytes(stack.serialize(), "little") == 2**24 - 1
 
     matrix = np.zeros((row_count, column_count))
-    entries = sorted(
-        (-row_classes[row] - column_classes[column], column, row) for row, column in np.ndindex(matrix.shape)
-    )
+    entries = sorted((-classes[row, column], column, row) for row, column in np.ndindex(matrix.shape))
     for (_, column, row), value in zip(entries, values, strict=False):
         matrix[row, column] = value
     for pair, angle_code in zip(pairs[::-1], angle_codes[::-1], strict=True):
@@ -89,11 +118,12 @@ def decode_documented_matrix(reader, row_count, column_count):
 
 
 @pytest.mark.parametrize("is_unbiased", [False, True])
-@pytest.mark.parametrize("shape", [(15, 70), (201, 128), (37, 600)])
-def test_documented_decoder_agrees(shape, is_unbiased):
+@pytest.mark.parametrize("shape", [(15, 70), (201, 128), (37, 600), (9, 2100)])
+@pytest.mark.parametrize("max_scale", [20, 2000])
+def test_documented_decoder_agrees(shape, is_unbiased, max_scale):
     random_generator = np.random.default_rng(0)
     rows = random_generator.standard_normal((8, shape[1]))[random_generator.integers(8, size=shape[0])]
-    matrix = (rows + 0.3 * random_generator.standard_normal(shape)) * np.geomspace(20, 0.2, shape[1])
+    matrix = (rows + 0.3 * random_generator.standard_normal(shape)) * np.geomspace(max_scale, 0.2, shape[1])
     code = encode_matrix(
         matrix.astype(np.float32), random_generator, is_unbiased=is_unbiased, rotates_rows=True
     )

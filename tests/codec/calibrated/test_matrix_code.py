@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import scipy.stats
@@ -13,6 +15,7 @@ from splittune.codec.calibrated.matrix_code import (
 from splittune.codec.calibrated.row_rotations import rotate_rows, select_rotations
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.codec.levels import expand_levels, round_to_levels
+from splittune.errors import FrameError
 
 
 def transmit_matrix(matrix, seed=0, is_unbiased=False, rotates_rows=True):
@@ -42,16 +45,37 @@ def test_levels_round_trip_and_round_without_bias():
         )
 
 
-@pytest.mark.parametrize("rate", [1 / 16, 0.5, 1.25, 4])
+@pytest.mark.parametrize("rate", [1 / 16, 0.5, 1.25, 4, 12])
 @pytest.mark.parametrize("distribution", ["standard_normal", "standard_cauchy"])
 def test_block_quantizer_is_near_the_gaussian_limit_for_any_distribution(rate, distribution):
     random_generator = np.random.default_rng(0)
     blocks = getattr(random_generator, distribution)((16, 4096)).astype(np.float32)
     blocks /= blocks.std(axis=1, keepdims=True)
-    quantized = quantize_blocks(blocks, np.full(16, rate * 4096), False, random_generator)
-    noise = np.square(dequantize_blocks(quantized, 4096) - blocks).mean()
-    assert 8 * len(quantized.paths) == rate * blocks.size
-    assert 0.86 < -np.log2(noise) / 2 / rate < 1
+    quantized = quantize_blocks(blocks, np.full(16, float(rate)), False, random_generator)
+    ideal_rate = -np.log2(np.square(dequantize_blocks(quantized) - blocks).mean()) / 2
+    coded_rate = 8 * (len(quantized.paths) + len(quantized.magnitude_stream)) / blocks.size
+    assert ideal_rate == pytest.approx(rate, abs=0.03)
+    assert ideal_rate < coded_rate < min(ideal_rate / 0.86, ideal_rate + 0.05)
+
+
+@pytest.mark.parametrize("kept_bytes", [slice(4, None), slice(None, -4)])
+def test_truncated_magnitude_stream_is_refused(kept_bytes):
+    random_generator = np.random.default_rng(0)
+    blocks = random_generator.standard_normal((2, 256), np.float32)
+    quantized = quantize_blocks(blocks, np.full(2, 2.0), False, random_generator)
+    with pytest.raises(FrameError):
+        dequantize_blocks(replace(quantized, magnitude_stream=quantized.magnitude_stream[kept_bytes]))
+
+
+def test_rows_with_different_spectra_are_coded_near_their_own_limit():
+    random_generator = np.random.default_rng(0)
+    scales = np.full((200, 768), 2.0)
+    scales[::2, :384] = scales[1::2, 384:] = 16
+    matrix = scales * random_generator.standard_normal(scales.shape)
+    decoded, rate = transmit_matrix(matrix)
+    assert np.square(decoded - matrix).mean() < 1.05
+    # The limit is 2.5 bits, and 3.5 with one variance for each row and column.
+    assert rate < 2.65
 
 
 @pytest.mark.parametrize("is_unbiased", [False, True])

@@ -252,7 +252,8 @@ def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
 @pytest.mark.parametrize("backend", [PLAIN_BACKEND, BFLOAT16_BACKEND])
 def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
     # The tolerated bias is relative to the noise, and must exceed the rounding error of bfloat16.
-    visits = Visits(profile, BatchLayout((3, 20)), backend=backend, head_gradient_noise=0.08)
+    noise = 0.08 if backend is PLAIN_BACKEND else 0.16
+    visits = Visits(profile, BatchLayout((3, 20)), backend=backend, head_gradient_noise=noise)
     visits.visit_tensor(activation[1:7].repeat(4, 1))
     gradient = 1e-3 * draw_normal(0, 24, 64)
     draw_count = 300

@@ -2,8 +2,6 @@
 
 import numpy as np
 
-QUANTIZER_EFFICIENCY = 0.9
-"""The block quantizer needs `1 / QUANTIZER_EFFICIENCY` times the bits of the rate-distortion function."""
 _BISECTION_COUNT = 24
 _LOG_WATER_LEVEL_RANGE = (-8.0, 24.0)
 

@@ -1,9 +1,14 @@
 """Copies a matrix to or from the order of its blocks: by descending sum of classes, then column, then row."""
 
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
 import numba
 import numpy as np
 
 from splittune.codec.calibrated.row_rotations import rotate_rows
+from splittune.codec.calibrated.variance_classes import VarianceClasses
 from splittune.kernels.compilation import compile_kernel
 from splittune.kernels.simd import (
     LANE_COUNT,
@@ -20,53 +25,65 @@ _TILE_COLUMN_COUNT = 128
 _PREFETCH_ROW_COUNT = 6
 
 
-def sort_entries(
-    matrix: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray, values: np.ndarray
-) -> None:
+class _BandOrder(NamedTuple):
+    """Keys ascend as classes descend."""
+
+    first_column: int
+    sorted_rows: np.ndarray
+    row_counts: np.ndarray
+    """Of each row key."""
+    starts: np.ndarray
+    """The result of `_locate_runs`."""
+
+
+def sort_entries(matrix: np.ndarray, classes: VarianceClasses, values: np.ndarray) -> None:
     """Fill the start of float32 `values` with the entries of `matrix`."""
-    sorted_rows, row_counts, starts = _plan_order(row_classes, column_classes)
-    _scatter_rows(matrix, sorted_rows, row_counts, starts.T.copy(), values)
+    for first_column, sorted_rows, row_counts, starts in _plan_order(classes):
+        _scatter_rows(matrix, first_column, sorted_rows, row_counts, starts.T.copy(), values)
 
 
 def add_entries(
     values: np.ndarray,
-    row_classes: np.ndarray,
-    column_classes: np.ndarray,
+    classes: VarianceClasses,
     rotations: np.ndarray,
     scales: np.ndarray,
     rows: np.ndarray,
     destination: np.ndarray,
 ) -> None:
     """Invert `sort_entries`, undo `rotations`, multiply by `scales`, and add to `destination[rows]`."""
-    assert len(values) >= len(rows) * len(column_classes) + LANE_COUNT, (
-        "vector loads need padding in `values`"
-    )
-    sorted_rows, row_counts, starts = _plan_order(row_classes, column_classes)
-    tile_rows = sorted_rows.argsort()
-    tile_rotations = rotations.astype(np.int32, "C")
-    tile_rotations[:, :2] = tile_rows[rotations[:, :2]]
-    _add_tiles(values, starts, row_counts, tile_rows, tile_rotations, scales, rows, destination)
+    assert len(values) >= math.prod(classes.shape) + LANE_COUNT, "vector loads need padding in `values`"
+    for first_column, sorted_rows, row_counts, starts in _plan_order(classes):
+        tile_rows = sorted_rows.argsort()
+        tile_rotations = rotations.astype(np.int32, "C")
+        tile_rotations[:, :2] = tile_rows[rotations[:, :2]]
+        _add_tiles(
+            values, first_column, starts, row_counts, tile_rows, tile_rotations, scales, rows, destination
+        )
 
 
-def _plan_order(
-    row_classes: np.ndarray, column_classes: np.ndarray
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the rows by key, each key's row count, and `_locate_runs`. Keys ascend as classes descend."""
-    row_keys, column_keys = (
-        (classes.max() - classes).astype(np.uint8) for classes in (row_classes, column_classes)
-    )
-    row_counts = np.bincount(row_keys)
-    return row_keys.argsort(kind="stable"), row_counts, _locate_runs(row_counts, column_keys)
+def _plan_order(classes: VarianceClasses) -> Iterator[_BandOrder]:
+    max_row_class, max_column_class = classes.row_classes.max(), classes.column_classes.max()
+    bands = [
+        (first_column, (max_row_class - rows).astype(np.uint8), (max_column_class - columns).astype(np.uint8))
+        for first_column, rows, columns in classes.iterate_bands()
+    ]
+    entry_counts = np.zeros(256, np.int64)
+    for _, row_keys, column_keys in bands:
+        band_counts = np.convolve(np.bincount(row_keys), np.bincount(column_keys))
+        entry_counts[: len(band_counts)] += band_counts
+    positions = np.cumsum(entry_counts) - entry_counts
+    for first_column, row_keys, column_keys in bands:
+        row_counts = np.bincount(row_keys)
+        starts = _locate_runs(row_counts, column_keys, positions)
+        yield _BandOrder(first_column, row_keys.argsort(kind="stable"), row_counts, starts)
 
 
 @compile_kernel()
-def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
-    """A column's rows of one key are contiguous once sorted. Return their starts, [column, row key]."""
-    positions = np.zeros(len(row_counts) + column_keys.max() + 1, np.int64)
-    for column_key in column_keys:
-        for row_key, row_count in enumerate(row_counts):
-            positions[row_key + column_key + 1] += row_count
-    positions = np.cumsum(positions)
+def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray, positions: np.ndarray) -> np.ndarray:
+    """A column's rows of one key are contiguous once sorted. Return their starts, [column, row key].
+
+    `positions` holds the next free index for each sum of keys, and is advanced.
+    """
     starts = np.empty((len(column_keys), len(row_counts)), np.uint32)
     for column, column_key in enumerate(column_keys):
         for row_key, row_count in enumerate(row_counts):
@@ -78,6 +95,7 @@ def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray) -> np.ndarray:
 @compile_kernel()
 def _scatter_rows(
     matrix: np.ndarray,
+    first_column: int,
     sorted_rows: np.ndarray,
     row_counts: np.ndarray,
     key_starts: np.ndarray,
@@ -86,10 +104,10 @@ def _scatter_rows(
     entries, column_count = matrix.reshape(-1), matrix.shape[1]
     for key, row_count in enumerate(row_counts):
         rows, sorted_rows = sorted_rows[:row_count], sorted_rows[row_count:]
-        for first in range(0, column_count, _SORT_COLUMN_COUNT):
+        for first in range(0, key_starts.shape[1], _SORT_COLUMN_COUNT):
             starts = key_starts[key, first : first + _SORT_COLUMN_COUNT]
             for index, row in enumerate(rows):
-                offset = row * column_count + first
+                offset = row * column_count + first_column + first
                 for column in range(len(starts)):
                     values[np.uint64(starts[column] + index)] = entries[np.uint64(offset + column)]
 
@@ -136,6 +154,7 @@ def _interleave_square(square: np.ndarray, destination: np.ndarray, start: int, 
 @compile_kernel(fastmath={"contract"})
 def _add_tiles(
     values: np.ndarray,
+    first_column: int,
     starts: np.ndarray,
     row_counts: np.ndarray,
     tile_rows: np.ndarray,
@@ -144,15 +163,15 @@ def _add_tiles(
     rows: np.ndarray,
     destination: np.ndarray,
 ) -> None:
-    entries, column_count = destination.reshape(-1), destination.shape[1]
-    width = min(_TILE_COLUMN_COUNT, -(-column_count // LANE_COUNT) * LANE_COUNT)
+    entries, column_count = destination.reshape(-1)[first_column:], destination.shape[1]
+    width = min(_TILE_COLUMN_COUNT, -(-len(starts) // LANE_COUNT) * LANE_COUNT)
     tile = allocate_aligned((len(rows) + LANE_COUNT) * width).reshape(-1, width)
-    for first in range(0, column_count, width):
+    for first in range(0, len(starts), width):
         _fill_tile(values, starts, row_counts, first, tile)
         rotate_rows(tile, tile_rotations, np.bool_(True))
         for index, row in enumerate(rows):
             offset, tile_row, scale = row * column_count + first, tile_rows[index], scales[index]
             for column in range(0, width, LANE_COUNT):
                 prefetch_vector(entries, offset + _PREFETCH_ROW_COUNT * column_count + column)
-            for column in range(min(width, column_count - first)):
+            for column in range(min(width, len(starts) - first)):
                 entries[np.uint64(offset + column)] += scale * tile[tile_row, column]

@@ -24,30 +24,34 @@ def compute_row_energies(matrix: np.ndarray, subtrahend: np.ndarray | None) -> n
 
 
 @_compile_kernel
-def compute_weighted_row_energies(matrix: np.ndarray, column_weights: np.ndarray) -> np.ndarray:
-    """Return float32 `matrix**2 @ column_weights`."""
+def compute_weighted_row_energies(matrix: np.ndarray, start: int, column_weights: np.ndarray) -> np.ndarray:
+    """Return float32 `matrix[:, start : start + len(column_weights)] ** 2 @ column_weights`."""
     energies = np.empty(len(matrix), np.float32)
     for row in range(len(matrix)):
-        energy = np.float32(0)
-        for column in range(matrix.shape[1]):
-            energy += matrix[row, column] * matrix[row, column] * column_weights[column]
+        energy, values = np.float32(0), matrix[row, start:]
+        for column in range(len(column_weights)):
+            energy += values[column] * values[column] * column_weights[column]
         energies[row] = energy
     return energies
 
 
 @_compile_kernel
-def compute_weighted_column_energies(matrix: np.ndarray, row_weights: np.ndarray) -> np.ndarray:
-    """Return float32 `row_weights @ matrix**2`."""
-    energies = np.zeros(matrix.shape[1], np.float32)
+def compute_weighted_column_energies(
+    matrix: np.ndarray, start: int, end: int, row_weights: np.ndarray
+) -> np.ndarray:
+    """Return float32 `row_weights @ matrix[:, start:end] ** 2`."""
+    energies = np.zeros(end - start, np.float32)
     for row, weight in enumerate(row_weights):
-        for column in range(matrix.shape[1]):
-            energies[column] += matrix[row, column] * matrix[row, column] * weight
+        values = matrix[row, start:]
+        for column in range(len(energies)):
+            energies[column] += values[column] * values[column] * weight
     return energies
 
 
 def compute_column_variances(matrix: np.ndarray) -> np.ndarray:
     """Return the float32 mean square of each column."""
-    return compute_weighted_column_energies(matrix, np.full(len(matrix), 1 / len(matrix), np.float32))
+    row_weights = np.full(len(matrix), 1 / len(matrix), np.float32)
+    return compute_weighted_column_energies(matrix, 0, matrix.shape[1], row_weights)
 
 
 @_compile_kernel

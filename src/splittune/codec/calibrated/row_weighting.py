@@ -18,8 +18,7 @@ class RowWeighting:
 
     def __init__(self, code: MatrixCode) -> None:
         self._rotations = code.rotations
-        energies = np.exp2(code.row_classes / 2)
-        self._scales = np.sqrt(energies / energies.mean() + _WEIGHT_FLOOR).astype(np.float32)[:, None]
+        self._scales = np.sqrt(code.classes.compute_row_factors() + _WEIGHT_FLOOR).astype(np.float32)[:, None]
         self._scales[0] = np.maximum(self._scales[0], 1)
 
     def transform_rows(self, coefficients: np.ndarray) -> None:

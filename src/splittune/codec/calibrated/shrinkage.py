@@ -25,7 +25,9 @@ def fit_class_gains(target: np.ndarray, coefficients: np.ndarray, keyframe: Matr
     rotated = [target.copy(), coefficients.copy()]
     for matrix in rotated:
         rotate_rows(matrix, keyframe.rotations, False)
-    energies, products = _sum_class_products(*rotated, keyframe.row_classes, keyframe.column_classes)
+    energies, products = np.sum(
+        [_sum_class_products(*rotated, *band) for band in keyframe.classes.iterate_bands()], axis=0
+    )
     factors = np.divide(products, energies, out=np.ones(CLASS_COUNT), where=products > 0)
     gains = factors.clip(_MIN_SHRINKAGE_FACTOR, 1) ** -_GAIN_EXPONENT
     return round_to_levels(gains, levels_per_octave=_LEVELS_PER_OCTAVE).clip(0, MAX_GAIN_LEVEL)
@@ -35,7 +37,8 @@ def apply_class_gains(coefficients: np.ndarray, keyframe: MatrixCode, gain_level
     """Multiply `coefficients` in place, in the rotated rows of `keyframe`."""
     gains = expand_levels(gain_levels, _LEVELS_PER_OCTAVE).astype(np.float32)
     rotate_rows(coefficients, keyframe.rotations, False)
-    _multiply_classes(coefficients, gains, keyframe.row_classes, keyframe.column_classes)
+    for band in keyframe.classes.iterate_bands():
+        _multiply_classes(coefficients, gains, *band)
     rotate_rows(coefficients, keyframe.rotations, True)
 
 
@@ -46,12 +49,16 @@ def _compute_class_index(row_class: int, column_class: int) -> int:
 
 @compile_kernel()
 def _sum_class_products(
-    target: np.ndarray, decoded: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray
+    target: np.ndarray,
+    decoded: np.ndarray,
+    first_column: int,
+    row_classes: np.ndarray,
+    column_classes: np.ndarray,
 ) -> np.ndarray:
     """Return each class's sums of `target * target` and of `target * decoded`."""
     sums = np.zeros((2, CLASS_COUNT))
     for row, row_class in enumerate(row_classes):
-        for column, column_class in enumerate(column_classes):
+        for column, column_class in enumerate(column_classes, first_column):
             index = _compute_class_index(row_class, column_class)
             value = np.float64(target[row, column])
             sums[0, index] += value * value
@@ -61,8 +68,12 @@ def _sum_class_products(
 
 @compile_kernel()
 def _multiply_classes(
-    matrix: np.ndarray, gains: np.ndarray, row_classes: np.ndarray, column_classes: np.ndarray
+    matrix: np.ndarray,
+    gains: np.ndarray,
+    first_column: int,
+    row_classes: np.ndarray,
+    column_classes: np.ndarray,
 ) -> None:
     for row, row_class in enumerate(row_classes):
-        for column, column_class in enumerate(column_classes):
+        for column, column_class in enumerate(column_classes, first_column):
             matrix[row, column] *= gains[_compute_class_index(row_class, column_class)]

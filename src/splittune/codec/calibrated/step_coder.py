@@ -24,8 +24,8 @@ from splittune.errors import FrameError
 
 _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
-_MIN_HEAD_GRADIENT_RATE = 0.85
-"""Bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
+_MIN_HEAD_GRADIENT_RATE = 0.765
+"""Ideal bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
 _ACTIVATION_EXPONENT = 0.82
 """The cut activation's final target grows with this power of the gradients' factor, since it has a bias."""
 _CUT_GRADIENT_KEYFRAME_INTERVAL = 6

@@ -1,11 +1,11 @@
-"""Fixed-rate trellis quantizer for Gaussian values: a path of `b` bits selects `n >= 2b` signs.
+"""Two codes for Gaussian values on one trellis, whose state is the last 7 bits of a path and starts at 0.
 
-The state is the last 7 bits of the path and starts at 0. Bit `t` covers the positions from `t * n // b` to
+In the sign code a path of `b` bits selects `n >= 2b` signs. Bit `t` covers the positions from `t * n // b` to
 `(t + 1) * n // b`. The sign at position `p` is `LABELS[p % 64, state % 64]`, negated if the bit differs from
-the state's top bit. The Viterbi search reaches about 90% of the Gaussian rate-distortion limit at every rate
-up to 1/2 bit a value. An entropy-coded scalar quantizer reaches 70% there (journal/trellis-quantizer.md).
+the state's top bit. A path is a range of bits in a uint8 array, most significant bit first.
 
-A path is a range of bits in a uint8 array, most significant bit first.
+In the lattice code each value is an integer plus 1/2, and takes one step of the path. The state gives the
+integer's parity, and so the value's sign follows from its magnitude (journal/trellis-quantizer.md).
 """
 
 from typing import Any
@@ -22,10 +22,15 @@ from splittune.kernels.simd import (
     compare_greater,
     interleave_vectors,
     load_vector,
+    negate_lanes,
     select_maxima,
     store_vector,
 )
 
+SIGN_CODE_EFFICIENCY = 0.9
+"""The bits of the rate-distortion function over those of the sign code, at equal noise."""
+LATTICE_NOISE_VARIANCE = 0.248
+"""Of the nearest lattice point, at a step of 1."""
 STATE_COUNT = 128
 _BUTTERFLY_COUNT = STATE_COUNT // 2
 _LABEL_PERIOD = 64
@@ -33,11 +38,27 @@ _IS_NEGATIVE = generate_dither(b"splittune trellis", (_LABEL_PERIOD, _BUTTERFLY_
 _LABEL_MASKS = np.packbits(_IS_NEGATIVE, bitorder="little").view("<i8")
 """Bit `s` of entry `p` is set if `LABELS[p, s]` is -1."""
 LABELS = np.where(_IS_NEGATIVE, np.float32(-1), np.float32(1))
+_PARITY_CHECKS = (0o235, 0o126)
+"""Ungerboeck's code for one-dimensional signals. They mask the path for bits 1 and 0 of the integer."""
+_RESIDUES = np.array(
+    [
+        2 * ((bits & _PARITY_CHECKS[0]).bit_count() % 2) + (bits & _PARITY_CHECKS[1]).bit_count() % 2
+        for bits in range(2 * STATE_COUNT)
+    ],
+    np.uint8,
+)
+"""The integer modulo 4, by the last 8 bits of the path."""
+_RESIDUE_MASKS = tuple(
+    int(np.packbits(_RESIDUES[: 2 * LANE_COUNT : 2] & bit, bitorder="little").view("<u2")[0])
+    for bit in (1, 2)
+)
+"""Bits 0 and 1 of the residue after a path bit of 0, in states 0 to 15. State bit 4 changes neither,
+and state bit 5 inverts bit 0."""
 
 
 @compile_kernel()
 def align_labels() -> np.ndarray:
-    """Return `LABELS` in the form that `search_path` takes."""
+    """Return `LABELS` in the form that `search_signs` takes."""
     labels = allocate_aligned(LABELS.size)
     for index, label in enumerate(LABELS.flat):
         labels[index] = label
@@ -54,16 +75,44 @@ def _advance_butterflies(low: Any, high: Any, products: Any, decisions: np.ndarr
     )
 
 
+@numba.njit(inline="always")
+def _create_scores() -> Any:
+    """Return the scores of 16 states each. A tuple stays in registers, and an array would not."""
+    scores = np.full(2 * LANE_COUNT, -1e30, np.float32)
+    scores[0] = 0
+    rest = load_vector(scores, LANE_COUNT)
+    return load_vector(scores, 0), rest, rest, rest, rest, rest, rest, rest
+
+
+@numba.njit(inline="always")
+def _find_best_state(vectors: Any) -> int:
+    scores = np.empty(STATE_COUNT, np.float32)
+    for index, vector in enumerate(vectors):
+        store_vector(scores, LANE_COUNT * index, vector)
+    return int(np.argmax(scores))
+
+
 @compile_kernel()
-def search_path(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, start: int, end: int) -> None:
+def _trace_path(decisions: np.ndarray, state: int) -> np.ndarray:
+    """Return the last 8 bits of the best path after each step.
+
+    Bit `s // 2` of `decisions[2 * step + s % 2]` is the top bit of the best predecessor of state `s`.
+    """
+    windows = np.empty(len(decisions) // 2, np.uint8)
+    for step in range(len(windows) - 1, -1, -1):
+        even, odd = decisions[np.uint64(2 * step)], decisions[np.uint64(2 * step + 1)]
+        top_bit = ((odd if state & 1 else even) >> (state >> 1)) & 1
+        windows[np.uint64(step)] = state | top_bit << 7
+        state = state >> 1 | top_bit << 6
+    return windows
+
+
+@compile_kernel()
+def search_signs(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, start: int, end: int) -> None:
     """Set the zeroed bits `start` to `end` to the path that has the largest inner product with `values`."""
     bit_count = end - start
     decisions = np.empty(bit_count * STATE_COUNT // LANE_COUNT, np.uint16)
-    scores = np.full(STATE_COUNT, -1e30, np.float32)
-    scores[0] = 0
-    # The scores of 16 states each. Separate variables stay in registers, and an array would not.
-    low0 = load_vector(scores, 0)
-    low1 = low2 = low3 = high0 = high1 = high2 = high3 = load_vector(scores, LANE_COUNT)
+    scores = _create_scores()
     min_length, length_remainder = divmod(len(values), bit_count)
     position = remainder = 0
     for step in range(bit_count):
@@ -79,30 +128,69 @@ def search_path(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, start
             products2 = products2 + value * load_vector(labels, offset + 32)
             products3 = products3 + value * load_vector(labels, offset + 48)
             position += 1
-        (low0, low1), (low2, low3), (high0, high1), (high2, high3) = (
-            _advance_butterflies(low0, high0, products0, decisions, 8 * step),
-            _advance_butterflies(low1, high1, products1, decisions, 8 * step + 1),
-            _advance_butterflies(low2, high2, products2, decisions, 8 * step + 2),
-            _advance_butterflies(low3, high3, products3, decisions, 8 * step + 3),
+        scores = (
+            _advance_butterflies(scores[0], scores[4], products0, decisions, 8 * step)
+            + _advance_butterflies(scores[1], scores[5], products1, decisions, 8 * step + 1)
+            + _advance_butterflies(scores[2], scores[6], products2, decisions, 8 * step + 2)
+            + _advance_butterflies(scores[3], scores[7], products3, decisions, 8 * step + 3)
         )
-    for index, vector in enumerate((low0, low1, low2, low3, high0, high1, high2, high3)):
-        store_vector(scores, LANE_COUNT * index, vector)
-    _trace_path(decisions.view(np.int64), int(np.argmax(scores)), paths, start)
+    for index, window in enumerate(_trace_path(decisions.view(np.int64), _find_best_state(scores)), start):
+        paths[np.uint64(index >> 3)] |= (window & 1) << (~index & 7)
+
+
+@numba.njit(inline="always")
+def _round_to_residue(value: np.float32, residue: int) -> np.float32:
+    """Return the nearest number that equals `residue + 1/2` modulo 4."""
+    offset = np.float32(residue) + np.float32(0.5)
+    return np.float32(4) * np.rint((value - offset) * np.float32(0.25)) + offset
 
 
 @compile_kernel()
-def _trace_path(decisions: np.ndarray, state: int, paths: np.ndarray, start: int) -> None:
-    """Bit `s // 2` of `decisions[2 * step + s % 2]` is the top bit of the best predecessor of state `s`."""
-    for step in range(len(decisions) // 2 - 1, -1, -1):
-        even, odd = decisions[np.uint64(2 * step)], decisions[np.uint64(2 * step + 1)]
-        bit, butterfly, index = state & 1, state >> 1, start + step
-        paths[np.uint64(index >> 3)] |= bit << (~index & 7)
-        state = butterfly | (((odd if bit else even) >> butterfly) & 1) << 6
+def search_lattice_point(values: np.ndarray, step_size: float, magnitudes: np.ndarray) -> None:
+    """Fill int32 `magnitudes` with those of the lattice point that is nearest to `values / step_size`."""
+    # The squared errors of the residues `r` and `r + 2` are `(1 - closeness)^2` and `(1 + closeness)^2`.
+    factor, closenesses = np.float32(1 / step_size), np.empty((2, len(values)), np.float32)
+    for residue in range(2):
+        for step in range(len(values)):
+            value = factor * values[step]
+            closenesses[residue, step] = np.float32(1) - abs(value - _round_to_residue(value, residue))
+    decisions = np.empty(len(values) * STATE_COUNT // LANE_COUNT, np.uint16)
+    scores = _create_scores()
+    parities = negate_lanes(broadcast_value(np.float32(1)), np.uint16(_RESIDUE_MASKS[0]))
+    signs = negate_lanes(broadcast_value(np.float32(1)), np.uint16(_RESIDUE_MASKS[1]))
+    for step in range(len(values)):
+        even, odd = closenesses[0, step], closenesses[1, step]
+        common, difference = (
+            broadcast_value(even + odd) * signs,
+            broadcast_value(even - odd) * (signs * parities),
+        )
+        first, second = common + difference, common - difference
+        costs = broadcast_value(np.float32(0.5) * (even + odd) * (even - odd)) * parities
+        scores = (
+            _advance_butterflies(scores[0] - costs, scores[4] - costs, first, decisions, 8 * step)
+            + _advance_butterflies(scores[1] - costs, scores[5] - costs, first, decisions, 8 * step + 1)
+            + _advance_butterflies(scores[2] + costs, scores[6] + costs, second, decisions, 8 * step + 2)
+            + _advance_butterflies(scores[3] + costs, scores[7] + costs, second, decisions, 8 * step + 3)
+        )
+    residues = _RESIDUES[_trace_path(decisions.view(np.int64), _find_best_state(scores))]
+    for step in range(len(values)):
+        magnitudes[step] = np.int32(abs(_round_to_residue(factor * values[step], residues[step])))
 
 
 @compile_kernel()
-def add_codeword(values: np.ndarray, gain: float, paths: np.ndarray, start: int, end: int) -> None:
-    """Add `gain` times the signs of the path in bits `start` to `end`. `len(values)` is a power of 2."""
+def expand_lattice_point(values: np.ndarray, gain: float, magnitudes: np.ndarray) -> None:
+    """Fill `values` with `gain` times the lattice point. `syndrome` holds the pending parity checks."""
+    syndrome = 0
+    for index in range(len(values)):
+        parity = syndrome & 1
+        integer = magnitudes[index] ^ -((magnitudes[index] ^ parity) & 1)
+        values[index] = np.float32(gain) * (np.float32(integer) + np.float32(0.5))
+        syndrome = (syndrome ^ -parity & _PARITY_CHECKS[0] ^ -(integer >> 1 & 1) & _PARITY_CHECKS[1]) >> 1
+
+
+@compile_kernel()
+def expand_signs(values: np.ndarray, gain: float, paths: np.ndarray, start: int, end: int) -> None:
+    """Fill `values`, whose length is a power of 2, with `gain` times the signs of bits `start` to `end`."""
     bit_count, shift, magnitude = end - start, int(np.log2(len(values))), np.float32(gain)
     # The lowest bit of `window` is bit `window_end - 1` of the path.
     window, window_end = paths[start >> 3] & (0xFF >> (start & 7)), 8 - (start & 7)
@@ -115,5 +203,5 @@ def add_codeword(values: np.ndarray, gain: float, paths: np.ndarray, start: int,
             # Bit 0 is the path's bit for this position, and bits 1 to 7 are the state before it.
             bits = window >> (distance >> shift)
             is_negative = (_LABEL_MASKS[offset] >> (bits >> 1 & 63) ^ bits ^ bits >> 7) & 1
-            values[np.uint64(first + offset)] += -magnitude if is_negative else magnitude
+            values[np.uint64(first + offset)] = -magnitude if is_negative else magnitude
             distance -= bit_count
