@@ -2,8 +2,6 @@
 
 import contextlib
 import dataclasses
-import fcntl
-import os
 import re
 import time
 
@@ -18,6 +16,7 @@ from splittune.store.records import RunState, Stream
 from tests.cluster_harness import create_messages
 from tests.faults import processes, recording
 from tests.faults.proxy import TcpProxy, reserve_port
+from tests.pausing import hold_write_lock
 from tests.tiny_models import create_tiny_model
 
 TIMEOUT_SECONDS = 240
@@ -149,12 +148,8 @@ class FaultCluster(contextlib.ExitStack):
         return self._store_proxies[name]
 
     def pause_process(self, process):
-        """Pause a server outside its transactions: the embedded store's write lock would stop all others."""
-        with contextlib.ExitStack() as stack:
-            if self.store is None:
-                descriptor = os.open(self.run.path, os.O_RDONLY)
-                stack.callback(os.close, descriptor)
-                fcntl.flock(descriptor, fcntl.LOCK_EX)
+        """Pause a server outside its transactions of the embedded store."""
+        with contextlib.nullcontext() if self.store else hold_write_lock(self.run):
             process.pause()
 
     def read_events(self, phone_index, event_type):

@@ -11,7 +11,6 @@ import signal
 import sys
 import threading
 
-import psutil
 import torch
 
 from splittune.aggregator.combiner import CommitCombiner
@@ -29,6 +28,7 @@ from splittune.simulation.local_cluster import LOOPBACK_HOST
 from splittune.store import ledger
 from splittune.store.groups import GroupCommit
 from tests.faults.recording import install_recorders
+from tests.pausing import pause_process
 
 ROLLBACK_EXIT_CODE = 3
 
@@ -94,11 +94,7 @@ class HeldProcess:
         self._pipe.send(None)
 
     def pause(self):
-        """Return once all of the process's threads are stopped."""
-        process = psutil.Process(self._process.pid)
-        process.suspend()
-        while not all(_is_thread_stopped(thread.id) for thread in process.threads()):
-            os.sched_yield()
+        pause_process(self._process.pid)
 
     def resume(self):
         os.kill(self._process.pid, signal.SIGCONT)
@@ -106,14 +102,6 @@ class HeldProcess:
     def kill(self):
         self._process.kill()
         self._process.join()
-
-
-def _is_thread_stopped(thread_id):
-    """Return False also for a thread that has exited, which may have started another one first."""
-    try:
-        return psutil.Process(thread_id).status() == psutil.STATUS_STOPPED
-    except psutil.NoSuchProcess:
-        return False
 
 
 class _Breakpoint:
