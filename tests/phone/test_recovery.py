@@ -24,9 +24,10 @@ from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NA
 from splittune.protocol.messages import StepReply, StepStage
 from splittune.report.records import find_record_files
 from splittune.run.certificates import create_authority
-from tests.cluster_harness import create_messages
+from tests.cluster_harness import create_messages, start_harness
 from tests.phone.harness_phone import (
     EPOCH_COUNT,
+    HarnessPhone,
     SimulatedCrashError,
     assert_run_verifies,
     create_crash_hooks,
@@ -36,7 +37,14 @@ LOST_RECEIPT_COUNT = 2
 OFFLINE_TIMEOUT_SECONDS = 3.0
 
 
-def test_tiny_phone_uses_one_connection_and_one_phone_update(phone, monkeypatch):
+@pytest.fixture
+def only_phone(tmp_path):
+    """A phone in its own run, where no round of other tests' updates can split its summed gradient."""
+    with start_harness(tmp_path, {"training.epochs": EPOCH_COUNT}) as harness:
+        yield HarnessPhone(harness)
+
+
+def test_tiny_phone_uses_one_connection_and_one_phone_update(only_phone, monkeypatch):
     post = Connection.post
     requests = []
 
@@ -46,11 +54,11 @@ def test_tiny_phone_uses_one_connection_and_one_phone_update(phone, monkeypatch)
 
     monkeypatch.setattr(Connection, "post", record_request)
     monkeypatch.setattr("splittune.phone.client.shard_client.LIVENESS_INTERVAL_SECONDS", 600)
-    phone.train(["hello"])
+    only_phone.train(["hello"])
     assert len({connection for connection, _ in requests}) == 1
     names = [name for _, name in requests if name not in ("join", "backward")]
     assert names == [*["admit", "forward"] * EPOCH_COUNT, "leave"]
-    assert (len(phone.list_phone_updates()), phone.list_covered_step_indexes()) == (1, [0, 1, 2])
+    assert (len(only_phone.list_phone_updates()), only_phone.list_covered_step_indexes()) == (1, [0, 1, 2])
 
 
 def test_crash_between_the_two_updates_repeats_neither(phone):
@@ -82,7 +90,7 @@ def test_lost_receipts_of_concurrent_steps_are_recovered_without_repeating_them(
     assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == LOST_RECEIPT_COUNT
 
 
-def test_phone_update_whose_reply_is_lost_is_saved_once(phone, monkeypatch):
+def test_phone_update_whose_reply_is_lost_is_saved_once(only_phone, monkeypatch):
     send_request = ShardClient.send_request
     leave_numbers = itertools.count()
 
@@ -93,9 +101,10 @@ def test_phone_update_whose_reply_is_lost_is_saved_once(phone, monkeypatch):
         return reply
 
     monkeypatch.setattr(ShardClient, "send_request", lose_first_leave_reply)
-    phone.train(["hello"])
-    (update,) = phone.list_phone_updates()
-    assert [event.update_id for event in phone.read_events(PhoneReceiptEvent)] == [update.attempt_id.hex()]
+    only_phone.train(["hello"])
+    (update,) = only_phone.list_phone_updates()
+    (receipt,) = only_phone.read_events(PhoneReceiptEvent)
+    assert receipt.update_id == update.attempt_id.hex()
 
 
 def test_step_that_join_did_not_list_is_found_after_its_conflict(phone):
