@@ -8,6 +8,12 @@ import pytest
 from splittune.event_loop import run_server_loop
 
 
+@pytest.fixture(autouse=True)
+def collect_garbage():
+    """An abandoned task of an earlier test logs an error whenever it is collected."""
+    gc.collect()
+
+
 def test_only_a_tls_write_to_a_closed_socket_is_not_logged(caplog):
     async def report_errors():
         loop = asyncio.get_running_loop()
