@@ -57,7 +57,8 @@ def test_status_reports_failing_commits_while_no_election_is_possible(store, loa
     store.kill_member(absent)
     with block_new_connections(store, primary):
         wait_until(lambda: "confirms no commits" in describe_status(store, primary), 60)
-        assert "cannot commit on the primary" in describe_status(store, standby)
+        # Each member writes its status once a second, at its own times.
+        wait_until(lambda: "cannot commit on the primary" in describe_status(store, standby), 60)
         # The standby keeps serving the clients that have a connection.
         wait_until(lambda: read_own_state(store, standby).suspected_membership)
         load.wait_for_commits()
