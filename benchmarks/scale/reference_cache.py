@@ -60,7 +60,7 @@ def print_result(name: str, **values: object) -> None:
 def time_lookup(cache: ReferenceCache, phone_index: int) -> float:
     identity = build_identity(phone_index, random.randrange(BATCHES_PER_PHONE))
     start = time.perf_counter()
-    reference = cache.load(*identity, KEY)
+    reference = cache.load_reference(*identity, KEY)
     elapsed_seconds = time.perf_counter() - start
     assert reference is not None and reference.links == (FIRST_LINK,)
     return elapsed_seconds
@@ -72,7 +72,7 @@ def time_phone_stores(cache: ReferenceCache, phone_index: int) -> list[float]:
         phone_id, batch_id, root_digest = build_identity(phone_index, batch_index)
         reference = extend_reference(Reference(digest=root_digest), FIRST_LINK, b"")
         start = time.perf_counter()
-        cache.store(phone_id, batch_id, reference, KEY)
+        cache.store_reference(phone_id, batch_id, reference, KEY)
         seconds.append(time.perf_counter() - start)
     return seconds
 
@@ -136,11 +136,11 @@ def run_epochs(cache: ReferenceCache, clock: SimulatedClock, visits: list[tuple[
         for visit in visits:
             clock.now += 1
             phone_id, batch_id, root_digest = build_identity(*visit)
-            held = cache.load(phone_id, batch_id, root_digest, KEY)
+            held = cache.load_reference(phone_id, batch_id, root_digest, KEY)
             hit_count += held is not None
             link = bytes(5_000 if held else 50_000)
             reference = extend_reference(held or Reference(digest=root_digest), link, b"")
-            cache.store(phone_id, batch_id, reference, KEY)
+            cache.store_reference(phone_id, batch_id, reference, KEY)
             cache.wait_until_idle()
         hit_rates.append(round(hit_count / len(visits), 3))
     return hit_rates

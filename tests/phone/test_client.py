@@ -12,7 +12,7 @@ from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, Link
-from splittune.phone.session.membership import Membership
+from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.phone.workers import Workers
 from splittune.protocol.messages import Enrolment, JoinReply, Message, ShardAddress, encode_message
@@ -41,7 +41,7 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
         client=SimpleNamespace(send_request=answer_join, close_connections=lambda kept_url: None),
     )
     monkeypatch.setattr(asyncio, "sleep", record_wait)
-    asyncio.run(Membership(context).join_run(planned_token_count=1))
+    asyncio.run(MembershipClient(context).join_run(planned_token_count=1))
     assert progress.shards == [SHARDS[refusal_count]]
     assert waits == [HINT_SECONDS] * expected_wait_count
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
-from splittune.phone.session.membership import Membership
+from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.protocol.messages import Enrolment, JoinReply, ShardAddress
 
@@ -38,7 +38,7 @@ def list_joins(error, silent_names):
         runtime=SimpleNamespace(bundle=SimpleNamespace(shard_urls=(), manifest_digest=bytes(32))),
         client=SimpleNamespace(send_request=answer_join, close_connections=lambda kept_url=None: None),
     )
-    membership = Membership(context)
+    membership = MembershipClient(context)
     membership.is_joined = True
     membership.record_failure(error)
     asyncio.run(membership.join_run(planned_token_count=1))

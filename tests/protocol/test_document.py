@@ -96,7 +96,7 @@ def test_minimal_client_gets_steps_acknowledged(tmp_path):
         messages.AdmitReply,
         messages.StepRequest,
         messages.StepReply,
-        messages.PhoneUpdate,
+        messages.UpdateRequest,
     ],
 )
 def test_fields_are_documented_in_order(message_type):

@@ -34,15 +34,15 @@ def build_identity(phone_index, batch_index=0, run_id=b"run"):
 
 
 def load_reference(cache, phone_index, batch_index=0):
-    return cache.load(*build_identity(phone_index, batch_index), KEY)
+    return cache.load_reference(*build_identity(phone_index, batch_index), KEY)
 
 
 def visit_batch(cache, phone_index, batch_index=0, link=LINK):
     """Extend the batch's chain as a step does. Return (was a hit, was stored)."""
     phone_id, batch_id, root_digest = build_identity(phone_index, batch_index)
-    held = cache.load(phone_id, batch_id, root_digest, KEY)
+    held = cache.load_reference(phone_id, batch_id, root_digest, KEY)
     reference = extend_reference(held or Reference(digest=root_digest), link[:3000] if held else link, b"d")
-    return held is not None, cache.store(phone_id, batch_id, reference, KEY)
+    return held is not None, cache.store_reference(phone_id, batch_id, reference, KEY)
 
 
 def fill_cache(cache):
@@ -87,7 +87,7 @@ def test_round_trip_survives_restart_without_a_thread(tmp_path, cache, monkeypat
     monkeypatch.setattr(threading.Thread, "start", lambda _: pytest.fail("a thread was started"))
     phone_id, batch_id, root_digest = build_identity(0)
     expected = extend_reference(extend_reference(Reference(digest=root_digest), LINK, b"d"), b"", b"d")
-    assert cache.store(phone_id, batch_id, expected, KEY)
+    assert cache.store_reference(phone_id, batch_id, expected, KEY)
     assert load_reference(ReferenceCache(tmp_path, BUDGET_BYTES), 0) == expected
 
 
@@ -104,12 +104,12 @@ def test_files_are_encrypted_with_fresh_nonces(tmp_path, cache):
 def test_other_key_run_phone_or_batch_is_a_miss(tmp_path, cache):
     visit_batch(cache, 0)
     original = get_only_file(tmp_path)
-    assert cache.load(*build_identity(0), bytes(32)) is None
-    assert cache.load(*build_identity(0, run_id=b"older run"), KEY) is None
+    assert cache.load_reference(*build_identity(0), bytes(32)) is None
+    assert cache.load_reference(*build_identity(0, run_id=b"older run"), KEY) is None
     for phone_id, batch_id, _ in (build_identity(1), build_identity(0, 1)):
         (tmp_path / phone_id.hex()).mkdir(exist_ok=True)
         shutil.copy(original, tmp_path / phone_id.hex() / f"{batch_id.hex()}.ref")
-        assert cache.load(phone_id, batch_id, build_identity(0)[2], KEY) is None
+        assert cache.load_reference(phone_id, batch_id, build_identity(0)[2], KEY) is None
     assert cache.collect_metrics()["reference_corrupt_files_total"] == 4
 
 

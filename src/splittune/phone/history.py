@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from splittune.errors import DataError, RefusalError
+from splittune.files import DECODE_ERRORS
 from splittune.phone.client.transport import Link
 
 HISTORY_FORMAT_VERSION = 3
@@ -276,7 +277,7 @@ def _iterate_events(path: Path, line_prefix: bytes = b"") -> Iterator[AnyEvent]:
                     yield _decode_event(line)
             except (msgspec.ValidationError, RecursionError) as error:
                 raise DataError(f"line {line_number} of {path} is not a phone's event: {error}") from None
-            except (msgspec.DecodeError, UnicodeDecodeError):
+            except DECODE_ERRORS:
                 continue
 
 

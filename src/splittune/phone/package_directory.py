@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from splittune.codec.weights.package_files import FileEntry
-from splittune.files import replace_file
+from splittune.files import DECODE_ERRORS, replace_file
 from splittune.phone.storage import build_foreign_path_error
 from splittune.protocol.manifest import PhoneBundle, decode_manifest, write_phone_bundle
 
@@ -39,7 +39,7 @@ class PackageDirectory:
         self._bundle = bundle
         self._state_path = bundle.files.directory / STATE_FILE_NAME
         self._state = _DownloadState()
-        with contextlib.suppress(FileNotFoundError, ValueError, msgspec.DecodeError):
+        with contextlib.suppress(FileNotFoundError, *DECODE_ERRORS):
             self._state = msgspec.json.decode(self._state_path.read_bytes(), type=_DownloadState)
         self._state.entries |= _read_previous_entries(bundle)
 

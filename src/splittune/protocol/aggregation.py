@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from splittune.errors import FrameError, RefusalCode
+from splittune.files import DECODE_ERRORS
 from splittune.store.column_types import decode_compact_vector, encode_compact_vector
 from splittune.store.records import AdapterVersion, AggregatorLease, SavedPhoneUpdate, SavedStep, Stream
 from splittune.store.update_rules import Outcome
@@ -63,7 +64,7 @@ def encode_message(message: object) -> bytes:
 def decode_message(body: bytes, message_type: type[Message]) -> Message:
     try:
         return _create_decoder(message_type).decode(body)  # type: ignore[arg-type]
-    except msgspec.DecodeError as error:
+    except DECODE_ERRORS as error:
         raise FrameError(f"a message between a shard and an aggregator is malformed: {error}") from None
 
 

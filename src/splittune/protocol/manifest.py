@@ -13,7 +13,7 @@ from splittune.codec.weights.package_files import PROFILE_FILE, FileEntry, Packa
 from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError, ModelError
-from splittune.files import replace_file
+from splittune.files import DECODE_ERRORS, replace_file
 
 if TYPE_CHECKING:
     from splittune.codec.interface import Codec
@@ -64,7 +64,7 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
             raise ValueError(f"its manifest has format version {format_version}; upgrade splittune")
         manifest = msgspec.json.decode(manifest_json, type=RunManifest)
         stored_targets = msgspec.json.decode(manifest_json)["settings"].get("codec", {}).get("calibrated", {})
-    except (msgspec.DecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
     if "data_rich_noise_factor" in stored_targets:
         return manifest

@@ -10,6 +10,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 
 from splittune.errors import FrameError, RefusalCode
+from splittune.files import DECODE_ERRORS
 
 PROTOCOL_VERSION = 3
 PATH_PREFIX = f"/v{PROTOCOL_VERSION}"
@@ -116,7 +117,7 @@ class RenewedRecords(Message, frozen=True):
     highest_shard_version: VersionStamp | None
 
 
-class SavedStep(Message, frozen=True):
+class ListedStep(Message, frozen=True):
     """A step whose shard update is saved."""
 
     receipt: Receipt
@@ -130,7 +131,7 @@ class JoinReply(Message, frozen=True):
     """The shard to use, which needs no second `join`, then some others to ask if it fails."""
     enrolment: Enrolment | None
     """Set if the request had an `enrolment_key`, unless the run is closed to this phone, or replaced."""
-    saved_steps: tuple[SavedStep, ...] = ()
+    saved_steps: tuple[ListedStep, ...] = ()
     """In index order. If there are `MAX_LIST_LENGTH`, a further `join` lists those that follow."""
     is_run_closed: bool = False
     next_run_url: str | None = None
@@ -222,7 +223,7 @@ class AdmitReply(Message, frozen=True):
     """Encoders multiply the noise energy of gradients by this over 100."""
 
 
-class PhoneUpdate(Message, frozen=True):
+class UpdateRequest(Message, frozen=True):
     """The gradient of the phone's adapters, summed over steps whose shard updates are saved."""
 
     update_id: AttemptId
@@ -249,7 +250,7 @@ class StepRequest(Message, frozen=True):
     """The cut activation, or the head gradient. Empty in a `backward` that only answers an audit."""
     admission: AdmitRequest | None = None
     """For the phone's next steps. It never waits for a slot."""
-    update: PhoneUpdate | None = None
+    update: UpdateRequest | None = None
     audit_rows: bytes | None = None
 
 
@@ -273,7 +274,7 @@ class LeaveReason(enum.IntEnum):
 
 class LeaveRequest(Message, frozen=True):
     reason: LeaveReason
-    update: PhoneUpdate | None = None
+    update: UpdateRequest | None = None
     dropped_batch_ids: BatchIds = ()
     former_shard_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_LIST_LENGTH)] = ()
     """Other shards that admitted a step since the last acknowledged `leave`. They delete its references."""
@@ -307,5 +308,5 @@ def encode_message(message: Message) -> bytes:
 def decode_message(body: bytes, message_type: type[MessageType]) -> MessageType:
     try:
         return msgspec.msgpack.decode(body, type=message_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise FrameError(f"malformed {message_type.__name__}: {error}") from None

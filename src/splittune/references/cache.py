@@ -51,7 +51,9 @@ class ReferenceCache:
             self._rebuild_index()
         self._start_worker_if_needed()
 
-    def load(self, phone_id: bytes, batch_id: bytes, root_digest: bytes, key: bytes) -> Reference | None:
+    def load_reference(
+        self, phone_id: bytes, batch_id: bytes, root_digest: bytes, key: bytes
+    ) -> Reference | None:
         """Return the stored reference, or None if it is missing, corrupt or from another run."""
         content = self._directory.read_file(phone_id, batch_id, MAX_FILE_BYTES)
         reference = decrypt_reference(content or b"", phone_id, batch_id, root_digest, key)
@@ -66,7 +68,7 @@ class ReferenceCache:
                 self._scan_phone(phone_id)
         return reference
 
-    def store(self, phone_id: bytes, batch_id: bytes, reference: Reference, key: bytes) -> bool:
+    def store_reference(self, phone_id: bytes, batch_id: bytes, reference: Reference, key: bytes) -> bool:
         """Return whether the reference was stored. If not, the batch's older reference is deleted too."""
         content = encrypt_reference(reference, phone_id, batch_id, key)
         with self._get_phone_lock(phone_id):

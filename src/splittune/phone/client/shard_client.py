@@ -183,7 +183,7 @@ class ShardClient:
 
 
 def convert_refusal(refusal: Refusal) -> RefusalError:
-    """For a refusal inside a reply, of an admission or an update that rode on the request."""
+    """For a refusal inside a reply, of an admission or an update that the request included."""
     return RefusalError(refusal.code, refusal.detail, refusal.retry_after_milliseconds / 1000)
 
 

@@ -23,11 +23,11 @@ from splittune.protocol.messages import (
     JoinRequest,
     LeaveReason,
     LeaveRequest,
+    ListedStep,
     Message,
-    PhoneUpdate,
-    SavedStep,
     ShardAddress,
     UpdateReply,
+    UpdateRequest,
 )
 from splittune.protocol.refusals import MIN_BACKOFF_SECONDS
 
@@ -36,10 +36,12 @@ UNUSABLE_SECONDS = 10.0
 MAX_KNOWN_URLS = 16
 
 
-class Membership:
+class MembershipClient:
     def __init__(self, context: SessionContext) -> None:
         self.is_joined = False
         """False until `join_run` returns, and again after a failure that needs another `join`."""
+        self.accepts_updates = True
+        """False once the run has ended for all phones."""
         self.phrase_key: bytes | None = None
         """It must never be written to storage."""
         self._context = context
@@ -62,15 +64,16 @@ class Membership:
             url, _, shard_id = error.detail.partition(" ")
             self._rebalancing_target = ShardAddress(shard_id, url)
 
-    async def join_run(self, planned_token_count: int) -> list[SavedStep]:
+    async def join_run(self, planned_token_count: int) -> list[ListedStep]:
         """Select a shard, and return the saved steps that the phone may not know of."""
-        saved_steps: list[SavedStep] = []
+        saved_steps: list[ListedStep] = []
         first_step_index = self._progress.first_unconfirmed_index
         while True:
             reply = await self._ask_shards(planned_token_count, first_step_index)
             self._progress.enrolment = reply.enrolment or self._progress.enrolment
             self._progress.shards = reply.shards
             self._progress.is_run_closed |= reply.is_run_closed
+            self.accepts_updates = not reply.is_run_closed
             self._progress.next_run_url = reply.next_run_url
             self.phrase_key = reply.phrase_key
             self._context.client.close_connections(kept_url=reply.shards[0].url)
@@ -89,7 +92,7 @@ class Membership:
                 self.record_failure(error)
         return self.is_joined
 
-    async def leave_run(self, reason: LeaveReason, update: PhoneUpdate | None = None) -> UpdateReply:
+    async def leave_run(self, reason: LeaveReason, update: UpdateRequest | None = None) -> UpdateReply:
         """Free the phone's slot, and have the shards delete the references that it no longer needs."""
         progress = self._progress
         shard_id = progress.shards[0].shard_id

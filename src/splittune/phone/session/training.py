@@ -24,7 +24,7 @@ from splittune.phone.context import SessionContext
 from splittune.phone.history import JoinEvent
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
-from splittune.phone.session.membership import Membership
+from splittune.phone.session.membership import MembershipClient
 from splittune.phone.session.phrase_marking import mark_new_batches
 from splittune.phone.step.plan import StepPlan
 from splittune.phone.step.receipts import ReceiptRecorder
@@ -66,7 +66,7 @@ class TrainingSession:
         self._has_evaluated_all = False
         self._last_receipt_time = time.monotonic()
         self._retries = RetryPolicy(context.settings, random.Random())
-        self._membership = Membership(context)
+        self._membership = MembershipClient(context)
         self._outbox = UpdateOutbox(context)
         self._receipts = ReceiptRecorder(context, plan, self._handle_receipt)
         window = StepWindow(self._compute_max_depth())
@@ -110,7 +110,7 @@ class TrainingSession:
                     return
                 await self._run_steps()
                 await self._outbox.close_sum()
-                if self._outbox.unsent_update_count and not self._progress.is_run_closed:
+                if self._outbox.unsent_update_count and self._membership.accepts_updates:
                     await self._leave_run()
                     return
                 break
@@ -119,7 +119,7 @@ class TrainingSession:
                     self.byte_limit_error = error
                 break
             except (RefusalError, ShardUnreachableError, FrameError, ReferenceMismatchError) as error:
-                if self.is_finished and (self._progress.is_run_closed or self._outbox.is_empty):
+                if self.is_finished and (self._outbox.is_empty or not self._membership.accepts_updates):
                     # The request only asked for the run's state.
                     return
                 await self._recover_from_failure(error)
@@ -138,9 +138,7 @@ class TrainingSession:
 
     async def _run_scheduler(self) -> float | None:
         self._plan.rebuild_queue()
-        samples = [sample for step in self._plan.take_steps(1) for sample in step.batch.samples]
-        with require_step_budget(self._context, samples):
-            # It rebuilds the queue, which returns the step that was taken above.
+        with require_step_budget(self._context, self._plan.next_samples):
             return await self._scheduler.run_steps()
 
     async def _run_evaluations(self) -> None:
@@ -173,8 +171,7 @@ class TrainingSession:
             self._retries.record_invalid_attempt(error)
             self._context.client.close_connections()
         elif error.code is RefusalCode.RUN_CLOSED:
-            if self._context.runtime.settings.training.differential_privacy.is_enabled:
-                await self._send_last_updates()
+            # At the participation limit, the run takes no more steps, but still takes their updates.
             self._progress.is_run_closed = True
         else:
             may_wait = self._retries.record_refusal(error, time.monotonic())
@@ -184,19 +181,6 @@ class TrainingSession:
                 await self._sleep(error.retry_after_seconds)
             else:
                 self.retry_after_seconds = error.retry_after_seconds
-
-    async def _send_last_updates(self) -> None:
-        """At the participation limit, the run still accepts the updates of saved steps, one in each round."""
-        await self._outbox.close_sum()
-        with contextlib.suppress(TimeoutError, *REQUEST_ERRORS):
-            async with asyncio.timeout(2 * MAX_UPDATE_DELAY_SECONDS):
-                while self._outbox.unsent_update_count:
-                    try:
-                        await self._outbox.send_update()
-                    except RefusalError as refusal:
-                        if refusal.code is not RefusalCode.AGGREGATION_BACKLOG:
-                            raise
-                        await asyncio.sleep(refusal.retry_after_seconds)
 
     async def _sleep_and_rejoin(self, seconds: float) -> None:
         await self._sleep(seconds)
@@ -263,7 +247,7 @@ class TrainingSession:
             return
         outbox = self._outbox
         await outbox.close_sum()
-        if self._progress.is_run_closed:
+        if not self._membership.accepts_updates:
             outbox.discard_updates()
         if outbox.is_empty and not self._progress.used_shard_ids:
             return

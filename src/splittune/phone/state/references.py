@@ -32,10 +32,12 @@ class BatchReferences:
     def load_reference(self, batch: StoredBatch) -> Reference:
         """Return the stored reference, or the empty one."""
         empty = self.build_empty_reference(batch)
-        return self._cache.load(_OWNER_ID, batch.batch_id, empty.digest, batch.reference_key) or empty
+        return (
+            self._cache.load_reference(_OWNER_ID, batch.batch_id, empty.digest, batch.reference_key) or empty
+        )
 
     def store_reference(self, batch: StoredBatch, reference: Reference) -> None:
-        self._cache.store(_OWNER_ID, batch.batch_id, reference, batch.reference_key)
+        self._cache.store_reference(_OWNER_ID, batch.batch_id, reference, batch.reference_key)
 
     def delete_references(self, batch_ids: Iterable[bytes]) -> None:
         for batch_id in batch_ids:

@@ -76,6 +76,11 @@ class StepPlan:
     def has_startable_step(self) -> bool:
         return bool(self._queue)
 
+    @property
+    def next_samples(self) -> list[Sample]:
+        """Those of the step that `take_steps` returns first, if any."""
+        return self.batches[self._queue[0][-1]].samples if self._queue else []
+
     def limit_epochs(self, max_epochs: int) -> None:
         """Plan `max_epochs` epochs of each cohort, of which a partly saved one is the first."""
         cohort_epochs: dict[int, int] = {}

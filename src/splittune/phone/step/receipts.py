@@ -6,7 +6,7 @@ from collections.abc import Callable
 from splittune.phone.context import SessionContext
 from splittune.phone.history import ReceiptEvent
 from splittune.phone.step.plan import Step, StepPlan
-from splittune.protocol.messages import Receipt, SavedStep, VersionStamp
+from splittune.protocol.messages import ListedStep, Receipt, VersionStamp
 
 
 class ReceiptRecorder:
@@ -33,7 +33,7 @@ class ReceiptRecorder:
         self._context.state.write_progress()
         self._record_step(receipt, step.batch_id, step.epoch_index, shard_version)
 
-    def record_listed_step(self, step: SavedStep) -> None:
+    def record_listed_step(self, step: ListedStep) -> None:
         """Record a step that `join` listed. The caller writes the progress."""
         progress = self._context.state.progress
         if step.epoch_index >= progress.saved_epoch_counts.get(step.batch_id, 0):

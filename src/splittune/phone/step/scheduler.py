@@ -81,9 +81,8 @@ class StepScheduler:
         """Run steps until none is in flight. Return the seconds until the next one, or None if none is left.
 
         After a failure no step starts, and it is raised once the others have ended. Call again to retry.
-        A cancellation is final, and is delayed by `_finish_uploaded_steps`.
+        A cancellation is final, and is delayed by `_finish_uploaded_steps`. Rebuild the plan's queue first.
         """
-        self._plan.rebuild_queue()
         self._next_admission_time = 0.0
         self._is_admitting = False
         self._is_sending_update = False

@@ -21,7 +21,13 @@ from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import PhoneReceiptEvent, PhoneUpdateEvent, build_refusal_event
 from splittune.phone.step.admission import AdmittedStep
-from splittune.protocol.messages import ATTEMPT_ID_BYTES, MAX_LIST_LENGTH, PhoneUpdate, StepStage, UpdateReply
+from splittune.protocol.messages import (
+    ATTEMPT_ID_BYTES,
+    MAX_LIST_LENGTH,
+    StepStage,
+    UpdateReply,
+    UpdateRequest,
+)
 from splittune.protocol.refusals import REFUSAL_RULES
 
 
@@ -41,7 +47,7 @@ class UpdateOutbox:
         self._context = context
         self._open_sum: _GradientSum | None = None
         self._closed_sums: deque[_GradientSum] = deque()
-        self._unsent_updates: deque[PhoneUpdate] = deque()
+        self._unsent_updates: deque[UpdateRequest] = deque()
 
     @property
     def is_empty(self) -> bool:
@@ -100,7 +106,7 @@ class UpdateOutbox:
         return len(await self._encode_gradient(torch.from_numpy(values).float(), NOMINAL_STEP_TOKEN_COUNT))
 
     @contextlib.contextmanager
-    def take_update(self) -> Iterator[PhoneUpdate | None]:
+    def take_update(self) -> Iterator[UpdateRequest | None]:
         """Yield the oldest unsent update for one request. If the request fails, it is sent again later."""
         update = self._unsent_updates.popleft() if self._unsent_updates else None
         try:
@@ -112,7 +118,7 @@ class UpdateOutbox:
                 self._unsent_updates.appendleft(update)
             raise
 
-    def accept_reply(self, update: PhoneUpdate, reply: UpdateReply) -> RefusalError | None:
+    def accept_reply(self, update: UpdateRequest, reply: UpdateReply) -> RefusalError | None:
         """Return the refusal if the update must be sent again. After any other refusal it is dropped."""
         context = self._context
         if reply.receipt is not None:
@@ -144,8 +150,8 @@ class UpdateOutbox:
             functools.partial(encode, gradient, np.random.default_rng(), token_count)
         )
 
-    def _create_update(self, total: _GradientSum, frame: bytes) -> PhoneUpdate:
-        update = PhoneUpdate(
+    def _create_update(self, total: _GradientSum, frame: bytes) -> UpdateRequest:
+        update = UpdateRequest(
             update_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
             step_indexes=tuple(sorted(total.step_indexes)),
             token_count=total.token_count,

@@ -12,7 +12,7 @@ from splittune.protocol.messages import (
     JoinRequest,
     LeaveReason,
     LeaveRequest,
-    SavedStep,
+    ListedStep,
     ShardAddress,
     UpdateReply,
 )
@@ -25,8 +25,7 @@ from splittune.shard.run_gate import RunGate
 from splittune.shard.step.references import StepReferences
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.store_client import StoreClient
-from splittune.store.records import PhoneRecord, Stream
-from splittune.store.records import SavedStep as StoredStep
+from splittune.store.records import PhoneRecord, SavedStep, Stream
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -129,15 +128,15 @@ class MembershipService:
             self.store.ledger.enrol_phone, phone_id, is_evaluating, request.planned_token_count, token_id
         )
 
-    async def _list_saved_steps(self, phone_id: bytes, request: JoinRequest) -> list[StoredStep]:
+    async def _list_saved_steps(self, phone_id: bytes, request: JoinRequest) -> list[SavedStep]:
         return await self.store.call_ledger(
             self.store.ledger.list_saved_steps, phone_id, request.first_step_index, MAX_LIST_LENGTH
         )
 
-    def _sign_steps(self, phone_id: bytes, steps: list[StoredStep]) -> tuple[SavedStep, ...]:
+    def _sign_steps(self, phone_id: bytes, steps: list[SavedStep]) -> tuple[ListedStep, ...]:
         signer = self.keyring.signer
         return tuple(
-            SavedStep(
+            ListedStep(
                 receipt=signer.sign_receipt(Stream.SHARD, phone_id, step.step_index, step.attempt_id),
                 batch_id=step.batch_id,
                 epoch_index=step.epoch_index,

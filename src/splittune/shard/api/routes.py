@@ -22,8 +22,8 @@ from splittune.protocol.messages import (
     JoinRequest,
     LeaveRequest,
     Message,
-    PhoneUpdate,
     StepRequest,
+    UpdateRequest,
     WithdrawRequest,
     decode_message,
 )
@@ -85,7 +85,9 @@ class HttpApi:
             "admin": self._handle_admin,
         }
         for route in (
-            PhoneRoute("update", PhoneUpdate, self.steps.updates.save_phone_update, self._max_gradient_bytes),
+            PhoneRoute(
+                "update", UpdateRequest, self.steps.updates.save_phone_update, self._max_gradient_bytes
+            ),
             PhoneRoute("leave", LeaveRequest, self.membership.leave_run, self._max_gradient_bytes),
             *extra_routes,
         ):

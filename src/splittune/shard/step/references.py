@@ -32,7 +32,7 @@ class StepReferences:
         root_digest = compute_root_digest(self._run_id, self._profile_digest, phone_id, offer.batch_id)
         if offer.reference_version > 0:
             arguments = (phone_id, offer.batch_id, root_digest, offer.reference_key)
-            stored = await asyncio.to_thread(self._cache.load, *arguments)
+            stored = await asyncio.to_thread(self._cache.load_reference, *arguments)
             name = ReferenceName(offer.reference_version, offer.reference_digest)
             reference = match_reference(stored, root_digest, name)
             if reference is None:
@@ -52,7 +52,7 @@ class StepReferences:
             return
         reference = extend_reference(attempt.context.reference, *link)
         await asyncio.to_thread(
-            self._cache.store, attempt.phone_id, offer.batch_id, reference, offer.reference_key
+            self._cache.store_reference, attempt.phone_id, offer.batch_id, reference, offer.reference_key
         )
 
     async def delete_batches(self, phone_id: bytes, batch_ids: Iterable[bytes]) -> None:

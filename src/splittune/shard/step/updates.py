@@ -11,8 +11,7 @@ import numpy as np
 from splittune.codec.interface import AdapterCodec
 from splittune.errors import FrameError, RefusalError
 from splittune.monitoring import DurationHistogram, create_counters
-from splittune.protocol import messages
-from splittune.protocol.messages import Receipt, StepStage, UpdateReply, VersionStamp
+from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
 from splittune.run.credentials import Signer
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.run_tracker import RunTracker
@@ -83,14 +82,14 @@ class UpdateService:
             self.signer.sign_version(Stream.SHARD, result.version.number, result.version.digest),
         )
 
-    async def save_phone_update(self, phone_id: bytes, request: messages.PhoneUpdate) -> UpdateReply:
+    async def save_phone_update(self, phone_id: bytes, request: UpdateRequest) -> UpdateReply:
         """A refusal is returned and not raised, so that it does not end the request that carries it."""
         try:
             return UpdateReply(receipt=await self._commit_phone_update(phone_id, request))
         except (RefusalError, FrameError) as error:
             return UpdateReply(refusal=build_refusal_message(error))
 
-    async def _commit_phone_update(self, phone_id: bytes, request: messages.PhoneUpdate) -> Receipt:
+    async def _commit_phone_update(self, phone_id: bytes, request: UpdateRequest) -> Receipt:
         self.tracker.require_current()
         if request.token_count == 0:
             raise FrameError("token_count is 0; it must be the sum over the update's steps")
