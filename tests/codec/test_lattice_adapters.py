@@ -8,8 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
-from splittune.codec.adapters.unbiased import read_unbiased, write_unbiased
-from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
+from splittune.codec.calibrated.block_quantizer import dequantize_blocks, quantize_blocks
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
 from splittune.errors import FrameError
 
@@ -33,14 +32,11 @@ def assert_unbiased(draws, expected):
 @pytest.mark.parametrize("noise_ratio", [0.2, 4])
 @pytest.mark.parametrize("is_sparse", [False, True])
 def test_vector_is_unbiased_with_the_requested_noise(noise_ratio, is_sparse):
-    vector = draw_vector(0, 500) * (torch.arange(500) < 2 if is_sparse else 1)
+    vector = draw_vector(0, 1024) * (torch.arange(1024) < 2 if is_sparse else 1)
+    rates = np.log2([1 + 1 / noise_ratio]) / 2
     random_generator = np.random.default_rng(1)
-    draws = []
-    for _ in range(1000):
-        writer = SymbolWriter()
-        seed = random_generator.bytes(8)
-        write_unbiased(writer, vector, noise_ratio, seed, random_generator)
-        draws.append(read_unbiased(SymbolReader(writer.finish()), 500, seed))
+    codes = (quantize_blocks(vector[None].numpy(), rates, True, random_generator) for _ in range(1000))
+    draws = [torch.from_numpy(dequantize_blocks(code)[0]) for code in codes]
     assert_unbiased(draws, vector)
     noise_energy = (torch.stack(draws) - vector).square().sum(dim=1).mean()
     assert noise_energy / vector.square().sum() == pytest.approx(noise_ratio, rel=0.1)

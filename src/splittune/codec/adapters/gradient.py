@@ -2,8 +2,8 @@
 
 Each matrix is taken as [length, rank]. Blocks of rows are scaled to equal energy, because the optimizer
 rescales the gradient, and so needs noise that is proportional to it. Householder reflections then turn the
-strongly correlated rank columns into principal components. Components of similar variance, from all matrices,
-form one vector for `write_unbiased`.
+strongly correlated rank columns into principal components. The components of all matrices, sorted by
+variance, form one vector for the block quantizer.
 """
 
 import math
@@ -12,8 +12,13 @@ from collections.abc import Sequence
 import numpy as np
 import torch
 
-from splittune.codec.adapters.unbiased import read_unbiased, write_unbiased
-from splittune.codec.dither import SEED_BYTES
+from splittune.codec.calibrated.allocation import BLOCK_SIZES, allocate_blocks
+from splittune.codec.calibrated.block_quantizer import (
+    dequantize_blocks,
+    quantize_blocks,
+    read_blocks,
+    write_blocks,
+)
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.errors import FrameError
 
@@ -61,12 +66,9 @@ def _list_normal_lengths(rank: int) -> range:
     return range(rank, max(rank - _MAX_REFLECTION_COUNT, 1), -1)
 
 
-def _allocate_noise(variances: np.ndarray, value_counts: np.ndarray, noise_ratio: float) -> np.ndarray:
-    """Return the noise ratio of each class that minimizes the sum of `log(1 + 1 / ratio)` over all values."""
-    multipliers = np.geomspace(1e-12, 1e6, 1024)[:, None]
-    ratios = (np.sqrt(1 + 4 * multipliers / variances) - 1) / 2
-    energies = variances * value_counts
-    return ratios[np.abs(ratios @ energies - noise_ratio * energies.sum()).argmin()]
+def _sort_components(components: list[tuple[int, np.ndarray]]) -> list[np.ndarray]:
+    """Return the columns of (variance class, column) pairs, in a stable order by class."""
+    return [column for _, column in sorted(components, key=lambda component: component[0])]
 
 
 def encode_adapter_gradient(
@@ -77,7 +79,7 @@ def encode_adapter_gradient(
 ) -> bytes:
     """Return a payload that decodes to `gradient` plus zero-mean noise of `noise_ratio` times its energy."""
     writer = SymbolWriter()
-    components: dict[int, list[np.ndarray]] = {}
+    components: list[tuple[int, np.ndarray]] = []
     for matrix in orient_matrices(gradient.double().numpy(), shapes):
         exponents = _measure_block_exponents(matrix)
         writer.write_uniform(int(matrix.any()), 2)
@@ -97,25 +99,22 @@ def encode_adapter_gradient(
         classes = np.rint(-np.log2(np.maximum(np.square(columns).mean(axis=1) / rank, 1e-30)))
         classes = np.clip(classes, 0, _VARIANCE_CLASS_COUNT - 1).astype(np.int32)
         writer.write_uniform(classes, _VARIANCE_CLASS_COUNT)
-        for variance_class, column in zip(classes.tolist(), columns, strict=True):
-            components.setdefault(variance_class, []).append(column)
+        components += zip(classes.tolist(), columns, strict=True)
 
-    seed = random_generator.bytes(SEED_BYTES)
-    vectors = {key: np.concatenate(components[key]) for key in sorted(components)}
-    variances = np.array([max(np.square(vector).mean(), 1e-12) for vector in vectors.values()])
-    ratios = _allocate_noise(variances, np.array([len(vector) for vector in vectors.values()]), noise_ratio)
-    for (variance_class, vector), ratio in zip(vectors.items(), ratios, strict=True):
-        write_unbiased(
-            writer, torch.from_numpy(vector), ratio, seed + bytes([variance_class]), random_generator
+    if components:
+        values = np.concatenate(_sort_components(components))
+        deviation = math.sqrt(noise_ratio * np.square(values).mean())
+        blocks, rates = allocate_blocks(
+            np.pad(values / deviation, (0, BLOCK_SIZES[0])).astype(np.float32), len(values), is_unbiased=True
         )
-    return seed + writer.finish()
+        write_blocks(writer, quantize_blocks(deviation * blocks, rates, True, random_generator))
+    return writer.finish()
 
 
 def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -> torch.Tensor:
-    seed = payload[:SEED_BYTES]
-    reader = SymbolReader(payload[SEED_BYTES:])
+    reader = SymbolReader(payload)
     gradient = np.zeros(sum(math.prod(shape) for shape in shapes))
-    components: dict[int, list[np.ndarray]] = {}
+    components: list[tuple[int, np.ndarray]] = []
     transforms = []
     for matrix in orient_matrices(gradient, shapes):
         if not reader.read_uniform(1, 2)[0]:
@@ -131,15 +130,14 @@ def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -
         ]
         transforms.append((matrix, exponents.astype(np.int32), normals))
         classes = reader.read_uniform(rank, _VARIANCE_CLASS_COUNT)
-        for variance_class, column in zip(classes.tolist(), matrix.T, strict=True):
-            components.setdefault(variance_class, []).append(column)
+        components += zip(classes.tolist(), matrix.T, strict=True)
 
-    for variance_class, columns in sorted(components.items()):
+    if columns := _sort_components(components):
         ends = np.cumsum([len(column) for column in columns])
-        vector = read_unbiased(reader, int(ends[-1]), seed + bytes([variance_class])).numpy()
+        vector = dequantize_blocks(read_blocks(reader, int(ends[-1]))).ravel()
         if not np.isfinite(vector).all():
             raise FrameError("the decoded adapter gradient contains NaN or infinity")
-        for column, values in zip(columns, np.split(vector, ends[:-1]), strict=True):
+        for column, values in zip(columns, np.split(vector, ends)[:-1], strict=True):
             column[:] = values
     reader.finish()
     for matrix, exponents, normals in transforms:

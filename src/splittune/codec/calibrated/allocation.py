@@ -1,9 +1,38 @@
 """The fewest bits with which Gaussian blocks of known variance meet a mean noise target."""
 
+import math
+
 import numpy as np
 
+from splittune.codec.calibrated.row_kernels import compute_row_energies
+
+BLOCK_SIZES = (16384, 4096, 1024, 256)
+_BLOCK_OVERHEAD_BITS = 8
+"""The size code and the gain of a block, and the loss at the start of its path."""
 _BISECTION_COUNT = 24
 _LOG_WATER_LEVEL_RANGE = (-8.0, 24.0)
+
+
+def allocate_blocks(
+    values: np.ndarray, value_count: int, is_unbiased: bool, min_rate: float = 0.0
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the blocks that need the fewest bits for a mean noise variance of 1, and their ideal rates.
+
+    `values` is float32, with `BLOCK_SIZES[0]` zeros after its first `value_count` entries.
+    """
+    min_bit_count = math.inf
+    for block_size in BLOCK_SIZES:
+        blocks = values[: -(-value_count // block_size) * block_size].reshape(-1, block_size)
+        variances = compute_row_energies(blocks, None) / block_size
+        fill_fraction = value_count / blocks.size
+        rates = compute_ideal_rates(variances, fill_fraction, is_unbiased)
+        bit_count = block_size * rates.sum() + _BLOCK_OVERHEAD_BITS * np.count_nonzero(rates)
+        if bit_count > min_bit_count:
+            break
+        if rates.mean() < fill_fraction * min_rate:
+            rates = compute_ideal_rates(variances, fill_fraction, is_unbiased, fill_fraction * min_rate)
+        min_bit_count, allocation = bit_count, (blocks, rates)
+    return allocation
 
 
 def compute_ideal_rates(

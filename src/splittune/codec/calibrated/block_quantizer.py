@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.codec.calibrated.allocation import BLOCK_SIZES
 from splittune.codec.calibrated.block_kernels import expand_blocks, search_blocks
 from splittune.codec.calibrated.magnitudes import (
     TABLE_COUNT,
@@ -100,6 +101,7 @@ def dequantize_blocks(quantized: QuantizedBlocks, spare_count: int = 0) -> np.nd
 
 
 def write_blocks(writer: SymbolWriter, quantized: QuantizedBlocks) -> None:
+    writer.write_uniform(BLOCK_SIZES.index(quantized.block_size), len(BLOCK_SIZES))
     writer.write_uniform(np.frombuffer(quantized.seed, np.uint8), 256)
     writer.write(np.diff(quantized.size_codes, prepend=0))
     writer.write(np.diff(quantized.gain_levels, prepend=0))
@@ -108,7 +110,9 @@ def write_blocks(writer: SymbolWriter, quantized: QuantizedBlocks) -> None:
     _write_bytes(writer, quantized.magnitude_stream)
 
 
-def read_blocks(reader: SymbolReader, block_count: int, block_size: int) -> QuantizedBlocks:
+def read_blocks(reader: SymbolReader, value_count: int) -> QuantizedBlocks:
+    block_size = BLOCK_SIZES[reader.read_uniform(1, len(BLOCK_SIZES))[0]]
+    block_count = -(-value_count // block_size)
     seed = reader.read_uniform(SEED_BYTES, 256).astype(np.uint8).tobytes()
     size_codes = np.cumsum(reader.read((block_count,)))
     max_size_code = len(_list_path_sizes(block_size)) + TABLE_COUNT - 1

@@ -4,12 +4,11 @@ After the row rotations, sorting the entries by their variance classes gives blo
 Each block's bits follow from its measured variance, so the rate takes nothing from the calibration.
 """
 
-import math
 from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.codec.calibrated.allocation import compute_ideal_rates
+from splittune.codec.calibrated.allocation import BLOCK_SIZES, allocate_blocks
 from splittune.codec.calibrated.block_quantizer import (
     QuantizedBlocks,
     dequantize_blocks,
@@ -19,7 +18,6 @@ from splittune.codec.calibrated.block_quantizer import (
 )
 from splittune.codec.calibrated.entry_order import add_entries, sort_entries
 from splittune.codec.calibrated.products import PLAIN_BACKEND
-from splittune.codec.calibrated.row_kernels import compute_row_energies
 from splittune.codec.calibrated.row_rotations import (
     read_rotations,
     rotate_rows,
@@ -37,9 +35,6 @@ from splittune.model.backend import Backend
 
 MAX_MAGNITUDE = 2.0**24
 """Larger entries exceed the precision of float32 at a noise variance of 1."""
-_BLOCK_SIZES = (16384, 4096, 1024, 256)
-_BLOCK_OVERHEAD_BITS = 8
-"""The size code and the gain of a block, and the loss at the start of its path."""
 
 
 @dataclass(frozen=True)
@@ -65,10 +60,10 @@ def encode_matrix(
     rotations = select_rotations(matrix, 1.0, backend) if rotates_rows else np.zeros((0, 3), np.int32)
     rotate_rows(matrix, rotations, False)
     classes = classify_variances(matrix, uses_bands=rotates_rows)
-    values = np.empty(matrix.size + _BLOCK_SIZES[0], np.float32)
+    values = np.empty(matrix.size + BLOCK_SIZES[0], np.float32)
     values[matrix.size :] = 0
     sort_entries(matrix, classes, values)
-    blocks, rates = _allocate_blocks(values, matrix.size, is_unbiased, min_rate)
+    blocks, rates = allocate_blocks(values, matrix.size, is_unbiased, min_rate)
     return MatrixCode(rotations, classes, quantize_blocks(blocks, rates, is_unbiased, random_generator))
 
 
@@ -89,33 +84,10 @@ def decode_matrix(code: MatrixCode) -> np.ndarray:
 def write_matrix_code(writer: SymbolWriter, code: MatrixCode) -> None:
     write_rotations(writer, code.rotations, code.classes.shape[0])
     write_classes(writer, code.classes)
-    writer.write_uniform(_BLOCK_SIZES.index(code.blocks.block_size), len(_BLOCK_SIZES))
     write_blocks(writer, code.blocks)
 
 
 def read_matrix_code(reader: SymbolReader, row_count: int, column_count: int) -> MatrixCode:
     rotations = read_rotations(reader, row_count)
     classes = read_classes(reader, row_count, column_count)
-    block_size = _BLOCK_SIZES[reader.read_uniform(1, len(_BLOCK_SIZES))[0]]
-    return MatrixCode(
-        rotations, classes, read_blocks(reader, -(-row_count * column_count // block_size), block_size)
-    )
-
-
-def _allocate_blocks(
-    values: np.ndarray, value_count: int, is_unbiased: bool, min_rate: float
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the zero-padded `values` in the blocks that need the fewest bits, and their ideal rates."""
-    min_bit_count = math.inf
-    for block_size in _BLOCK_SIZES:
-        blocks = values[: -(-value_count // block_size) * block_size].reshape(-1, block_size)
-        variances = compute_row_energies(blocks, None) / block_size
-        fill_fraction = value_count / blocks.size
-        rates = compute_ideal_rates(variances, fill_fraction, is_unbiased)
-        bit_count = block_size * rates.sum() + _BLOCK_OVERHEAD_BITS * np.count_nonzero(rates)
-        if bit_count > min_bit_count:
-            break
-        if rates.mean() < fill_fraction * min_rate:
-            rates = compute_ideal_rates(variances, fill_fraction, is_unbiased, fill_fraction * min_rate)
-        min_bit_count, allocation = bit_count, (blocks, rates)
-    return allocation
+    return MatrixCode(rotations, classes, read_blocks(reader, row_count * column_count))
