@@ -327,6 +327,20 @@ def test_gradient_rate_is_bounded_when_its_norm_falls(profile, kind, first_row):
     )
 
 
+@pytest.mark.parametrize("has_reference", [False, True])
+@pytest.mark.parametrize("rows", [slice(None), BATCH.layout.get_sample_rows(4)])
+def test_activation_rate_is_bounded_when_its_norm_falls(profile, activation, rows, has_reference):
+    def count_frame_bytes(scale):
+        visits = Visits(profile, BATCH.layout, activation_noise_nats=1)
+        if has_reference:
+            visits.visit_tensor(draw_normal(0, *activation.shape) if scale == 1 else activation)
+        tensor = activation.clone()
+        tensor[rows] *= scale
+        return len(visits.visit_tensor(tensor))
+
+    assert max(count_frame_bytes(10.0**-index) for index in range(1, 20, 2)) < 1.6 * count_frame_bytes(1)
+
+
 @pytest.mark.parametrize("skipped_visit_index", [0, 1])
 def test_cut_gradient_resumes_with_a_keyframe_after_a_visit_without_one(
     profile, activation, skipped_visit_index

@@ -10,12 +10,12 @@ from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum,
 from splittune.codec.calibrated.row_kernels import compute_row_energies
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.calibrated.shrinkage import apply_class_gains, fit_class_gains
-from splittune.codec.calibrated.tensor_coder import TensorCoder
+from splittune.codec.calibrated.tensor_coder import MIN_NOISE_VARIANCE, TensorCoder
 from splittune.codec.error_bound import BOUND_MARGIN
 from splittune.codec.svd.low_rank import compute_truncated_svd, quantize_factors
 
-_MIN_RELATIVE_ERROR = 1e-5
-"""An allowed error below this fraction of the largest row is within the rounding error of float32."""
+_MAX_PREDICTION_ENERGY_RATIO = 16
+"""Over a sample's energy. Cancelling a larger mean or reference takes more bits as the sample shrinks."""
 _CORRECTION_FRACTION = 0.88
 """Share of a sample's allowed squared error at which the first correcting layer aims."""
 _MAX_RANK = 32
@@ -52,13 +52,16 @@ class ActivationEncoder:
         """Of `_sum`, or None if it has changed since they were measured."""
         self._value_counts = coder.segment_row_counts * coder.shape[1]
 
-        row_energies = compute_row_energies(tensor, None)
-        self._energies = self._sum_segments(row_energies)
+        self._energies = self._sum_segments(compute_row_energies(tensor, None))
+        mean_energies = compute_row_energies(coder.basis.means, None)[1] * coder.segment_row_counts
+        omits_mean = mean_energies > _MAX_PREDICTION_ENERGY_RATIO * self._energies
+        self._omits_mean = omits_mean if omits_mean[1:].any() else None
+        self._is_centered = coder.mark_centered_rows(self._omits_mean)
+        self._target = coder.basis.analyze(tensor, self._is_centered)
         self._target_energies = self._sum_segments(compute_row_energies(self._target, None))
         self._allowed_errors = (error_bound * BOUND_MARGIN) ** 2 * self._energies
         self._allowed_errors[0] = np.inf
-        largest_energy = max(row_energies[1:].max(), compute_row_energies(coder.basis.means, None)[1])
-        min_errors = _MIN_RELATIVE_ERROR**2 * largest_energy * coder.segment_row_counts
+        min_errors = MIN_NOISE_VARIANCE * coder.basis.axis_energy * coder.segment_row_counts
         self._is_coded = self._allowed_errors > min_errors
 
     def encode_keyframe(self, noise_variance: float) -> tuple[Payload, float]:
@@ -74,6 +77,9 @@ class ActivationEncoder:
         self._sum = reference
         self._layers = []
         self._measured_variances = None
+        errors = self._measure_noise_variances() * self._value_counts
+        if (self._is_coded & (errors > _MAX_PREDICTION_ENERGY_RATIO * self._target_energies))[1:].any():
+            return None
         noise_variances = self._limit_noise(noise_variance)
         if self._average_coded(self._measure_noise_variances() / noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
@@ -151,7 +157,12 @@ class ActivationEncoder:
         basis = self._coder.basis
         rows = np.repeat(is_selected, self._coder.segment_row_counts)
         decoded = basis.synthesis.multiply_rows(coefficients[rows])
-        decoded += basis.means[1]
+        np.add(
+            decoded,
+            basis.means[1],
+            out=decoded,
+            where=np.broadcast_to(self._is_centered, (len(rows), 1))[rows],
+        )
         return self._sum_errors(decoded, is_selected)
 
     def _sum_errors(self, decoded: np.ndarray, is_selected: np.ndarray) -> np.ndarray:
@@ -162,6 +173,7 @@ class ActivationEncoder:
 
     def _build_result(self, errors: np.ndarray, is_verbatim: np.ndarray) -> tuple[Payload, float]:
         payload = self._coder.build_payload(self._layers, self._tensor, is_verbatim)
+        payload = replace(payload, omits_mean=self._omits_mean)
         if is_verbatim.any():
             errors[is_verbatim] = self._sum_errors(self._coder.decode_verbatim_rows(payload), is_verbatim)
         return payload, float(np.sqrt(np.where(errors == 0, 0, errors / self._energies)[1:].max()))

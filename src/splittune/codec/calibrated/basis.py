@@ -51,19 +51,23 @@ class TensorBasis:
         axes = self.stored_axes.build_axes()
         return float(np.einsum("ij,ij->", axes, axes, dtype=np.float64))
 
-    def analyze(self, tensor: np.ndarray) -> np.ndarray:
-        """Return the coefficients of float32 [row_count, hidden_size]."""
+    def analyze(self, tensor: np.ndarray, is_centered: np.ndarray | bool = True) -> np.ndarray:
+        """Return the coefficients of float32 [row_count, hidden_size].
+
+        `is_centered`, [row_count, 1] if an array, selects the rows after the BOS row that have the mean.
+        """
         if self.means.any():
             bos_row = tensor[0] - self.means[0]
-            tensor = tensor - self.means[1]
+            tensor = tensor - is_centered * self.means[1]
             tensor[0] = bos_row
         coefficients = self.analysis.multiply_rows(tensor)
         coefficients[0] *= self.bos_scale
         return coefficients
 
-    def synthesize(self, coefficients: np.ndarray) -> np.ndarray:
+    def synthesize(self, coefficients: np.ndarray, is_centered: np.ndarray | bool = True) -> np.ndarray:
         tensor = self.synthesis.multiply_rows(coefficients)
-        tensor[0] = tensor[0] / self.bos_scale + self.means[0]
+        bos_row = tensor[0] / self.bos_scale + self.means[0]
         if self.means.any():
-            tensor[1:] += self.means[1]
+            tensor += is_centered * self.means[1]
+        tensor[0] = bos_row
         return tensor

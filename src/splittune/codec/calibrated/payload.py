@@ -52,6 +52,8 @@ class Payload:
     """They scale the reference's coefficients before the layers are added."""
     class_gain_levels: np.ndarray | None = None
     """int32 [CLASS_COUNT]: the correction of the layers' shrinkage, in this frame only."""
+    omits_mean: np.ndarray | None = None
+    """bool [segment_count]: the samples to which the basis adds no mean, in this frame only."""
 
 
 def count_segment_rows(layout: BatchLayout) -> np.ndarray:
@@ -119,6 +121,9 @@ def serialize_payload(payload: Payload) -> bytes:
     writer.write_uniform(payload.class_gain_levels is not None, 2)
     if payload.class_gain_levels is not None:
         writer.write(np.diff(payload.class_gain_levels, prepend=0))
+    writer.write_uniform(payload.omits_mean is not None, 2)
+    if payload.omits_mean is not None:
+        writer.write_uniform(payload.omits_mean, 2)
     return writer.finish()
 
 
@@ -138,8 +143,9 @@ def parse_payload(stream: bytes, segment_row_counts: np.ndarray, hidden_size: in
     class_gain_levels = None
     if reader.read_uniform(1, 2)[0]:
         class_gain_levels = np.cumsum(reader.read((CLASS_COUNT,))).clip(0, MAX_GAIN_LEVEL)
+    omits_mean = reader.read_uniform(len(segment_row_counts), 2) > 0 if reader.read_uniform(1, 2)[0] else None
     reader.finish()
-    return Payload(layers, is_verbatim, verbatim_rows, gains, class_gain_levels)
+    return Payload(layers, is_verbatim, verbatim_rows, gains, class_gain_levels, omits_mean)
 
 
 def _read_layer(reader: SymbolReader, segment_row_counts: np.ndarray, hidden_size: int) -> Layer:

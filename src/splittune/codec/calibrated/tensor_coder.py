@@ -23,7 +23,7 @@ from splittune.codec.levels import round_to_levels
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 
-_MIN_NOISE_VARIANCE = 2.0**-160
+MIN_NOISE_VARIANCE = 2.0**-160
 """Above the square of the smallest scale that a layer can state."""
 _MIN_NOISE_OVER_BOS_ENERGY = (16 / MAX_MAGNITUDE) ** 2
 
@@ -63,9 +63,14 @@ class TensorCoder:
         if weighting:
             weighting.restore_rows(coefficients)
         self.decoded_energy = compute_mean_energy(coefficients)
-        tensor = self.apply_verbatim_rows(self.basis.synthesize(coefficients), payloads[-1])
+        rows = self.basis.synthesize(coefficients, self.mark_centered_rows(payloads[-1].omits_mean))
+        tensor = self.apply_verbatim_rows(rows, payloads[-1])
         require_finite(tensor, "the decoded tensor")
         return tensor
+
+    def mark_centered_rows(self, omits_mean: np.ndarray | None) -> np.ndarray | bool:
+        """Convert `Payload.omits_mean` to the basis's `is_centered`."""
+        return True if omits_mean is None else np.repeat(~omits_mean, self.segment_row_counts)[:, None]
 
     def decode_verbatim_rows(self, payload: Payload) -> np.ndarray:
         row_count = int(self.segment_row_counts[payload.is_verbatim].sum())
@@ -135,7 +140,7 @@ def compute_noise_variance(coefficients: np.ndarray, relative_noise: float) -> f
     """Return a target within the range of a layer, so that a vanishing tensor is never sent at 16 bits."""
     bos_energy = compute_row_energies(coefficients[:1], None)[0]
     variance = relative_noise**2 * compute_mean_energy(coefficients)
-    return max(variance, _MIN_NOISE_OVER_BOS_ENERGY * bos_energy, _MIN_NOISE_VARIANCE)
+    return max(variance, _MIN_NOISE_OVER_BOS_ENERGY * bos_energy, MIN_NOISE_VARIANCE)
 
 
 def compute_mean_energy(coefficients: np.ndarray) -> float:
