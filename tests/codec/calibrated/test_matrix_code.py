@@ -107,11 +107,11 @@ def test_rotations_remove_the_cost_of_repeated_rows():
 
 def test_rotations_are_orthonormal_across_row_groups():
     random_generator = np.random.default_rng(0)
-    matrix = random_generator.standard_normal((50, 64), np.float32)[random_generator.integers(50, size=2000)]
+    matrix = random_generator.standard_normal((50, 64), np.float32)[random_generator.integers(50, size=4500)]
     rotations = select_rotations(matrix, 0.01)
     rotated = matrix.copy()
     rotate_rows(rotated, rotations, False)
-    assert rotations[:, :2].max() > 1900
+    assert rotations[:, :2].max() > 4400
     assert np.linalg.norm(rotated) == pytest.approx(np.linalg.norm(matrix), 1e-4)
     rotate_rows(rotated, rotations, True)
     np.testing.assert_allclose(rotated, matrix, atol=1e-4)

@@ -23,7 +23,7 @@ _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
 _ANGLES = (np.arange(_ANGLE_COUNT) + 0.5 - _ANGLE_COUNT / 2) * _ANGLE_STEP
 _COSINES, _SINES = np.cos(_ANGLES).astype(np.float32), np.sin(_ANGLES).astype(np.float32)
 _MAX_ROTATIONS_PER_ROW = 4
-_MAX_GROUP_ROW_COUNT = 1536
+_MAX_GROUP_ROW_COUNT = 4352
 """Rows are paired within groups, so that time and memory stay linear in the batch size."""
 _MIN_SAVED_BITS = 24
 
