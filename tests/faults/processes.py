@@ -48,7 +48,7 @@ class CommitStage(enum.StrEnum):
 
     RECEIVED = "submission_received"
     SUMMED = "sums_combined"
-    LOCKED = "phones_locked"
+    READ = "keys_read"
     WRITTEN = "updates_written"
     CONFIRMED = "commit_confirmed"
 
@@ -150,10 +150,10 @@ def serve_aggregator(observe_stage, run, port, proxy_port):
     def observe_call(owner, name, before=None, after=None):
         function = getattr(owner, name)
 
-        def call_and_observe(*arguments):
+        def call_and_observe(*arguments, **keywords):
             if before:
                 observe_stage(before)
-            result = function(*arguments)
+            result = function(*arguments, **keywords)
             for transaction in (item for item in arguments if isinstance(item, ledger.RunTransaction)):
                 # This sends the deferred statements.
                 transaction.connection.exec_driver_sql("SELECT 1")
@@ -167,7 +167,7 @@ def serve_aggregator(observe_stage, run, port, proxy_port):
     observe_call(ledger, "commit_round", after=RoundStage.IN_TRANSACTION)
     observe_call(CommitCombiner, "commit_submission", before=CommitStage.RECEIVED)
     observe_call(GroupCommit, "__init__", after=CommitStage.SUMMED)
-    observe_call(GroupCommit, "_read_excerpt", after=CommitStage.LOCKED)
+    observe_call(GroupCommit, "_read_excerpt", after=CommitStage.READ)
     observe_call(GroupCommit, "write_updates", after=CommitStage.WRITTEN)
     observe_call(ledger.Ledger, "commit_submissions", after=CommitStage.CONFIRMED)
     renew_lease = ledger.Ledger.renew_aggregator_lease

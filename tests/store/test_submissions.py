@@ -1,22 +1,30 @@
 """Several shards' submissions in one group commit."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
 from splittune.audit.findings import Check
 from splittune.audit.verification import verify_run
+from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
-from splittune.errors import LedgerRollbackError
+from splittune.errors import LedgerRollbackError, RefusalCode
 from splittune.store import schema
+from splittune.store.groups import GroupCommit
+from splittune.store.ledger import Ledger
 from splittune.store.pipeline import PipelinedConnection
-from splittune.store.records import ShardLease, Stream
+from splittune.store.postgresql import PostgresqlDatabase
+from splittune.store.records import RunState, ShardLease, Stream
 from splittune.store.submissions import build_submission
 from tests.ledger_fixtures import (
     LONG_TIMEOUTS,
     PHONE_IDS,
     PLANNED_TOKEN_COUNT,
     VALUE_COUNT,
+    build_phone_receipt,
     build_phone_update,
     build_receipt,
     build_update,
@@ -27,6 +35,7 @@ from tests.ledger_fixtures import (
     read_unclaimed_sum,
     store_settings,  # noqa: F401
 )
+from tests.polling import wait_until
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
@@ -73,6 +82,68 @@ def test_version_that_does_not_match_its_digest_is_not_served(ledger):
     execute_statement(ledger.settings, schema.versions.update().values(weights=held.weights))
     with pytest.raises(LedgerRollbackError, match="digest"):
         ledger.read_latest_descendant(held)
+
+
+CONCURRENT_WRITES = [
+    (
+        build_update(0, 1),
+        lambda ledger: commit_together(ledger, [build_update(0, 1, b"b")]),
+        build_receipt(1, b"b"),
+    ),
+    (
+        build_phone_update(),
+        lambda ledger: commit_together(ledger, [build_phone_update(attempt_id=b"b")]),
+        build_phone_receipt(attempt_id=b"b"),
+    ),
+    (build_update(0, 1), lambda ledger: ledger.revoke_phone(PHONE_IDS[0]), RefusalCode.UNAUTHORIZED),
+    (build_update(0, 1), lambda ledger: ledger.set_run_state(RunState.PAUSED), RefusalCode.RUN_PAUSED),
+    # With differential privacy, a round holds one update of a phone.
+    (
+        build_update(0, 1),
+        lambda ledger: commit_together(ledger, [build_update(0, 2)]),
+        RefusalCode.AHEAD_OF_RUN,
+    ),
+]
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("is_write_in_progress", [False, True])
+@pytest.mark.parametrize(("update", "write", "expected_outcome"), CONCURRENT_WRITES)
+def test_commit_blocks_no_write_that_follows_its_reads_and_obeys_it(
+    replicated_store, monkeypatch, update, write, expected_outcome, is_write_in_progress
+):
+    """A write in progress keeps its locks until the commit's validation waits for one of them."""
+    settings = StoreSettings(url=replicated_store.url, **LONG_TIMEOUTS)
+    read_excerpt = GroupCommit._read_excerpt
+    has_locks = threading.Event()
+
+    def commit_once_awaited(connection, *arguments):
+        connection.exec_driver_sql("SELECT 1")
+        has_locks.set()
+        wait_until(lambda: connection.exec_driver_sql("SELECT FROM pg_locks WHERE NOT granted").rowcount)
+        PostgresqlDatabase._commit_replicated(other._database, connection, *arguments)
+
+    def read_then_write(*arguments):
+        monkeypatch.undo()
+        excerpt = read_excerpt(*arguments)
+        if is_write_in_progress:
+            other._database._commit_replicated = commit_once_awaited
+            executor.submit(write, other)
+            assert has_locks.wait(60)
+        else:
+            write(other)
+        return excerpt
+
+    with (
+        open_new_run(settings, DifferentialPrivacySettings(epsilon=8)) as ledger,
+        Ledger(settings, ledger.run_id) as other,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        commit_together(ledger, [build_update()])
+        assert ledger.commit_round(propose_round(ledger))
+        monkeypatch.setattr(GroupCommit, "_read_excerpt", read_then_write)
+        assert commit_together(ledger, [update], [build_update(1)]) == [[expected_outcome], [build_receipt()]]
+        assert ledger.read_status().update_count == len(list(ledger.iterate_updates()))
 
 
 @pytest.mark.replicated_store

@@ -20,6 +20,10 @@ A call inside the transaction sends all deferred statements. A call after its co
 """
 
 
+class WriteConflictError(StoreUnavailableError):
+    """Rolls back an optimistic transaction whose reads are no longer current."""
+
+
 class Access(enum.Enum):
     """What a transaction does, and what its result may be used for."""
 

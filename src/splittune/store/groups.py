@@ -7,6 +7,7 @@ from typing import Any
 
 from splittune.store import schema
 from splittune.store.column_types import GROUP_ID_BYTES
+from splittune.store.optimistic_locking import start_optimistic_reads
 from splittune.store.phones import request_phones, write_phones
 from splittune.store.records import PhoneUpdate, RunState, ShardUpdate, Stream
 from splittune.store.steps import (
@@ -24,7 +25,8 @@ from splittune.store.update_rules import AnyUpdate, LedgerExcerpt, Outcome
 class GroupCommit:
     """Submissions that are committed together. The constructor adds their sums, before any lock is held."""
 
-    def __init__(self, run: RunConstants, submissions: Sequence[Submission]) -> None:
+    def __init__(self, run: RunConstants, submissions: Sequence[Submission], *, is_optimistic: bool) -> None:
+        self.is_optimistic = is_optimistic
         self.outcomes: list[list[Outcome | None]] = []
         """For each submission, the result of a `Submit` function. Valid once the transaction is confirmed."""
         self.groups: dict[Stream, tuple[bytes, bytes]] = {}
@@ -35,13 +37,16 @@ class GroupCommit:
         self._sums = self._combine_submissions(submissions)
 
     def write_updates(self, transaction: RunTransaction) -> None:
-        """Store the new updates and their sums. The transaction must hold the run's shared lock."""
-        excerpt = self._read_excerpt(transaction)
+        """Store the new updates and their sums. Unless `is_optimistic`, the run's shared lock must be held."""
+        phone_ids = {update.phone_id for update in self._candidates}
+        defer_validation = start_optimistic_reads(transaction, phone_ids) if self.is_optimistic else None
+        excerpt = self._read_excerpt(transaction, phone_ids)
         stored_phones = dict(excerpt.phones)
+        halt_reason = None
         for update in self._candidates:
             accepts_updates = excerpt.run_state in (RunState.OPEN, RunState.PAUSED)
             if accepts_updates and (reason := excerpt.find_contradiction(update)):
-                transaction.halt_run(f"phone {update.phone_id.hex()} {reason}")
+                halt_reason = f"phone {update.phone_id.hex()} {reason}"
                 excerpt.run_state = RunState.HALTED
         accepted = []
         for submission in self._submissions:
@@ -51,10 +56,19 @@ class GroupCommit:
                 accepted.append(submission)
         sums = self._sums if len(accepted) == len(self._submissions) else self._combine_submissions(accepted)
         shard_ids = ",".join(sorted({submission.shard_id for submission in accepted}))
-        for total in sums.values():
-            self._insert_group(transaction, excerpt, total, shard_ids)
+        rows = {
+            stream: self._insert_group(transaction, excerpt, total, shard_ids)
+            for stream, total in sums.items()
+        }
+        if defer_validation:
+            defer_validation()
+        if halt_reason:
+            transaction.halt_run(halt_reason)
+        for stream, total in sums.items():
+            transaction.insert_rows(schema.UPDATE_TABLES[stream], rows[stream])
             _cover_steps(transaction, total.updates)
-        write_phones(transaction, stored_phones, excerpt.phones.values())
+        saved_phone_ids = {update.phone_id for submission in accepted for update in submission.updates}
+        write_phones(transaction, stored_phones, [excerpt.phones[key] for key in saved_phone_ids])
 
     def _combine_submissions(self, submissions: Sequence[Submission]) -> dict[Stream, StreamSum[Any]]:
         return {
@@ -63,8 +77,8 @@ class GroupCommit:
             if (sums := [submission.sums[stream] for submission in submissions if stream in submission.sums])
         }
 
-    def _read_excerpt(self, transaction: RunTransaction) -> LedgerExcerpt:
-        """Lock the candidates' phones, and read every saved step and phone update that they refer to."""
+    def _read_excerpt(self, transaction: RunTransaction, phone_ids: set[bytes]) -> LedgerExcerpt:
+        """Read the candidates' phones, and every saved step and phone update that they refer to."""
         shard_updates = [update for update in self._candidates if isinstance(update, ShardUpdate)]
         covered_keys = {
             (update.phone_id, index)
@@ -79,9 +93,7 @@ class GroupCommit:
             if step is not None
         }
         visit_keys = {(update.phone_id, update.batch_id, update.epoch_index) for update in shard_updates}
-        fetch_phones = request_phones(
-            transaction, {update.phone_id for update in self._candidates}, locks_rows=True
-        )
+        fetch_phones = request_phones(transaction, phone_ids, locks_rows=not self.is_optimistic)
         fetch_steps = request_saved_steps(transaction, STEP_KEY, step_keys | covered_keys)
         fetch_visits = request_saved_steps(transaction, VISIT_KEY, visit_keys)
         excerpt = LedgerExcerpt(
@@ -104,7 +116,8 @@ class GroupCommit:
 
     def _insert_group(
         self, transaction: RunTransaction, excerpt: LedgerExcerpt, total: StreamSum[Any], shard_ids: str
-    ) -> None:
+    ) -> list[dict[str, Any]]:
+        """Insert the sum, and return the rows of its updates."""
         updates = total.updates
         stream = updates[0].stream
         group_id = secrets.token_bytes(GROUP_ID_BYTES)
@@ -113,7 +126,6 @@ class GroupCommit:
             _build_update_row(update, excerpt) | {"group_id": group_id, "sketch": sketch}
             for update, sketch in zip(updates, total.sketches, strict=True)
         ]
-        transaction.insert_rows(schema.UPDATE_TABLES[stream], rows)
         losses = [
             (update.loss_sum, update.token_count)
             for update in updates
@@ -134,6 +146,7 @@ class GroupCommit:
             rounding_sketch=total.rounding_sketch,
             gradient_sum=total.gradient_sum,
         )
+        return rows
 
 
 def _build_update_row(update: AnyUpdate, excerpt: LedgerExcerpt) -> dict[str, Any]:

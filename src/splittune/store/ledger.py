@@ -4,6 +4,7 @@ Group commits hold the run's lock in shared mode, and state changes hold it excl
 each other only over the same phone, and no update is accepted after a pause or the start of draining.
 """
 
+import contextlib
 import functools
 import time
 from collections.abc import Mapping, Sequence
@@ -14,7 +15,7 @@ import sqlalchemy as sa
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError
 from splittune.store import activity, succession
 from splittune.store.creation import create_run
-from splittune.store.database import Access
+from splittune.store.database import Access, WriteConflictError
 from splittune.store.evaluations import EvaluationLedger
 from splittune.store.groups import GroupCommit
 from splittune.store.leases import (
@@ -157,8 +158,14 @@ class Ledger(EvaluationLedger):
 
     def commit_submissions(self, submissions: Sequence[Submission]) -> GroupCommit:
         """Save, with one sum for each stream, every submission whose updates are all new."""
-        commit = GroupCommit(self.run_constants, submissions)
-        with self._open_transaction(Access.WRITE, shared_lock=True, defers_reads=True) as transaction:
+        if self._database.engine.dialect.name == "postgresql":
+            with contextlib.suppress(WriteConflictError):
+                return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=True))
+        return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=False))
+
+    def _write_group(self, commit: GroupCommit) -> GroupCommit:
+        shared_lock = None if commit.is_optimistic else True
+        with self._open_transaction(Access.WRITE, shared_lock=shared_lock, defers_reads=True) as transaction:
             commit.write_updates(transaction)
         return commit
 

@@ -35,11 +35,10 @@ def request_phones(
 def write_phones(
     transaction: RunTransaction, stored: Mapping[bytes, PhoneRecord], records: Collection[PhoneRecord]
 ) -> None:
-    """Write those of `records` that differ from the locked rows in `stored`, and update the run's total."""
-    changed = [record for record in records if record != stored[record.phone_id]]
-    transaction.replace_columns(phones, map(vars, changed))
+    """Replace the locked rows in `stored` with `records`, and update the run's total."""
+    transaction.replace_columns(phones, map(vars, records))
     differences = Counter[int]()
-    for record in changed:
+    for record in records:
         difference = record.planned_token_count - stored[record.phone_id].planned_token_count
         differences[_get_partition_index(record.phone_id)] += difference
     for index, difference in sorted(differences.items()):
@@ -89,7 +88,8 @@ def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count
     if not stored:
         return None
     record = apply_plan(transaction, stored[phone_id], planned_token_count)
-    write_phones(transaction, stored, [record])
+    if record != stored[phone_id]:
+        write_phones(transaction, stored, [record])
     return record
 
 

@@ -16,7 +16,7 @@ from sqlalchemy.dialects import postgresql
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.store import pipeline
-from splittune.store.database import POOL_SIZE, Access, Database, FetchRows
+from splittune.store.database import POOL_SIZE, Access, Database, FetchRows, WriteConflictError
 
 CONNECT_TIMEOUT_SECONDS = 2
 """Per host. libpq allows no less."""
@@ -229,6 +229,10 @@ class PostgresqlDatabase(Database):
                     # Another thread may take the connection as soon as it is back in the pool.
                     deadline.close()
         except sa.exc.DBAPIError as error:
+            if isinstance(error.orig, psycopg.errors.InvalidTextRepresentation):
+                raise WriteConflictError(
+                    "the store rolled a transaction back after an invalid cast"
+                ) from None
             if isinstance(error.orig, psycopg.errors.LockNotAvailable):
                 self._terminate_stalled_transactions()
             if not deadline.has_expired:
