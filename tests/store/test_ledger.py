@@ -7,7 +7,7 @@ import pytest
 import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError, LedgerRollbackError, RefusalCode
-from splittune.store import migrations, reader, schema
+from splittune.store import migrations, optimizer_states, reader, schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, Stream
 from splittune.store.rounds import (
@@ -261,3 +261,16 @@ def test_racing_shards_and_aggregators_apply_each_acknowledged_update_once(ledge
         expected_sum = sum(build_gradient(*item, value_count) for item in stored)
         applied_sketch = sum(record.sketch for record in ledger.list_rounds(stream))
         np.testing.assert_allclose(applied_sketch, compute_sketch(expected_sum, RUN_ID), atol=1e-2)
+
+
+def test_covariances_that_are_saved_in_parts_are_read_whole(ledger, monkeypatch):
+    for step_index, part_bytes in enumerate((100, 1000)):
+        monkeypatch.setattr(optimizer_states, "PART_BYTES", part_bytes)
+        monkeypatch.setattr(optimizer_states, "PART_INTERVAL_SECONDS", 0)
+        ledger.commit_group("s", [build_update(0, step_index)])
+        head = propose_round(ledger).head
+        ledger.save_optimizer_state(head, 1)
+        stored = ledger.peek_head(Stream.SHARD).optimizer
+        assert stored.covariances.nbytes > 2 * part_bytes
+        np.testing.assert_array_equal(stored.covariances, head.optimizer.covariances)
+        np.testing.assert_array_equal(stored.momentum, head.optimizer.momentum)

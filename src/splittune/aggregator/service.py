@@ -1,5 +1,6 @@
 """The aggregator: turns the acknowledged updates of both streams into versions, and seals the run."""
 
+import dataclasses
 import logging
 import math
 import random
@@ -273,7 +274,8 @@ class Aggregator:
         proposal = open_round.build_proposal(
             self._optimizers[stream], self._quantize, backlog.progress, noise
         )
-        if not self._ledger.commit_round(proposal):
+        saves_average = self.state_saver.schedule_average(proposal.head, backlog)
+        if not self._ledger.commit_round(dataclasses.replace(proposal, saves_average=saves_average)):
             self._metrics["round_conflicts_total"] += 1
             return False
         self._metrics["committed_rounds_total"] += 1

@@ -39,6 +39,7 @@ class Database(abc.ABC):
     engine: sa.Engine
     current_time: sa.ColumnElement[float]
     """Unix time on the store's clock."""
+    has_concurrent_writes = False
 
     @contextlib.contextmanager
     def open_transaction(self, access: Access) -> Iterator[sa.Connection]:

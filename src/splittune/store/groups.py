@@ -37,7 +37,7 @@ class GroupCommit:
         self._sums = self._combine_submissions(submissions)
 
     def write_updates(self, transaction: RunTransaction) -> None:
-        """Store the new updates and their sums. Unless `is_optimistic`, the run's shared lock must be held."""
+        """Store the new updates and their sums. A pessimistic commit needs the run's shared lock."""
         phone_ids = {update.phone_id for update in self._candidates}
         defer_validation = start_optimistic_reads(transaction, phone_ids) if self.is_optimistic else None
         excerpt = self._read_excerpt(transaction, phone_ids)

@@ -27,6 +27,7 @@ from splittune.store.leases import (
     write_aggregator_lease,
     write_lease,
 )
+from splittune.store.optimizer_states import write_optimizer_state
 from splittune.store.phones import apply_plan, insert_phone, request_phones, write_plan
 from splittune.store.records import (
     AggregatorLease,
@@ -42,7 +43,7 @@ from splittune.store.records import (
     UsedToken,
 )
 from splittune.store.rotations import Rotation, decode_rotations, encode_rotations
-from splittune.store.rounds import RoundConflictError, commit_round, write_optimizer_state
+from splittune.store.rounds import RoundConflictError, commit_round
 from splittune.store.schema import (
     aggregator_leases,
     phones,
@@ -158,7 +159,7 @@ class Ledger(EvaluationLedger):
 
     def commit_submissions(self, submissions: Sequence[Submission]) -> GroupCommit:
         """Save, with one sum for each stream, every submission whose updates are all new."""
-        if self._database.engine.dialect.name == "postgresql":
+        if self._database.has_concurrent_writes:
             with contextlib.suppress(WriteConflictError):
                 return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=True))
         return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=False))
@@ -180,9 +181,10 @@ class Ledger(EvaluationLedger):
 
     def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> None:
         """Save a large stream's momentum and covariances, unless `max_round_count` rounds have followed."""
+        max_pause_seconds = self.settings.timeout_seconds / 4 if self._database.has_concurrent_writes else 0.0
         with self._open_transaction(Access.WRITE) as transaction:
             if transaction.version_numbers[head.version.stream] < head.version.number + max_round_count:
-                write_optimizer_state(transaction, head)
+                write_optimizer_state(transaction, head.version.stream, head.optimizer, max_pause_seconds)
 
     def seal_run(self) -> RunState:
         """Seal the run if it is draining and nothing is unclaimed. Return the resulting state."""

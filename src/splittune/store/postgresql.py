@@ -153,6 +153,7 @@ def _build_setup_statement(timeout_milliseconds: int) -> str:
 
 class PostgresqlDatabase(Database):
     current_time = sa.literal_column("date_part('epoch', clock_timestamp())", sa.Double)
+    has_concurrent_writes = True
 
     def __init__(self, settings: StoreSettings) -> None:
         url_parameters = parse_url(settings.url)

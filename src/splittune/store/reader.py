@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
 import numpy as np
 import sqlalchemy as sa
@@ -11,6 +11,7 @@ from splittune.config.store import StoreSettings
 from splittune.errors import LedgerRollbackError
 from splittune.store.creation import migrate_database, open_database
 from splittune.store.database import Access
+from splittune.store.optimizer_states import read_optimizer_vectors
 from splittune.store.records import (
     AdapterVersion,
     Backlog,
@@ -30,7 +31,6 @@ from splittune.store.records import (
 )
 from splittune.store.rounds import compute_content_digest
 from splittune.store.schema import (
-    optimizer_states,
     phone_updates,
     phones,
     revocations,
@@ -40,7 +40,7 @@ from splittune.store.schema import (
     stream_heads,
     unclaimed_groups,
 )
-from splittune.store.status import read_groups, read_status
+from splittune.store.status import read_status, request_groups
 from splittune.store.steps import (
     find_unclaimed_phones,
     read_phone_updates,
@@ -270,29 +270,29 @@ class LedgerReader:
     def peek_backlog(self) -> Backlog:
         with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
             transaction.defer_totals()
-            return Backlog(
-                groups=read_groups(transaction),
-                run_state=transaction.run_state,
-                progress=transaction.progress,
-                version_numbers=transaction.version_numbers,
-            )
+            fetch_groups = request_groups(transaction)
+        return Backlog(
+            groups=fetch_groups(),
+            run_state=transaction.run_state,
+            progress=transaction.progress,
+            version_numbers=transaction.version_numbers,
+        )
 
     def peek_gradient_sums(self, group_ids: Sequence[bytes]) -> dict[bytes, np.ndarray]:
         """Return the sums of those groups that are still unclaimed."""
         with self._open_transaction(Access.UNCONFIRMED_READ, defers_reads=True) as transaction:
-            rows = transaction.execute_statement(_SELECT_GRADIENT_SUMS, group_ids=list(group_ids))
-            transaction.require_run()
-            return {row.group_id: row.gradient_sum for row in rows}
+            fetch_rows = transaction.defer_statement(_SELECT_GRADIENT_SUMS, group_ids=list(group_ids))
+        transaction.require_run()
+        return {row.group_id: row.gradient_sum for row in fetch_rows()}
 
     def peek_head(self, stream: Stream) -> StreamHead:
         with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
-            state: dict[str, Any] = {}
-            for table, columns in (
-                (optimizer_states, optimizer_states.c["momentum", "covariances"]),
-                (stream_heads, stream_heads.c["average", "scalars", "noise_seed"]),
-            ):
-                query = transaction.select_rows(table, columns, table.c.stream == stream)
-                state |= transaction.connection.execute(query).one()._asdict()
+            momentum, covariances = read_optimizer_vectors(transaction, stream)
+            columns = stream_heads.c["average", "scalars", "noise_seed"]
+            query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
+            row = transaction.execute_statement(query).one()
             version = read_version(transaction, stream)
-        noise_seed = state.pop("noise_seed")
-        return StreamHead(version=version, optimizer=OptimizerState(**state), noise_seed=noise_seed)
+        state = OptimizerState(
+            momentum=momentum, covariances=covariances, average=row.average, scalars=row.scalars
+        )
+        return StreamHead(version=version, optimizer=state, noise_seed=row.noise_seed)

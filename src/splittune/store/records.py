@@ -283,6 +283,7 @@ class RoundProposal:
     gradient_norm: float
     mean_staleness: float
     progress: RunProgress
+    saves_average: bool = True
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -8,8 +8,9 @@ import numpy as np
 import sqlalchemy as sa
 
 from splittune.store import schema
-from splittune.store.records import RoundProposal, RunState, Stream, StreamHead
-from splittune.store.schema import optimizer_states, rounds, stream_heads, unclaimed_groups, versions
+from splittune.store.optimizer_states import write_optimizer_state
+from splittune.store.records import RoundProposal, RunState, Stream
+from splittune.store.schema import rounds, stream_heads, unclaimed_groups, versions
 from splittune.store.sketch import compute_sketch
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import prune_versions
@@ -35,7 +36,6 @@ _CLAIM_GROUPS = (
 _SELECT_ROUND_TOTALS = sa.select(
     *rounds.c["total_update_count", "total_sample_count", "total_token_count"]
 ).filter_by(number=sa.bindparam("number"), **_STREAM_KEY)
-_UPDATE_OPTIMIZER_STATE = optimizer_states.update().filter_by(**_STREAM_KEY)
 
 
 class RoundConflictError(Exception):
@@ -64,7 +64,7 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         version_digest=version.digest,
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
-        average=optimizer.average,
+        **{"average": optimizer.average} if proposal.saves_average else {},
     )
     group_ids = [group.group_id for group in proposal.groups]
     fetch_claimed = transaction.defer_statement(
@@ -76,20 +76,11 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     if transaction.run_state is RunState.HALTED or not fetch_heads() or len(fetch_claimed()) < len(group_ids):
         raise RoundConflictError
     if version.weights.size < schema.LARGE_STREAM_VALUE_COUNT:
-        write_optimizer_state(transaction, proposal.head)
+        write_optimizer_state(transaction, version.stream, optimizer)
     _insert_round(transaction, proposal, fetch_parent()[0])
     latest_numbers = transaction.version_numbers | {version.stream: version.number}
     transaction.insert_row(versions, phone_version_number=latest_numbers[Stream.PHONE], **vars(version))
     prune_versions(transaction, version.stream, version.number)
-
-
-def write_optimizer_state(transaction: RunTransaction, head: StreamHead) -> None:
-    transaction.defer_statement(
-        _UPDATE_OPTIMIZER_STATE,
-        stream_key=head.version.stream,
-        momentum=head.optimizer.momentum,
-        covariances=head.optimizer.covariances,
-    )
 
 
 def _insert_round(transaction: RunTransaction, proposal: RoundProposal, parent: Any) -> None:

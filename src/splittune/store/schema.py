@@ -202,6 +202,10 @@ stream_heads = _define_table(
     average=Vector,
 )
 optimizer_states = _define_table("optimizer_states", {"stream": _STREAM}, momentum=Vector, covariances=Vector)
+# The parts continue the `covariances` of `optimizer_states`.
+covariance_parts = _define_table(
+    "covariance_parts", {"stream": _STREAM, "part_index": sa.Integer}, covariances=Vector
+)
 evaluation_candidates = _define_table(
     "evaluation_candidates",
     {"candidate_index": sa.Integer},
@@ -218,7 +222,7 @@ evaluation_reports = _define_table(
 )
 
 # Vectors are incompressible, and their rows are deleted within seconds, so PostgreSQL must vacuum them early.
-for _table in (unclaimed_groups, versions, stream_heads, optimizer_states):
+for _table in (unclaimed_groups, versions, stream_heads, optimizer_states, covariance_parts):
     _actions = [
         f"ALTER {column.name} SET STORAGE EXTERNAL"
         for column in _table.columns

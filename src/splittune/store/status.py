@@ -1,6 +1,6 @@
 """A run's totals, read in a time that does not depend on the number of updates or rounds."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import sqlalchemy as sa
 
@@ -16,7 +16,7 @@ _SELECT_GROUPS = select_records(unclaimed_groups, GroupRecord).order_by(unclaime
 def read_status(transaction: RunTransaction, lease_seconds: float) -> RunStatus:
     shard_rounds = _read_latest_rounds(transaction, Stream.SHARD, RECENT_LOSS_ROUND_COUNT)
     phone_rounds = _read_latest_rounds(transaction, Stream.PHONE, 1)
-    groups = read_groups(transaction)
+    groups = request_groups(transaction)()
     # If every shard and aggregator has died, nobody marks their leases. This filter affects display only.
     lease_age = sa.func.abs(transaction.database.current_time - shard_leases.c.renewed_at)
     leases = transaction.read_records(
@@ -45,9 +45,13 @@ def _read_latest_rounds(transaction: RunTransaction, stream: Stream, round_count
     )
 
 
-def read_groups(transaction: RunTransaction) -> dict[Stream, tuple[GroupRecord, ...]]:
-    groups = [GroupRecord(**row._asdict()) for row in transaction.execute_statement(_SELECT_GROUPS)]
-    return {stream: tuple(group for group in groups if group.stream is stream) for stream in Stream}
+def request_groups(transaction: RunTransaction) -> Callable[[], dict[Stream, tuple[GroupRecord, ...]]]:
+    """Defer a read. Return the function that fetches each stream's unclaimed groups."""
+    fetch_rows = transaction.defer_statement(_SELECT_GROUPS)
+    return lambda: {
+        stream: tuple(GroupRecord(**row._asdict()) for row in fetch_rows() if row.stream is stream)
+        for stream in Stream
+    }
 
 
 def _summarize_stream(latest_round: RoundRecord, groups: Sequence[GroupRecord]) -> StreamStatus:
