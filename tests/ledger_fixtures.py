@@ -11,6 +11,7 @@ from splittune.store.creation import open_database
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run
 from splittune.store.records import PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
+from splittune.store.submissions import UpdateGroup
 from splittune.training.stream_optimizer import StreamOptimizer
 
 RUN_ID = b"run-0123456789ab"
@@ -130,6 +131,10 @@ def build_phone_update(phone_index=0, step_indices=(0,), attempt_id=b"p", **over
 
 def build_phone_receipt(step_indices=(0,), attempt_id=b"p"):
     return SavedPhoneUpdate(attempt_id=attempt_id, step_indices=tuple(step_indices))
+
+
+def build_submission(run_constants, shard_id, updates):
+    return UpdateGroup(run_constants, updates).build_submission(shard_id)
 
 
 def read_unclaimed_sum(ledger, stream=Stream.SHARD):

@@ -22,7 +22,6 @@ from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, RefusalCode, StoreUnavailableError
 from splittune.store import schema
 from splittune.store.records import RunState, Stream
-from splittune.store.submissions import build_submission
 from splittune.training.differential_privacy import (
     compute_noise_deviations,
     compute_spent_epsilon,
@@ -35,6 +34,7 @@ from tests.ledger_fixtures import (
     TOKEN_COUNT,
     TRAINING,
     build_phone_update,
+    build_submission,
     build_update,
     open_new_run,
     propose_round,

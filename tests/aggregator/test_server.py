@@ -22,7 +22,6 @@ from splittune.shard.store_client import StoreClient
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import ShardLease, Stream
-from splittune.store.submissions import build_submission
 from tests.ledger_fixtures import (
     OPTIMIZERS,
     RUN_ID,
@@ -30,6 +29,7 @@ from tests.ledger_fixtures import (
     VALUE_COUNT,
     build_phone_update,
     build_receipt,
+    build_submission,
     build_update,
     quantize,
     sqlite_ledger,  # noqa: F401

@@ -2,6 +2,7 @@ import asyncio
 import dataclasses
 import threading
 
+import numpy as np
 import pytest
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
@@ -15,8 +16,10 @@ from tests.ledger_fixtures import (  # noqa: F401
     build_phone_update,
     build_receipt,
     build_update,
+    read_unclaimed_sum,
     sqlite_ledger,
 )
+from tests.polling import wait_until
 
 # ruff: noqa: F811
 
@@ -70,6 +73,36 @@ def test_updates_that_arrive_during_a_commit_form_one_bounded_group(sqlite_ledge
 
     assert run_scenario(sqlite_ledger, scenario) == [build_receipt()] * 3
     assert sorted(group.update_count for group in sqlite_ledger.peek_backlog().groups[Stream.SHARD]) == [1, 2]
+
+
+@pytest.mark.parametrize("cancelled_indices", [[], [1], [2]])
+def test_sum_that_is_prepared_during_a_commit_omits_cancelled_updates(sqlite_ledger, cancelled_indices):
+    async def commit_updates():
+        has_started, may_proceed = asyncio.Event(), asyncio.Event()
+
+        async def submit(submission):
+            has_started.set()
+            await may_proceed.wait()
+            return sqlite_ledger.commit_submission(submission)
+
+        def start_commit(index):
+            return asyncio.create_task(committer.commit_shard_update(build_update(index)))
+
+        committer = GroupCommitter(sqlite_ledger, "s", submit)
+        runner = asyncio.create_task(committer.run())
+        commits = [start_commit(0)]
+        await has_started.wait()
+        commits += [start_commit(1), start_commit(2)]
+        await asyncio.to_thread(wait_until, lambda: len(committer._next_group or ()) == 2)
+        for index in cancelled_indices:
+            commits[index].cancel()
+        may_proceed.set()
+        await asyncio.wait([*commits, start_commit(3)])
+        runner.cancel()
+
+    asyncio.run(commit_updates())
+    expected_sum = sum(build_update(index).gradient for index in range(4) if index not in cancelled_indices)
+    np.testing.assert_allclose(read_unclaimed_sum(sqlite_ledger), expected_sum, atol=1e-6)
 
 
 def test_updates_of_both_streams_share_a_transaction(sqlite_ledger):

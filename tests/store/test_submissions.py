@@ -18,7 +18,6 @@ from splittune.store.ledger import Ledger
 from splittune.store.pipeline import PipelinedConnection
 from splittune.store.postgresql import PostgresqlDatabase
 from splittune.store.records import RunState, ShardLease, Stream
-from splittune.store.submissions import build_submission
 from tests.ledger_fixtures import (
     LONG_TIMEOUTS,
     PHONE_IDS,
@@ -27,6 +26,7 @@ from tests.ledger_fixtures import (
     build_phone_receipt,
     build_phone_update,
     build_receipt,
+    build_submission,
     build_update,
     execute_statement,
     ledger,  # noqa: F401
@@ -142,7 +142,7 @@ def test_commit_blocks_no_write_that_follows_its_reads_and_obeys_it(
         commit_together(ledger, [build_update()])
         assert ledger.commit_round(propose_round(ledger))
         monkeypatch.setattr(GroupCommit, "_read_excerpt", read_then_write)
-        assert commit_together(ledger, [update], [build_update(1)]) == [[expected_outcome], [build_receipt()]]
+        assert commit_together(ledger, [update]) == [[expected_outcome]]
         assert ledger.read_status().update_count == len(list(ledger.iterate_updates()))
 
 

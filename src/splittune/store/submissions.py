@@ -1,7 +1,7 @@
 """What a shard submits for a group commit: its updates' keys and counts, and one sum for each stream."""
 
 import dataclasses
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
@@ -66,42 +66,58 @@ Submit = Callable[[Submission], Sequence[Outcome | None]]
 """Returns the outcome of each of `Submission.updates`, or None for one that must be submitted again."""
 
 
+class UpdateGroup(list[AnyUpdate]):
+    """Updates, with the running sum of each stream's storable ones."""
+
+    def __init__(self, run: RunConstants, updates: Iterable[AnyUpdate] = ()) -> None:
+        self.summed_indices: dict[Stream, list[int]] = {stream: [] for stream in Stream}
+        self._run = run
+        self._keys: dict[int, AnyUpdate] = {}
+        self._sketches: dict[int, np.ndarray] = {}
+        self._exact_sums: dict[Stream, np.ndarray] = {}
+        self.add_updates(updates)
+
+    def add_updates(self, updates: Iterable[AnyUpdate]) -> None:
+        for update in updates:
+            if is_storable(update, self._run.value_counts[update.stream]):
+                self._add_to_sum(len(self), _clip_update(update, self._run.clip_norm))
+            self.append(update)
+
+    def build_submission(self, shard_id: str) -> Submission:
+        sums: dict[Stream, StreamSum[Any]] = {}
+        for stream, exact_sum in self._exact_sums.items():
+            indices = self.summed_indices[stream]
+            keys = [self._keys[index] for index in indices]
+            sketches = [self._sketches[index] for index in indices]
+            sums[stream] = StreamSum(keys, sketches, *_encode_sum(self._run, stream, exact_sum))
+        return Submission(shard_id, sums.get(Stream.SHARD), sums.get(Stream.PHONE))
+
+    def _add_to_sum(self, index: int, update: AnyUpdate) -> None:
+        stream, gradient = update.stream, update.gradient
+        self.summed_indices[stream].append(index)
+        self._keys[index] = dataclasses.replace(update, gradient=_NO_GRADIENT)
+        self._sketches[index] = update.weight * compute_sketch(gradient, self._run.run_id)
+        if stream not in self._exact_sums:
+            self._exact_sums[stream] = np.zeros(gradient.size, np.float32)
+        self._exact_sums[stream] += gradient if update.weight == 1 else update.weight * gradient
+
+
 def submit_updates(
     run: RunConstants, shard_id: str, updates: Sequence[AnyUpdate], submit: Submit
 ) -> list[Outcome]:
     """Return a receipt or a refusal for each update. A duplicate always gets the original receipt."""
-    pending = {
-        index: _clip_update(update, run.clip_norm)
-        for stream in Stream
-        for index, update in enumerate(updates)
-        if update.stream is stream and is_storable(update, run.value_counts[stream])
-    }
-    outcomes: list[Outcome] = [RefusalCode.MALFORMED] * len(updates)
-    indices = list(pending)
+    group = updates if isinstance(updates, UpdateGroup) else UpdateGroup(run, updates)
+    indices = pending = [index for stream in Stream for index in group.summed_indices[stream]]
+    outcomes: dict[int, Outcome] = {}
     while indices:
-        submission = build_submission(run, shard_id, [pending[index] for index in indices])
-        for index, outcome in zip(indices, submit(submission), strict=True):
-            if outcome is not None:
-                outcomes[index] = outcome
-                del pending[index]
+        replies = zip(indices, submit(group.build_submission(shard_id)), strict=True)
+        new_outcomes = {index: outcome for index, outcome in replies if outcome is not None}
+        outcomes |= new_outcomes
+        pending = [index for index in pending if index not in outcomes]
         # If none has an outcome, two of the updates conflict with each other. A single one always has.
-        has_conflict = all(index in pending for index in indices)
-        indices = indices[: len(indices) // 2] if has_conflict else list(pending)
-    return outcomes
-
-
-def build_submission(run: RunConstants, shard_id: str, updates: Sequence[AnyUpdate]) -> Submission:
-    sums: dict[Stream, StreamSum[Any]] = {}
-    for stream in {update.stream for update in updates}:
-        members = [update for update in updates if update.stream is stream]
-        sketches = []
-        exact_sum = np.zeros(run.value_counts[stream], np.float32)
-        for update in members:
-            sketches.append(update.weight * compute_sketch(update.gradient, run.run_id))
-            exact_sum += update.gradient if update.weight == 1 else update.weight * update.gradient
-        keys = [dataclasses.replace(update, gradient=_NO_GRADIENT) for update in members]
-        sums[stream] = StreamSum(keys, sketches, *_encode_sum(run, stream, exact_sum))
-    return Submission(shard_id, sums.get(Stream.SHARD), sums.get(Stream.PHONE))
+        indices = pending if new_outcomes else indices[: len(indices) // 2]
+        group = UpdateGroup(run, [updates[index] for index in indices])
+    return [outcomes.get(index, RefusalCode.MALFORMED) for index in range(len(updates))]
 
 
 def require_valid_submission(run: RunConstants, submission: Submission) -> None:

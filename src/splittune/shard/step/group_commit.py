@@ -11,7 +11,7 @@ from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, Sto
 from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.store.ledger import Ledger
 from splittune.store.records import PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate
-from splittune.store.submissions import Submission
+from splittune.store.submissions import Submission, UpdateGroup
 from splittune.store.update_rules import AnyUpdate, Outcome
 
 logger = logging.getLogger(__name__)
@@ -19,6 +19,8 @@ logger = logging.getLogger(__name__)
 MAX_PENDING_UPDATE_COUNT = 1024
 MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
+SUM_INTERVAL_SECONDS = 0.02
+"""While a submission awaits its reply, the queued updates are added to the next one this often."""
 
 
 class GroupCommitter:
@@ -39,6 +41,8 @@ class GroupCommitter:
         self._submit = submit
         self._queued: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._committing: dict[asyncio.Future[Outcome], AnyUpdate] = {}
+        self._next_group: UpdateGroup | None = None
+        """Only the commit thread uses it."""
         self._pending_bytes = 0
         self._has_updates = asyncio.Event()
         self._stopped: Future[Any] = Future()
@@ -111,13 +115,14 @@ class GroupCommitter:
         def submit(submission: Submission) -> list[Outcome | None]:
             if not self._stopped.done():
                 reply = asyncio.run_coroutine_threadsafe(self._submit(submission), loop)
-                wait([reply, self._stopped], return_when=FIRST_COMPLETED)
+                while not wait([reply, self._stopped], SUM_INTERVAL_SECONDS, FIRST_COMPLETED).done:
+                    self._next_group = self._sum_updates(list(self._queued.values()))
             if self._stopped.done():
                 return [RefusalCode.STORE_UNAVAILABLE] * len(submission.updates)
             return reply.result()
 
         try:
-            outcomes = self._ledger.commit_group(self._shard_id, updates, submit)
+            outcomes = self._ledger.commit_group(self._shard_id, self._sum_updates(updates), submit)
         except StoreUnavailableError as error:
             if self._is_store_available:
                 logger.warning("refusing commits: %s", error)
@@ -130,6 +135,14 @@ class GroupCommitter:
         self._is_store_available = True
         self._group_count += 1
         return outcomes
+
+    def _sum_updates(self, updates: list[AnyUpdate]) -> UpdateGroup:
+        """Take over `_next_group`, unless one of its updates was cancelled."""
+        group, self._next_group = self._next_group, None
+        if group is None or list(map(id, group)) != list(map(id, updates[: len(group)])):
+            group = UpdateGroup(self._ledger.run_constants)
+        group.add_updates(updates[len(group) :])
+        return group
 
     def _build_refusal(self, code: RefusalCode, detail: str = "") -> RefusalError:
         if not REFUSAL_RULES[code].is_temporary:
