@@ -90,6 +90,23 @@ def test_lost_receipts_of_concurrent_steps_are_recovered_without_repeating_them(
     assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == LOST_RECEIPT_COUNT
 
 
+def test_phone_reports_an_interrupted_step_until_it_has_another_grant(phone, monkeypatch):
+    send_request = ShardClient.send_request
+    reported_counts = []
+
+    async def lose_first_upload(client, url, path, message, *arguments, **options):
+        if path.startswith("forward") and len(reported_counts) == 1:
+            raise ShardUnreachableError("the request was lost")
+        reply = await send_request(client, url, path, message, *arguments, **options)
+        if path == "admit":
+            reported_counts.append(message.interrupted_step_count)
+        return reply
+
+    monkeypatch.setattr(ShardClient, "send_request", lose_first_upload)
+    phone.train(["hello"])
+    assert reported_counts == [0, 1, 0, 0]
+
+
 def test_phone_update_whose_reply_is_lost_is_saved_once(only_phone, monkeypatch):
     send_request = ShardClient.send_request
     leave_numbers = itertools.count()

@@ -189,6 +189,8 @@ class AdmitRequest(Message, frozen=True):
     """The steps that hold `remaining_token_count`, or 0 if the phone does not count them."""
     is_displaced: bool = False
     """Whether the phone has had a grant from another shard, and none from this one."""
+    interrupted_step_count: Count = 0
+    """Steps that had a grant and are neither saved nor in flight, those of `offers` included."""
 
 
 class Grant(Message, frozen=True):

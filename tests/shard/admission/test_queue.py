@@ -10,6 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import RefusalCode, RefusalError
 from splittune.shard.admission import queue as queue_module
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
@@ -285,6 +286,22 @@ def test_only_a_saved_step_delays_the_next_one(outcome):
         assert driver.get_refusal("small", now=1.0, remaining=1000).code == RefusalCode.AHEAD_OF_RUN
     else:
         assert driver.request_step("small", now=1.0, remaining=2000)
+
+
+@pytest.mark.parametrize("is_displaced", [False, True])
+@pytest.mark.parametrize(("interrupted_count", "expected_count"), [(1, 1), (3, 3), (100, MAX_PIPELINE_DEPTH)])
+def test_no_pacing_separates_the_steps_that_a_failure_interrupted(
+    is_displaced, interrupted_count, expected_count
+):
+    driver = QueueDriver(100_000)
+    for name in "abc":
+        driver.request_step(name, remaining=10**7)
+    for index in range(expected_count):
+        precedes_retry = index + 1 < interrupted_count
+        assert driver.request_step(
+            "small", remaining=10_000, is_displaced=is_displaced, precedes_retry=precedes_retry
+        )
+    assert driver.get_refusal("small", remaining=10_000, precedes_retry=True).code == RefusalCode.AHEAD_OF_RUN
 
 
 def test_overdue_phones_are_no_load_until_they_return():

@@ -66,9 +66,15 @@ class AdmissionClient:
         self._held_adapters = self._stored_adapters
         self._weights: torch.Tensor | None = None
         """Of `_held_adapters`, from the first grant on."""
+        self._granted_epoch_indices: dict[bytes, int] = {}
+        """Of the granted steps that may be unsaved, by batch ID."""
 
     def build_admission(
-        self, steps: Sequence[Step], remaining_token_count: int, remaining_step_count: int
+        self,
+        steps: Sequence[Step],
+        remaining_token_count: int,
+        remaining_step_count: int,
+        in_flight_step_count: int,
     ) -> PendingAdmission:
         held = self._held_adapters
         highest = self._progress.highest_phone_version
@@ -84,6 +90,11 @@ class AdmissionClient:
             )
             for step in steps
         ]
+        self._granted_epoch_indices = {
+            batch_id: epoch_index
+            for batch_id, epoch_index in self._granted_epoch_indices.items()
+            if epoch_index >= self._progress.saved_epoch_counts.get(batch_id, 0)
+        }
         used_shard_ids = self._progress.used_shard_ids
         request = AdmitRequest(
             offers=tuple(map(_build_offer, offered_steps)),
@@ -95,6 +106,7 @@ class AdmissionClient:
             dropped_batch_ids=tuple(itertools.islice(self._progress.dropped_batch_ids, MAX_LIST_LENGTH)),
             remaining_step_count=remaining_step_count,
             is_displaced=bool(used_shard_ids) and self._progress.shards[0].shard_id not in used_shard_ids,
+            interrupted_step_count=max(len(self._granted_epoch_indices) - in_flight_step_count, 0),
         )
         return PendingAdmission(offered_steps=offered_steps, request=request)
 
@@ -116,6 +128,7 @@ class AdmissionClient:
             self._context.state.write_progress()
         attempts: list[AdmittedStep] = []
         for offered, grant in zip(admission.offered_steps, reply.grants, strict=False):
+            self._granted_epoch_indices[offered.step.batch_id] = offered.step.epoch_index
             self._context.history.record_event(
                 GrantEvent(
                     step_index=offered.step.index,

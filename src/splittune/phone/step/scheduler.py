@@ -154,6 +154,7 @@ class StepScheduler:
             steps,
             self._plan.remaining_token_count - in_flight_token_count,
             self._plan.remaining_step_count - len(unsaved_batches),
+            len(unsaved_batches),
         )
 
     def _open_piggybacked_admission(self, step: _RunningStep) -> PendingAdmission | None:

@@ -126,6 +126,7 @@ class PhoneOrder:
         remaining_step_count: int,
         *,
         ends_burst: bool,
+        extends_burst: bool = False,
     ) -> None:
         """Advance the virtual time, and move the phone back if this step ends its burst."""
         start = max(self._virtual_time, phone.position.virtual_time)
@@ -138,7 +139,7 @@ class PhoneOrder:
         phone.burst_step_count += 1
         max_burst_token_count = min(phone.planned_token_count // BURSTS_PER_PLAN, MAX_BURST_TOKEN_COUNT)
         is_full = phone.burst_token_count + token_count > max_burst_token_count
-        if ends_burst or is_full or phone.is_displaced or not self._paces_phones:
+        if not extends_burst and (ends_burst or is_full or phone.is_displaced or not self._paces_phones):
             self._record_burst(phone.burst_token_count)
             phone.position = self._create_position(
                 self._compute_next_burst_start(phone, remaining_step_count)

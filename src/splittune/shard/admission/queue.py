@@ -56,6 +56,8 @@ class Slot:
     sends_keyframes: bool
     is_displaced: bool = False
     """Whether the phone comes from another shard, on which it has already waited."""
+    precedes_retry: bool = False
+    """Whether the phone's next step had a grant before, so that it is already due."""
     timeout_factor: int = 1
     """Doubles with each of the phone's expired attempts, so that a slow phone is never starved."""
     next_step_delay_seconds: float | None = None
@@ -243,7 +245,12 @@ class AdmissionQueue:
         is_behind = bool(positions) and self._order.is_late(min(positions), self._count_early_tokens())
         step_count = slot.remaining_step_count or math.ceil(slot.remaining_token_count / slot.token_count)
         self._order.record_admission(
-            phone, slot.token_count, slot.remaining_token_count, step_count, ends_burst=is_behind
+            phone,
+            slot.token_count,
+            slot.remaining_token_count,
+            step_count,
+            ends_burst=is_behind,
+            extends_burst=slot.precedes_retry and phone.burst_step_count + 1 < MAX_PIPELINE_DEPTH,
         )
         slot.admitted_at = now
         slot.concurrent_token_count = self.admitted_token_count

@@ -94,6 +94,7 @@ class GrantService:
                     remaining_step_count=max(request.remaining_step_count - len(admitted) - 1, 0),
                     sends_keyframes=context.reference.version == 0,
                     is_displaced=request.is_displaced,
+                    precedes_retry=request.interrupted_step_count > len(admitted) + 1,
                 )
                 attempt = Attempt(
                     phone_id=phone_id,
