@@ -5,7 +5,6 @@ import numpy as np
 import pytest
 
 from splittune.aggregator import service as aggregator_module
-from splittune.aggregator import state_saver
 from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, Aggregator
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
@@ -146,26 +145,6 @@ def test_large_stream_saves_weights_and_average_in_every_round_and_momentum_in_s
     assert np.all(first.version.weights != second.version.weights)
     assert np.all(first.optimizer.average != second.optimizer.average)
     assert_applied_exactly_once(sqlite_ledger)
-
-
-def test_large_average_is_saved_at_intervals_and_at_the_end_of_the_run(sqlite_ledger, monkeypatch):
-    monkeypatch.setattr(state_saver, "MIN_DEFERRED_AVERAGE_BYTES", 0)
-    averages = []
-    commit_round = sqlite_ledger.commit_round
-    sqlite_ledger.commit_round = lambda proposal: (
-        averages.append(proposal.head.optimizer.average) or commit_round(proposal)
-    )
-    times = [0.0]
-    aggregator = create_aggregator(sqlite_ledger, lambda: times[-1])
-    for index, (now, saved_index) in enumerate([(0, 0), (2, 0), (4, 2), (4, 2), (4, 4)]):
-        times.append(now)
-        sqlite_ledger.commit_group("s", [build_update(phone_index, index) for phone_index in range(3)])
-        if index == 4:
-            sqlite_ledger.set_run_state(RunState.DRAINING)
-        assert aggregator.poll_ledger()
-        np.testing.assert_array_equal(
-            sqlite_ledger.read_adapters().weights[-VALUE_COUNT:], averages[saved_index]
-        )
 
 
 @pytest.mark.parametrize("is_committed", [False, True])

@@ -1,6 +1,5 @@
 """The aggregator: turns the acknowledged updates of both streams into versions, and seals the run."""
 
-import dataclasses
 import logging
 import math
 import random
@@ -274,8 +273,7 @@ class Aggregator:
         proposal = open_round.build_proposal(
             self._optimizers[stream], self._quantize, backlog.progress, noise
         )
-        saves_average = self.state_saver.schedule_average(proposal.head, backlog)
-        if not self._ledger.commit_round(dataclasses.replace(proposal, saves_average=saves_average)):
+        if not self._ledger.commit_round(proposal):
             self._metrics["round_conflicts_total"] += 1
             return False
         self._metrics["committed_rounds_total"] += 1

@@ -1,4 +1,4 @@
-"""Limits the writes of a large stream's optimizer state, which is 10 times its weights."""
+"""Saves the momentum and covariances of large streams, which are 9 times their weights, beside the rounds."""
 
 import dataclasses
 import logging
@@ -9,12 +9,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from splittune.errors import SplittuneError
 from splittune.store import schema
 from splittune.store.ledger import Ledger
-from splittune.store.records import Backlog, RunState, Stream, StreamHead
+from splittune.store.records import Stream, StreamHead
 
 MIN_INTERVAL_ROUND_COUNT = 16
 MIN_INTERVAL_SECONDS = 30.0
-MIN_DEFERRED_AVERAGE_BYTES = 2**21
-AVERAGE_INTERVAL_SECONDS = 3.0
 TIMEOUT_RATIO = 4
 """The write may take this multiple of the store's `timeout_seconds`, since no request waits for it."""
 
@@ -31,18 +29,6 @@ class StateSaver:
         self._write: Future[None] | None = None
         self._due_numbers: dict[Stream, int] = dict.fromkeys(Stream, 0)
         self._due_times: dict[Stream, float] = dict.fromkeys(Stream, -math.inf)
-        self._average_times: dict[Stream, float] = dict.fromkeys(Stream, -math.inf)
-
-    def schedule_average(self, head: StreamHead, backlog: Backlog) -> bool:
-        """Return whether the round of `head` saves the running average, which doubles the round's bytes."""
-        progress = backlog.progress
-        is_mid_run = progress.remaining_token_count > 0 and progress.cool_down_start_token_count is None
-        is_recent = self._clock() < self._average_times[head.version.stream] + AVERAGE_INTERVAL_SECONDS
-        is_large = head.optimizer.average.nbytes >= MIN_DEFERRED_AVERAGE_BYTES
-        if is_large and is_recent and is_mid_run and backlog.run_state is RunState.OPEN:
-            return False
-        self._average_times[head.version.stream] = self._clock()
-        return True
 
     def save_when_due(self, head: StreamHead) -> None:
         """`head` is committed. The round transaction of a small stream has saved its state."""

@@ -283,7 +283,6 @@ class RoundProposal:
     gradient_norm: float
     mean_staleness: float
     progress: RunProgress
-    saves_average: bool = True
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -64,7 +64,7 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         version_digest=version.digest,
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
-        **{"average": optimizer.average} if proposal.saves_average else {},
+        average=optimizer.average,
     )
     group_ids = [group.group_id for group in proposal.groups]
     fetch_claimed = transaction.defer_statement(
