@@ -195,6 +195,9 @@ def pair_receipts_with_waits(events: list[AnyEvent]) -> Iterator[tuple[ReceiptEv
                 is_deferred = False
             case RefusalEvent(code=RefusalCode.AHEAD_OF_RUN) if not wait.has_grant:
                 wait = _Wait()
+            case RefusalEvent(request="update"):
+                # The phone may be about to sleep until its next step is due.
+                pass
             case RefusalEvent() | FailureEvent():
                 wait.start_time = min(wait.start_time, event.time)
                 wait.failed_request_count += type(event) is FailureEvent

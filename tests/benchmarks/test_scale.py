@@ -101,6 +101,18 @@ def test_wait_spans_sessions_unless_the_step_was_not_due(code, expected_start_ti
     assert wait.start_time == expected_start_time
 
 
+def test_refused_phone_update_starts_no_wait_for_a_step():
+    events = [
+        RefusalEvent(
+            time=time, request=request, code="store_unavailable", retry_after_seconds=1, request_bytes=0
+        )
+        for time, request in ((1, "update"), (30, "admit"))
+    ]
+    receipt = ReceiptEvent(time=32, step_index=0, attempt_id="", latency_seconds=1)
+    ((_, wait),) = pair_receipts_with_waits([*events, receipt])
+    assert wait.start_time == 30
+
+
 def test_summary_and_plot_of_a_fleet_whose_phones_each_download_once(tmp_path):
     with start_harness(tmp_path, {"training.epochs": 2, "codec.name": "none"}) as harness:
         result = run_command(
