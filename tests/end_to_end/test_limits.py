@@ -3,6 +3,8 @@
 import itertools
 import random
 import threading
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -168,11 +170,28 @@ def test_error_does_not_grow_over_20_epochs_and_refreshes_are_spread(tmp_path):
 def test_keyframes_stay_within_the_budget_after_a_shard_is_lost(tmp_path):
     bytes_per_second = 40_000
     values = {"codec.name": "svd", "training.epochs": 2, "shard.keyframe_bytes_per_second": bytes_per_second}
-    message_lists = [create_messages(30, seed) for seed in range(6)]
-    with start_harness(tmp_path, values, shard_count=2) as harness:
+    values["training.in_flight_token_count"] = 10**6
+    message_lists = [create_messages(10, seed) for seed in range(40)]
+    # After the loss, steps hold their reserved bytes until another phone has been refused.
+    may_continue = threading.Event()
+    hooks = PhoneHooks(observe_stage=lambda stage: may_continue.wait())
+    with start_harness(tmp_path, values, shard_count=2) as harness, ThreadPoolExecutor(1) as executor:
         harness.train_phones(message_lists, max_epochs=1)
-        harness.cluster.processes["shard-0"].kill()
-        assert_all_finished(harness.train_phones(message_lists))
+        # Routing is random. The first steps of the busier shard's phones exceed a window of the whole budget.
+        grant_counts = Counter(event.shard_id for event in read_events(tmp_path, GrantEvent))
+        harness.cluster.processes[max(grant_counts, key=grant_counts.get)].kill()
+        kill_time = time.time()
+        future = executor.submit(harness.train_phones, message_lists, hooks=hooks)
+        try:
+            wait_until(
+                lambda: any(
+                    event.code == "keyframe_budget" and event.time > kill_time
+                    for event in read_events(tmp_path, RefusalEvent)
+                )
+            )
+        finally:
+            may_continue.set()
+        assert_all_finished(future.result())
 
     # Cumulative counters, sampled each second: an interval between two samples is a true window.
     increments = [
@@ -193,5 +212,5 @@ def test_keyframes_stay_within_the_budget_after_a_shard_is_lost(tmp_path):
         for window_start, _, _ in increments
     ]
     assert 0 < max(window_bytes) <= 10 * bytes_per_second
-    assert "keyframe_budget" in {event.code for event in read_events(tmp_path, RefusalEvent)}
-    assert any(event.keyframe_bytes for event in read_events(tmp_path, CommitEvent) if event.epoch_index == 1)
+    commits = [event for event in read_events(tmp_path, CommitEvent) if event.epoch_index == 1]
+    assert sum(event.keyframe_bytes for event in commits) > 10 * bytes_per_second
