@@ -1,15 +1,26 @@
 """The training loop of a keyboard app. It follows the operator from run to run in one directory."""
 
 import logging
+import math
+import os
 import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import splittune
 
 RETRY_DELAY_SECONDS = 900.0
 DAY_SECONDS = 86_400.0
+CUTOFF_FILE_NAME = "cutoff-time"
+"""Holds the time of the newest message that an earlier run had. Training on it again would overfit."""
+NEXT_CUTOFF_FILE_NAME = "next-cutoff-time"
+
+
+class Message(NamedTuple):
+    unix_time: float
+    text: str
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,7 +33,7 @@ class KeyboardApp:
     max_bytes: int = 20_000_000
     """For each download and each session."""
 
-    def train_when_idle(self, messages: Sequence[str], stop_event: threading.Event) -> float:
+    def train_when_idle(self, messages: Sequence[Message], stop_event: threading.Event) -> float:
         """Return the seconds after which the system's scheduler should call again."""
         try:
             is_installed = (self.directory / "package" / "manifest.json").exists()
@@ -49,12 +60,30 @@ class KeyboardApp:
             enrolment_path, self.directory / "package", max_bytes=self.max_bytes, stop_event=stop_event
         ).is_complete
 
-    def _run_session(self, messages: Sequence[str], stop_event: threading.Event) -> splittune.PhoneResult:
-        return splittune.train_phone(
+    def _run_session(self, messages: Sequence[Message], stop_event: threading.Event) -> splittune.PhoneResult:
+        cutoff_time = self._read_time(CUTOFF_FILE_NAME)
+        new_messages = [message for message in messages if message.unix_time > cutoff_time]
+        result = splittune.train_phone(
             splittune.load_phone_runtime(self.directory / "package"),
-            messages,
+            [message.text for message in new_messages],
             self.directory / "state",
             max_bytes=self.max_bytes,
             stop_event=stop_event,
             enrolment_token=self.fetch_enrolment_token(),
         )
+        if result.is_run_closed:
+            self._write_time(CUTOFF_FILE_NAME, self._read_time(NEXT_CUTOFF_FILE_NAME))
+        elif result.acknowledged_step_count and new_messages:
+            self._write_time(NEXT_CUTOFF_FILE_NAME, max(new_messages).unix_time)
+        return result
+
+    def _read_time(self, file_name: str) -> float:
+        path = self.directory / file_name
+        return float(path.read_text()) if path.exists() else -math.inf
+
+    def _write_time(self, file_name: str, unix_time: float) -> None:
+        partial_path = self.directory / f"{file_name}.partial"
+        with partial_path.open("w") as file:
+            print(unix_time, file=file, flush=True)
+            os.fsync(file)
+        partial_path.replace(self.directory / file_name)

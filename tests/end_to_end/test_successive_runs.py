@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import splittune
-from examples.keyboard_app import KeyboardApp
+from examples.keyboard_app import KeyboardApp, Message
 from splittune.config.phone import PhoneSettings
 from splittune.phone.history import AnyEvent
 from splittune.phone.hooks import PhoneHooks
@@ -55,6 +55,7 @@ class Fleet:
         self.results = {}
         self.samples = defaultdict(set)
         """By user and by whether the phone evaluated on them."""
+        self.sample_runs = defaultdict(set)
         self.roles = {}
         download = splittune.download_phone_package
         train = splittune.train_phone
@@ -74,6 +75,8 @@ class Fleet:
                 runtime, messages, directory, settings, hooks=hooks, **options
             )
             self.samples[user, result.is_evaluating].update(map(tuple, samples))
+            for sample in () if result.is_evaluating else samples:
+                self.sample_runs[tuple(sample)].add(runtime.bundle.manifest_digest)
             return result
 
         monkeypatch.setattr(splittune, "download_phone_package", record_download)
@@ -97,7 +100,8 @@ class Fleet:
     def run_apps(self, month_index, *users):
         """Each month replaces half of a user's messages."""
         for user in users:
-            messages = [f"{user} wrote {index}" for index in range(10 * month_index, 10 * month_index + 20)]
+            indices = range(10 * month_index, 10 * month_index + 20)
+            messages = [Message(index, f"{user} wrote {index}") for index in indices]
             self.create_app(user).train_when_idle(messages, threading.Event())
         return [self.results[user] for user in users]
 
@@ -172,6 +176,8 @@ def test_example_app_goes_through_three_runs(tmp_path, monkeypatch, caplog):
     assert fleet.downloaded_bytes == dict.fromkeys(users, count_package_bytes(fleet.first_run))
     assert [user for user in users if fleet.samples[user, True]] == ["evaluator"]
     assert not fleet.samples["evaluator", False]
+    assert [len(fleet.samples[user, False]) for user in (*regulars[1:], "absent")] == [40] * 6
+    assert {len(runs) for runs in fleet.sample_runs.values()} == {1}
 
 
 def test_late_phone_gets_the_announced_url_and_can_withdraw_but_not_a_rotated_secret(tmp_path):
