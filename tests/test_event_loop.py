@@ -4,8 +4,9 @@ import socket
 import ssl
 
 import pytest
+from aiohttp import web
 
-from splittune.event_loop import run_server_loop
+from splittune.event_loop import cancel_requests_at_shutdown, run_server_loop
 
 
 @pytest.fixture(autouse=True)
@@ -58,3 +59,36 @@ def test_cancelled_connection_logs_no_traceback_but_other_abandoned_errors_do(ca
     with socket.create_server(("127.0.0.1", 0)) as listener:
         run_server_loop(cancel_connections(listener))
     assert [str(record.exc_info[1]) for record in caplog.records] == ["unrelated"]
+
+
+def test_waiting_request_is_cancelled_before_aiohttp_starts_its_shutdown_timeout(caplog):
+    events = []
+
+    async def shut_down_during_request(listener):
+        has_started = asyncio.Event()
+
+        async def wait_forever(request):
+            has_started.set()
+            try:
+                await asyncio.Future()
+            finally:
+                events.append("request ended")
+
+        async def record_last_hook(application):
+            events.append("last hook")
+
+        application = web.Application()
+        application.router.add_get("/", wait_forever)
+        cancel_requests_at_shutdown(application, grace_seconds=0.01)
+        application.on_shutdown.append(record_last_hook)
+        runner = web.AppRunner(application)
+        await runner.setup()
+        await web.SockSite(runner, listener).start()
+        _, writer = await asyncio.open_connection(*runner.addresses[0])
+        writer.write(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+        await has_started.wait()
+        await runner.cleanup()
+        writer.close()
+
+    run_server_loop(shut_down_during_request(socket.create_server(("127.0.0.1", 0))))
+    assert (events, caplog.messages) == (["request ended", "last hook"], [])

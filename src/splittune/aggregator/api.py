@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.errors import ConfigurationError, FrameError, LedgerRollbackError, StoreUnavailableError
+from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.protocol import aggregation
 from splittune.run.certificates import create_authority, create_server_context
 from splittune.store.records import AggregatorLease, Stream
@@ -48,6 +49,7 @@ class AggregatorApi:
         application.router.add_post(aggregation.COMMIT_PATH, self._handle_commit)
         application.router.add_post(aggregation.VERSION_PATH, self._handle_version)
         application.router.add_post(aggregation.HEALTH_PATH, self._handle_health)
+        cancel_requests_at_shutdown(application, grace_seconds=0.25)
         runner = web.AppRunner(
             application,
             access_log=None,

@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from splittune.errors import ConfigurationError
+from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
 from splittune.shard.api.acceptor import accept_connections
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, read_socket_bytes
@@ -125,6 +126,7 @@ async def start_listener(
 ) -> web.AppRunner:
     """Serve `application` until the runner is cleaned up. A `host` of None is all IPv4 and IPv6 addresses."""
     loop = asyncio.get_running_loop()
+    cancel_requests_at_shutdown(application, grace_seconds=2.0)
     runner = web.AppRunner(application, shutdown_timeout=1.0)
 
     def create_connection() -> _Connection:
