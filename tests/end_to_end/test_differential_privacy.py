@@ -23,6 +23,8 @@ def test_private_simulation_limits_every_phone_and_states_its_epsilon(tmp_path):
     values = {
         "training.differential_privacy.max_phone_token_count": MAX_PHONE_TOKEN_COUNT,
         "training.round_timeout_seconds": 0.5,
+        # The rounds of six phones are nearly all noise, which must not move the loss into a regression.
+        "training.learning_rate": 1e-4,
     }
     run_path = tmp_path / "run"
     result = run_command(
