@@ -41,18 +41,20 @@ from tests.model.reference import compute_stock_logits, list_labels, load_stock_
 from tests.tiny_models import create_tiny_model
 
 EVALUATING_PHONE = PhoneSettings(role="evaluate", max_wait_seconds=0)
+ADAPTER_SETTINGS = {"model.lora_targets": "all-linear"}
 
 
 @pytest.fixture(scope="module")
 def run_path(tmp_path_factory):
     tmp_path = tmp_path_factory.mktemp("simulation")
-    model_directory = create_tiny_model("llama", tmp_path / "model")
+    # With fewer columns and adapter values, their rounding errors do not reliably average out to under 1%.
+    model_directory = create_tiny_model("llama", tmp_path / "model", hidden_size=128)
     values = {"model.name": str(model_directory), "cluster.evaluating_phones": 6, "cluster.aggregators": 1}
     run_path = tmp_path / "run"
     splittune.simulate(
         write_data_file(tmp_path / "train.jsonl", [100, 50, 20]),
         run_path,
-        splittune.build_settings(SMALL_SETTINGS | values | {"codec.name": "none"}),
+        splittune.build_settings(SMALL_SETTINGS | ADAPTER_SETTINGS | values | {"codec.name": "none"}),
         evaluation_data=write_data_file(tmp_path / "held_out.jsonl", [5] * 6, seed=100),
     )
     return run_path
@@ -100,7 +102,7 @@ def test_run_that_harms_the_evaluated_users_fails_and_exports_its_start(run_path
         *("simulate", "--model", run_path.with_name("model"), "--initial-adapter", run_path / "adapter"),
         *("--codec", "none", "--learning-rate", 0.5, "--data", tmp_path / "train.csv"),
         *("--eval-data", write_data_file(tmp_path / "held_out.jsonl", [8] * 6)),
-        *("--config", write_config_file(tmp_path / "settings.toml", values)),
+        *("--config", write_config_file(tmp_path / "settings.toml", ADAPTER_SETTINGS | values)),
         *("--output-dir", tmp_path / "run"),
     )
 
