@@ -182,13 +182,13 @@ def test_regression_from_the_initial_adapter_fails_and_compare_shows_it(simulati
     arguments += ["--model", simulation.model_directory, "--initial-adapter", simulation.path / "adapter"]
 
     errors = run_cli(
-        "simulate", *arguments, "--learning-rate", 0.5, "--output-dir", tmp_path / "run", expected_status=1
+        "simulate", *arguments, "--learning-rate", 0.02, "--output-dir", tmp_path / "run", expected_status=1
     )
 
     assert f"perplexity rose from {simulation.summary.perplexity:.4g}" in errors
     rows = [line.split() for line in run_cli("compare", simulation.path, tmp_path / "run").splitlines()]
     assert ["codec.name", "svd", "none"] in rows
-    assert ["training.learning_rate", "default", "0.5"] in rows
+    assert ["training.learning_rate", "default", "0.02"] in rows
     assert rows[2][:2] == ["Perplexity", f"{simulation.summary.perplexity:.2f}"]
     assert rows[2][-1].startswith("(+")
     assert "splittune report" in run_cli("compare", tmp_path, expected_status=2)
