@@ -262,11 +262,7 @@ def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
     basis = visits.profile.bases[kind]
     rounded_gradient = torch.from_numpy(basis.synthesize(basis.analyze(gradient.numpy())))
     errors = torch.stack(decoded) - rounded_gradient
-    print(
-        draw_count * (rounded_gradient - gradient).square().sum() / errors.square().mean(0).sum(),
-        draw_count * errors.mean(0).square().sum() / errors.square().mean(0).sum(),
-        (rounded_gradient - gradient).norm() / gradient.norm(),
-    )
+    assert draw_count * (rounded_gradient - gradient).square().sum() / errors.square().mean(0).sum() < 0.3
     assert 0.7 < draw_count * errors.mean(0).square().sum() / errors.square().mean(0).sum() < 1.3
 
 
