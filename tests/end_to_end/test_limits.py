@@ -93,6 +93,8 @@ def test_phone_that_holds_its_grants_does_not_stall_the_others(tmp_path):
 
         assert_all_finished(harness.train_phones([create_messages(30, seed) for seed in range(3)]))
 
+        finish_time = time.time()
+        wait_until(lambda: harness.read_metrics(0)[-1]["time"] > finish_time)
         metrics = harness.read_metrics(0)[-1]
         assert metrics["expired_attempts_total"] == 0
         assert metrics["in_flight_tokens"] >= 384 * len(reply.grants)
