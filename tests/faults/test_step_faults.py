@@ -221,9 +221,8 @@ def test_aggregator_killed_or_paused_at_every_stage(tmp_path):
 
 def test_shards_refuse_with_a_hint_while_no_aggregator_runs(tmp_path):
     with FaultCluster(tmp_path, {"training.computing_token_count": 512}, aggregator_count=0) as cluster:
-        for index in range(3):
-            cluster.start_phone(index)
-        # The phone that starts first can finish before its shard has polled the backlog.
+        # Any fixed number of phones can finish before their shards have polled the backlog.
+        cluster.running_phone_count = 3
         cluster.wait_until(
             lambda: any(
                 event.code == "aggregation_backlog" and event.retry_after_seconds > 0
