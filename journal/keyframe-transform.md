@@ -104,3 +104,37 @@ A regression of the cut gradient on the head gradient removes only 13% of its en
 ## The rotation search in bfloat16
 A head gradient at 2.5% noise took 481 bytes a token, where 156 at 10% predicted at most 370. The rounded Gram matrix was indefinite, and the search ended after 25 rotations instead of 2,285
 (at 5%: 615 instead of 1,790). The product is now float32.
+
+## Row classes for bands of columns
+One factor for each row assumes that all rows have the same spectrum. Ideal bytes a token with side information, one recorded batch each:
+
+| Variance model | pythia-1b activation at 0.05 nats, 0.01 | Its head gradient | distilgpt2 head gradient |
+| --- | --- | --- | --- |
+| Row times column | 84.1, 275.8 | 161.3 | 170.7 |
+| 4 clusters of rows, each with its own blocks | 84.4, 275.8 | 155.7 | 172.3 |
+| 16 clusters, sorted together | 80.1, 271.7 | 150.8 | 162.5 |
+| 2 bands | 80.7, 271.7 | 154.4 | 164.0 |
+| **5 bands whose ends double** | 79.5, 269.7 | 150.7 | 162.8 |
+| 16 equal bands | 80.9, 270.5 | 151.5 | 164.5 |
+
+Separate clusters lose because each adds a block of very unequal variances. The same effect cost a batch of 176 rows 5% at a block size of 4,096, so the encoder now chooses the size.
+Bands cost the cut gradient 2%, so it has none. What remains has a kurtosis of 2.8 to 3.3, so a model for each entry has little left to gain. Twice as many rotations gain under 1%.
+
+## Larger batches instead of prediction
+pythia-1b, one chat user, the base model. Bytes a token of the activation at its final target, and of the head gradient:
+
+| Method | Activation | Head gradient |
+| --- | --- | --- |
+| Batches of 1,024 tokens | 274 | 165 |
+| 2,048 | 247 | 144 |
+| **4,096** | 219 | 124 |
+| 8,192 | 189 | 104 |
+| Up to four decoded rows of one earlier batch as predictors (ideal rates) | -11% | -15% |
+| The same from five earlier batches | -23% | -34% |
+
+Prediction gains about as much as a batch of 4,096 to 8,192 tokens. But a residual holds traces of its predictors, so deleting a message would have to erase the keys of all dependent batches, and each visit would decode
+six references. Rotations now span 4,352 rows instead. At 8,192 the search triples the time.
+
+## The activation's rate when its norm falls
+The error bound is relative to a sample, but the code was of the sample minus the calibrated mean, or minus its reference. A shrinking sample cancelled those ever more precisely, and then fell back to 16 bits:
+27,100 bytes instead of 3,700 in a test. A sample below a quarter of the mean's norm now omits the mean, and one below a quarter of its residual's gets a keyframe. The test stays under 1.6 times, down to a scale of 10^-19.

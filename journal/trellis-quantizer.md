@@ -48,3 +48,28 @@ tails that an entropy coder exploits. The larger gain is in the unbiased tensors
 At first the unbiased gain scaled every stage, and each scaled gain was rounded again. The rounding of the first gain then
 exceeded everything that the later stages coded: noise was 10 times its target at high rates. Now the gains are rounded
 inside the loop, and one separate factor removes the bias.
+
+## A lattice above 0.42 bit
+The premise above was wrong: most coefficients get under 1 bit, but most *bits* do not. Blocks above 1.5 bits held 76% of a pythia-1b activation at its final target, 64% of its head gradient, and
+over 90% of both for distilgpt2. A tenth of 2.5 bits is no better than scalar rounding.
+
+The first entropy-coded trellis had zero as a value of both quantizers, and a search that weighed the rate. This one takes the plain nearest point of Ungerboeck's lattice, shifted by one half. The two quantizers
+are then mirror images, so one table codes the magnitudes, and the state gives the signs. Its error is 0.247 squared steps at every rate, and its gain is 1 within 0.3%, so one step size meets a noise target. Efficiency, by empirical entropy:
+
+| States | 0.4 bit | 0.55 | 1 | 1.6 | 3 |
+| --- | --- | --- | --- | --- | --- |
+| 32 | 87% | 90% | 94.5% | 96.7% | 98.3% |
+| **128** | 90% | 93% | 95.9% | 97.7% | 98.8% |
+| 256 | 92% | 94% | 96.5% | 98.0% | 98.9% |
+
+128 states share the sign code's butterflies. The stages and their boosts are gone. At about 2.3 bits on a busy core, a value takes 27 ns to encode (was 43) and 14 ns to decode (was 5).
+Over five visits of four recorded pythia-1b batches, with the column bands, encoding took 12.8 s instead of 10.1 and decoding 5.4 s instead of 4.8 (one run each, under load).
+
+The adapter gradient now uses this quantizer too, in place of a scalar one with its own rotation. On recorded gradients:
+
+| Model | Bytes | Noise energy | After whitening the rank columns |
+| --- | --- | --- | --- |
+| pythia-1b, data-rich | 30,700 to 23,500 | 0.050 to 0.036 | 2.19 to 1.95 |
+| distilgpt2 | 27,200 to 25,200 | 0.0020 both | 0.014 both |
+
+The cut gradient of a data-rich run gains nothing, since it has 0.08 bit a value.
