@@ -21,7 +21,8 @@ from splittune.model.batch import BatchLayout
 from splittune.model.parts import ShardModel
 from splittune.model.spec import inspect_model
 from splittune.processes import configure_allocator
-from splittune.shard.step.computation import ComputeResources, PassCache, ShardComputation
+from splittune.shard.step.computation import ComputeResources, ShardComputation
+from splittune.shard.step.passes import LocalPasses
 from splittune.store.records import AdapterVersion, Stream
 
 LAYOUT = BatchLayout((15,) * 64)
@@ -50,9 +51,7 @@ def main() -> None:
     gradient_frame = codec.open_step(context).encode(TensorKind.HEAD_GRADIENT, tensor)
 
     def run_visit(budget_bytes: int) -> None:
-        resources = ComputeResources(
-            model=model, phone_head=model.head, codec=codec, passes=PassCache(budget_bytes)
-        )
+        resources = ComputeResources(codec=codec, passes=LocalPasses(model, model.head, budget_bytes))
         computation = ShardComputation(resources, context, activation_frame)
         computation.run_first_pass(version)
         computation.decode_inputs(gradient_frame)

@@ -1,4 +1,4 @@
-from splittune.shard.step.computation import PassCache
+from splittune.shard.step.passes import PassCache
 
 
 class Owner:

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import numpy as np
 import torch
 
 Repetitions = tuple[tuple[int, int], ...]
@@ -70,19 +71,34 @@ def build_token_batch(samples: Sequence[Sequence[int]], repetitions: Repetitions
     )
 
 
+def split_layout(layout: BatchLayout, part_count: int) -> list[BatchLayout]:
+    """Divide the samples, in order, into at most `part_count` layouts of similar row counts."""
+    row_counts = np.array(layout.sample_row_counts)
+    sample_parts = (2 * row_counts.cumsum() - row_counts) * part_count // (2 * row_counts.sum())
+    parts = []
+    start = 0
+    for counts in np.split(row_counts, 1 + np.flatnonzero(np.diff(sample_parts))):
+        end = start + int(counts.sum())
+        repetitions = tuple((row - start, count) for row, count in layout.repetitions if start < row <= end)
+        parts.append(BatchLayout(tuple(counts.tolist()), repetitions))
+        start = end
+    return parts
+
+
+def split_rows(rows: torch.Tensor, parts: Sequence[BatchLayout]) -> list[torch.Tensor]:
+    """Return a copy of the rows of each result of `split_layout`. Each starts with the BOS row."""
+    return [torch.cat([rows[:1], part]) for part in rows[1:].split([part.row_count - 1 for part in parts])]
+
+
+def join_rows(parts: Sequence[torch.Tensor]) -> torch.Tensor:
+    """Invert `split_rows`, with the first part's BOS row."""
+    return torch.cat([parts[0], *(part[1:] for part in parts[1:])]) if len(parts) > 1 else parts[0]
+
+
 def split_token_batch(batch: TokenBatch, part_count: int) -> list[TokenBatch]:
-    """Divide the samples, in order, into at most `part_count` batches of similar row counts."""
     if part_count == 1:
         return [batch]
-    row_counts = torch.tensor(batch.layout.sample_row_counts)
-    sample_parts = (2 * row_counts.cumsum(0) - row_counts) * part_count // (2 * row_counts.sum())
-    row_parts = sample_parts.repeat_interleave(row_counts)
-    return [
-        TokenBatch(
-            layout=BatchLayout(tuple(row_counts[sample_parts == part_index].tolist())),
-            input_ids=torch.cat([batch.input_ids[:1], batch.input_ids[1:][row_parts == part_index]]),
-            first_labels=batch.first_labels[sample_parts == part_index],
-            labels=batch.labels[row_parts == part_index],
-        )
-        for part_index in sample_parts.unique()
-    ]
+    parts = split_layout(batch.layout, part_count)
+    first_labels = batch.first_labels.split([part.sample_count for part in parts])
+    labels = batch.labels.split([part.row_count - 1 for part in parts])
+    return list(map(TokenBatch, parts, split_rows(batch.input_ids, parts), first_labels, labels))

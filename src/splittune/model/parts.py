@@ -20,7 +20,7 @@ from splittune.model.backend import (
     select_backend,
     use_single_thread,
 )
-from splittune.model.batch import BatchLayout, TokenBatch, build_token_batch, split_token_batch
+from splittune.model.batch import BatchLayout, TokenBatch, build_token_batch, join_rows, split_token_batch
 from splittune.model.blocks import BlockStack
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.head import OutputHead
@@ -130,8 +130,7 @@ class PhoneModel:
     def compute_output(self, batch: TokenBatch, adapters: torch.Tensor) -> torch.Tensor:
         """Return the cut activation, keeping nothing for a backward pass."""
         parts = split_token_batch(batch, self._count_parts(batch.layout))
-        first, *others = (self._run_blocks(part, adapters, keeps_state=False).output for part in parts)
-        return torch.cat([first, *(output[1:] for output in others)]) if others else first
+        return join_rows([self._run_blocks(part, adapters, keeps_state=False).output for part in parts])
 
     def estimate_pass_bytes(self, layout: BatchLayout) -> int:
         return self._blocks.estimate_pass_bytes(layout)

@@ -42,10 +42,12 @@ from splittune.shard.run_gate import RunGate
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.adapter_sync import SyncEncoder
 from splittune.shard.step.attempts import AttemptTable
-from splittune.shard.step.computation import ComputeResources, PassCache
+from splittune.shard.step.computation import ComputeResources
 from splittune.shard.step.error_audit import ErrorAuditor
+from splittune.shard.step.forked_passes import ForkedPasses, is_forking_faster
 from splittune.shard.step.grants import GrantService
 from splittune.shard.step.group_commit import GroupCommitter
+from splittune.shard.step.passes import LocalPasses
 from splittune.shard.step.references import StepReferences
 from splittune.shard.step.service import StepService
 from splittune.shard.step.updates import UpdateService
@@ -66,12 +68,13 @@ class ShardComponents:
         self._model, self._phone_head = load_shard_model(
             self._spec, options.compute, run.bundle.files, run.repair_path
         )
-        self._keyring = Keyring(run.server_configuration, run.bundle.run_id)
-        self._signer = self._keyring.signer
-        self._store = StoreClient(run.open_ledger())
         self._thread_count = options.compute.threads_per_step or 1
         default_worker_count = max(1, count_usable_cores() // self._thread_count)
         self.worker_count = options.settings.worker_count or default_worker_count
+        self._passes = self._create_passes()
+        self._keyring = Keyring(run.server_configuration, run.bundle.run_id)
+        self._signer = self._keyring.signer
+        self._store = StoreClient(run.open_ledger())
         self.drain = DrainState()
         self.reference_cache = ReferenceCache(
             options.directory / "references", options.settings.reference_budget_bytes
@@ -143,6 +146,13 @@ class ShardComponents:
             "store_contact": float(tracker.is_current),
         }
 
+    def _create_passes(self) -> LocalPasses:
+        """It may fork, so it precedes every thread and connection."""
+        process_count = min(self.worker_count * self._thread_count, count_usable_cores())
+        if is_forking_faster(self._model, process_count):
+            return ForkedPasses(self._model, self._phone_head, process_count, self._thread_count)
+        return LocalPasses(self._model, self._phone_head, self._options.settings.graph_budget_bytes)
+
     def _create_admission(self) -> Admission:
         limits = ShardLimits(
             worker_count=self.worker_count,
@@ -161,7 +171,6 @@ class ShardComponents:
         options = self._options
         bundle = self._run.bundle
         codec = bundle.create_codec(self._spec, options.compute)
-        passes = PassCache(options.settings.graph_budget_bytes)
         attempts = AttemptTable(self._admission, options.settings.turn_timeout_seconds)
         references = StepReferences(bundle, self.reference_cache, options.settings.max_reference_age)
         return StepService(
@@ -179,9 +188,7 @@ class ShardComponents:
                 observe_stage=options.observe_stage,
             ),
             workers=WorkerPool(self._admission, self._gate, self.worker_count, self._thread_count),
-            resources=ComputeResources(
-                model=self._model, phone_head=self._phone_head, codec=codec, passes=passes
-            ),
+            resources=ComputeResources(codec=codec, passes=self._passes),
             auditor=ErrorAuditor(
                 self._spec.hidden_size,
                 self._settings.codec.error_bound,

@@ -1,0 +1,118 @@
+"""Child processes that run functions on their parent's memory, each under its own GIL."""
+
+import gc
+import os
+import pickle
+import queue
+import signal
+import socket
+import struct
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from typing import Any, NoReturn, TypeVar
+
+import numpy as np
+
+from splittune.errors import SplittuneError
+from splittune.processes import exit_with_parent
+
+Result = TypeVar("Result")
+
+_LENGTH = struct.Struct("Q")
+
+
+class WorkerExitError(SplittuneError):
+    """A worker cannot be replaced, because its parent has started threads since the fork."""
+
+
+class ForkedWorkers:
+    """Thread-safe. Construct it on the main thread, before the process starts a thread or an OpenMP team.
+
+    The workers exit with this process.
+    """
+
+    def __init__(self, functions: Sequence[Callable[..., Any]], process_count: int) -> None:
+        self._functions = functions
+        # The most recently used worker has the warmest caches.
+        self._idle_connections = queue.LifoQueue[socket.socket]()
+        self._cpu_seconds: dict[socket.socket, float] = {}
+        for _ in range(process_count):
+            connection, worker_connection = socket.socketpair()
+            self._cpu_seconds[connection] = 0.0
+            if os.fork() == 0:
+                self._serve_calls(worker_connection)
+            worker_connection.close()
+            self._idle_connections.put(connection)
+
+    @property
+    def cpu_seconds(self) -> float:
+        """The processor time of all workers."""
+        return sum(self._cpu_seconds.values())
+
+    def call_function(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        """Wait for an idle worker, and call one of `functions` in it. Raises WorkerExitError."""
+        request = _pickle_value((self._functions.index(function), arguments))
+        connection = self._idle_connections.get()
+        try:
+            _send_parts(connection, request)
+            result, error, self._cpu_seconds[connection] = _receive_value(connection)
+        except ConnectionError:
+            raise WorkerExitError("a worker process has exited; restart this server") from None
+        finally:
+            self._idle_connections.put(connection)
+        if error is not None:
+            raise error
+        return result
+
+    def _serve_calls(self, connection: socket.socket) -> NoReturn:
+        try:
+            exit_with_parent()
+            # A collection would copy the pages of all inherited objects.
+            gc.freeze()
+            # A terminal and systemd signal all processes, and the parent then still finishes its work.
+            for signal_number in (signal.SIGINT, signal.SIGTERM):
+                signal.signal(signal_number, signal.SIG_IGN)
+            for parent_connection in self._cpu_seconds:
+                parent_connection.close()
+            while True:
+                function_index, arguments = _receive_value(connection)
+                try:
+                    outcome: tuple[Any, Exception | None] = self._functions[function_index](*arguments), None
+                except Exception as error:
+                    error.add_note(traceback.format_exc())
+                    outcome = None, error
+                _send_parts(connection, _pickle_value((*outcome, time.process_time())))
+        except Exception as error:
+            if not isinstance(error, ConnectionError):
+                traceback.print_exc()
+        finally:
+            os._exit(1)
+
+
+def _pickle_value(value: object) -> list[memoryview]:
+    """Unlike in `multiprocessing`, each array is sent with one system call and no copy."""
+    buffers: list[pickle.PickleBuffer] = []
+    header = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
+    return [memoryview(header), *(buffer.raw() for buffer in buffers)]
+
+
+def _send_parts(connection: socket.socket, parts: Sequence[memoryview]) -> None:
+    for part in parts:
+        connection.sendall(_LENGTH.pack(len(part)))
+        connection.sendall(part)
+
+
+def _receive_value(connection: socket.socket) -> Any:
+    def receive_bytes(byte_count: int) -> memoryview:
+        buffer = remaining = np.empty(byte_count, np.uint8).data
+        while remaining:
+            if not (received_count := connection.recv_into(remaining, flags=socket.MSG_WAITALL)):
+                raise ConnectionResetError
+            remaining = remaining[received_count:]
+        return buffer
+
+    def receive_part() -> memoryview:
+        return receive_bytes(*_LENGTH.unpack(receive_bytes(_LENGTH.size)))
+
+    return pickle.loads(receive_part(), buffers=iter(receive_part, None))
