@@ -34,7 +34,7 @@ def score_pieces(keyboard, *positions):
         logits = -np.arange(1.0, len(PIECES) + 1)
         for rank, ranked_piece in enumerate(ranking.split()):
             logits[PIECES.index(ranked_piece)] = 10 - rank
-        scores.append(keyboard.score_token(logits, PIECES.index(piece)))
+        scores += keyboard.score_tokens(logits[None], [PIECES.index(piece)])
     return keyboard.score_sample(scores)
 
 
@@ -65,17 +65,17 @@ def test_accuracy_counts_exactly_the_words_that_are_suggested(keyboard, tokenize
     hit_count = 0
     for seed in range(300):
 
-        def compute_logits(token_ids, seed=seed):
-            return np.random.default_rng([seed, len(token_ids), *token_ids]).standard_normal(len(PIECES))
+        def compute_logits(sequences, seed=seed):
+            generators = [
+                np.random.default_rng([seed, len(token_ids), *token_ids]) for token_ids in sequences
+            ]
+            return np.array([generator.standard_normal(len(PIECES)) for generator in generators])
 
         word = random.Random(seed).choice(["so", "soon", "going", "sun's", "you"])
         token_ids = [*tokenizer.encode(f"? {word}").ids, 0]
-        scores = [
-            keyboard.score_token(compute_logits(token_ids[:index]), token_id)
-            for index, token_id in enumerate(token_ids)
-        ]
-        sums = keyboard.score_sample(scores)
-        suggestions = keyboard.suggest_words("?", compute_logits)
+        logits = compute_logits([token_ids[:index] for index in range(len(token_ids))])
+        sums = keyboard.score_sample(keyboard.score_tokens(logits, token_ids))
+        _, suggestions = keyboard.suggest_words(["you", "?"], compute_logits)
         assert (sums.top1_word_count, sums.top3_word_count) == (suggestions[0] == word, word in suggestions)
         hit_count += sums.top3_word_count
     assert hit_count > 30

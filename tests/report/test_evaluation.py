@@ -35,7 +35,7 @@ def test_metrics_match_stock_peft(tmp_path, spec, evaluator, has_adapter):
     expected = EvaluationSums()
     for sample in samples:
         sample_logits = compute_stock_logits(stock_model, [sample]).detach().numpy()
-        expected += keyboard.score_sample(list(map(keyboard.score_token, sample_logits, sample[1:])))
+        expected += keyboard.score_sample(keyboard.score_tokens(sample_logits, sample[1:]))
 
     batches = [build_token_batch(samples[:5]), build_token_batch(samples[5:])]
     evaluation = evaluator.evaluate(weights if has_adapter else None, batches)
@@ -47,19 +47,22 @@ def test_metrics_match_stock_peft(tmp_path, spec, evaluator, has_adapter):
     assert evaluation.keystroke_savings == expected.compute_evaluation().keystroke_savings
 
 
-@pytest.mark.parametrize("text", ["", "see you"])
-def test_suggestions_match_stock_transformers(spec, evaluator, text):
+def test_suggestions_match_stock_transformers(spec, evaluator):
     stock_model = load_stock_model(spec.directory)
     keyboard = Keyboard(load_tokenizer(spec), spec.vocabulary_size, spec.eos_token_id)
 
-    def compute_logits(token_ids):
-        return stock_model(torch.tensor([[0, *token_ids]])).logits[0, -1].detach().numpy()
+    def compute_logits(sequences):
+        rows = [stock_model(torch.tensor([[0, *token_ids]])).logits[0, -1] for token_ids in sequences]
+        return torch.stack(rows).detach().numpy()
 
-    assert evaluator.suggest_words(None, text) == keyboard.suggest_words(text, compute_logits)
+    texts = ["see you", "", "on my way"]
+    expected = [keyboard.suggest_words([text], compute_logits)[0] for text in texts]
+    assert evaluator.suggest_words(None, texts) == expected
+    assert evaluator.suggest_words(None, []) == []
 
 
 def test_text_beyond_the_context_length_gets_suggestions(evaluator):
-    assert len(evaluator.suggest_words(None, "word " * 500)) == 3
+    assert len(evaluator.suggest_words(None, ["word " * 500])[0]) == 3
 
 
 def test_empty_evaluation_data_is_refused(evaluator):

@@ -28,8 +28,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         selection = select_version(ledger, run.bundle.manifest.settings.evaluation, arguments.version)
     evaluator = Evaluator(run.bundle.inspect_model(arguments.model), ComputeSettings())
     text = clean_message(arguments.text)
-    base = evaluator.suggest_words(None, text)
-    tuned = evaluator.suggest_words(torch.tensor(selection.adapters.weights), text)
+    [base] = evaluator.suggest_words(None, [text])
+    [tuned] = evaluator.suggest_words(torch.tensor(selection.adapters.weights), [text])
     version_number = selection.adapters.shard_version_number
     if arguments.json:
         print_json({"version_number": version_number, "base": base, "tuned": tuned})

@@ -60,22 +60,38 @@ class Keyboard:
         self._sorted_indices = np.argsort(self._sorted_ids)
         self._sorted_keys = sorted(self._keys)
 
-    def score_token(self, logits: np.ndarray, token_id: int) -> TokenScore:
-        """`logits` is [vocabulary_size], at the position that predicts `token_id`."""
-        key = self._keys[token_id]
-        likeliest_token_id = int(logits.argmax())
-        if key == _NO_WORD:
-            return TokenScore(token_id, likeliest_token_id, None, None)
+    def score_tokens(self, logits: np.ndarray, token_ids: Sequence[int]) -> list[TokenScore]:
+        """Each row of `logits` is at the position that predicts one of `token_ids`.
+
+        NumPy gets all rows at once, because threads that score batches exchange the GIL in each of its calls.
+        """
+        true_logits = logits[np.arange(len(logits)), token_ids]
         # Ties and NaN count against the token.
-        rival_indices = self._sorted_indices[np.flatnonzero(~(logits < logits[token_id]))]
+        rows, rival_ids = np.divmod(np.flatnonzero(~(logits < true_logits[:, None])), logits.shape[1])
+        rivals = np.sort(rows * logits.shape[1] + self._sorted_indices[rival_ids]).data
+        return [
+            TokenScore(token_id, likeliest_id, *self._rank_token(token_id, rivals, row * logits.shape[1]))
+            for row, (token_id, likeliest_id) in enumerate(
+                zip(token_ids, logits.argmax(1).tolist(), strict=True)
+            )
+        ]
+
+    def _rank_token(self, token_id: int, rivals: Sequence[int], offset: int) -> tuple[int | None, int | None]:
+        """Return `TokenScore.rank` and `typed_character_count`.
+
+        `rivals` is sorted. For each token that is at least as likely, it has `offset` plus its key's index.
+        """
+        key = self._keys[token_id]
+        if key == _NO_WORD:
+            return None, None
         ranks = []
         for typed_count in range(len(key)):
             matches = self._find_matching_keys(key[: 1 + typed_count])
-            rival_indices = rival_indices[(matches.start <= rival_indices) & (rival_indices < matches.stop)]
-            ranks.append(len(rival_indices) - 1)
+            start = bisect.bisect_left(rivals, offset + matches.start)
+            ranks.append(bisect.bisect_left(rivals, offset + matches.stop) - start - 1)
             if ranks[-1] < SUGGESTION_COUNT:
-                return TokenScore(token_id, likeliest_token_id, ranks[0], typed_count)
-        return TokenScore(token_id, likeliest_token_id, ranks[0], None)
+                return ranks[0], typed_count
+        return ranks[0], None
 
     def score_sample(self, scores: Sequence[TokenScore]) -> EvaluationSums:
         """Return all sums but the loss. A word that the sample's end truncates is left out."""
@@ -94,21 +110,32 @@ class Keyboard:
                 word_start = index
         return sums
 
-    def suggest_words(self, text: str, compute_logits: Callable[[list[int]], np.ndarray]) -> list[str]:
-        """Return the next words after `text`, best first. `compute_logits` takes token IDs without BOS."""
-        *context_ids, probe_id = self._tokenizer.encode(f"{text.strip()} a".lstrip()).ids
-        matching_ids = self._sorted_ids[self._find_matching_keys(self._keys[probe_id][0])]
-        order = np.argsort(-compute_logits(context_ids)[matching_ids])
-        words = []
-        for first_id in matching_ids[order[:SUGGESTION_COUNT]].tolist():
-            word_ids = [first_id]
-            while len(word_ids) < MAX_SUGGESTED_WORD_TOKENS:
-                next_id = int(compute_logits(context_ids + word_ids).argmax())
-                if not self._continues_word(next_id):
-                    break
-                word_ids.append(next_id)
-            words.append(self._tokenizer.decode(word_ids).strip())
-        return words
+    def suggest_words(
+        self, texts: Sequence[str], compute_logits: Callable[[list[list[int]]], np.ndarray]
+    ) -> list[list[str]]:
+        """Return the next words after each of `texts`, best first.
+
+        `compute_logits` maps sequences of token IDs without BOS to one row each.
+        """
+        encodings = [self._tokenizer.encode(f"{text.strip()} a".lstrip()).ids for text in texts]
+        contexts = [token_ids[:-1] for token_ids in encodings]
+        suggestions = []
+        for (*_, probe_id), logits in zip(encodings, compute_logits(contexts), strict=True):
+            matching_ids = self._sorted_ids[self._find_matching_keys(self._keys[probe_id][0])]
+            order = np.argsort(-logits[matching_ids])
+            suggestions.append(matching_ids[order[:SUGGESTION_COUNT], None].tolist())
+        incomplete = [
+            (context, word) for context, words in zip(contexts, suggestions, strict=True) for word in words
+        ]
+        for length in range(2, MAX_SUGGESTED_WORD_TOKENS + 1):
+            if not incomplete:
+                break
+            next_ids = compute_logits([context + word for context, word in incomplete]).argmax(1).tolist()
+            for (_, word), next_id in zip(incomplete, next_ids, strict=True):
+                if self._continues_word(next_id):
+                    word.append(next_id)
+            incomplete = [(context, word) for context, word in incomplete if len(word) == length]
+        return [[self._tokenizer.decode(word).strip() for word in words] for words in suggestions]
 
     def _score_word(self, scores: Sequence[TokenScore], likeliest_next_id: int) -> EvaluationSums:
         """A word takes one keystroke for each character and for the space. A suggestion takes one."""

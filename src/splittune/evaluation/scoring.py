@@ -20,7 +20,7 @@ def score_batch(
     for rows in head.iterate_row_chunks(len(hidden)):
         logits = head.compute_logits(hidden[rows])
         loss_sum -= float(logits.log_softmax(1).gather(1, labels[rows, None]).sum(dtype=torch.float64))
-        scores += map(keyboard.score_token, logits.numpy(), labels[rows].tolist())
+        scores += keyboard.score_tokens(logits.numpy(), labels[rows].tolist())
     sums = EvaluationSums()
     start = sample_count
     for first_score, row_count in zip(scores, batch.layout.sample_row_counts, strict=False):

@@ -49,17 +49,22 @@ class Evaluator:
             return [sum(sums, EvaluationSums()).compute_evaluation() for sums in sum_sets]
 
     @use_single_thread()
-    def suggest_words(self, weights: torch.Tensor | None, text: str) -> list[str]:
-        """Return the words that a keyboard offers after `text`, best first."""
+    def suggest_words(self, weights: torch.Tensor | None, texts: Sequence[str]) -> list[list[str]]:
+        """Return the words that a keyboard offers after each of `texts`, best first."""
+        spec = self.spec
 
-        def compute_logits(token_ids: list[int]) -> np.ndarray:
-            token_ids = token_ids[2 - self.spec.max_position_count :]
+        def compute_logits(sequences: list[list[int]]) -> np.ndarray:
+            sequences = [token_ids[2 - spec.max_position_count :] for token_ids in sequences]
             # A sample needs one input token after BOS and a label. By causality neither affects the result.
-            sample = [self.spec.bos_token_id, *token_ids, self.spec.eos_token_id, self.spec.eos_token_id]
-            hidden = self._compute_final_hidden(weights, build_token_batch([sample]))
-            return self._phone.head.compute_logits(hidden[len(token_ids)][None])[0].numpy()
+            suffix = [spec.eos_token_id] * 2
+            batch = build_token_batch([[spec.bos_token_id, *token_ids, *suffix] for token_ids in sequences])
+            rows = [
+                batch.layout.get_sample_rows(index).stop - 2 if token_ids else 0
+                for index, token_ids in enumerate(sequences)
+            ]
+            return self._phone.head.compute_logits(self._compute_final_hidden(weights, batch)[rows]).numpy()
 
-        return self._keyboard.suggest_words(text, compute_logits)
+        return self._keyboard.suggest_words(texts, compute_logits) if texts else []
 
     @cached_property
     def _keyboard(self) -> Keyboard:

@@ -5,7 +5,6 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -142,10 +141,9 @@ def build_suggestions(
     evaluator: Evaluator, initial_weights: torch.Tensor | None, weights: torch.Tensor, messages: Messages
 ) -> list[Suggestion]:
     prompts = select_prompts(messages)
-    with open_task_pool(2 * PROMPT_COUNT) as pool:
-        before = pool.map(partial(evaluator.suggest_words, initial_weights), prompts)
-        after = pool.map(partial(evaluator.suggest_words, weights), prompts)
+    with open_task_pool(2) as pool:
+        before, after = pool.map(evaluator.suggest_words, [initial_weights, weights], [list(prompts)] * 2)
     return [
-        Suggestion(prompt=prompt, before=next(before), after=next(after), typed=typed)
-        for prompt, typed in prompts.items()
+        Suggestion(prompt=prompt, before=before[index], after=after[index], typed=typed)
+        for index, (prompt, typed) in enumerate(prompts.items())
     ]
