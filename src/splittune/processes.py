@@ -2,12 +2,14 @@
 
 import contextlib
 import ctypes
+import gc
 import math
 import os
 import resource
 import signal
 import sys
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 SINGLE_THREAD_ENVIRONMENT = {
@@ -107,6 +109,17 @@ def configure_allocator() -> None:
         _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
         # Setting M_TRIM_THRESHOLD stops glibc from raising this threshold by itself.
         _LIBC.mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD_BYTES)
+
+
+@contextlib.contextmanager
+def freeze_new_objects() -> Iterator[None]:
+    """For imports, a sixth of whose time would go to garbage collections that free nothing."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def release_free_memory() -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 from splittune import example
 from splittune.cli import options
 from splittune.cli.output import print_rows, print_warnings
+from splittune.processes import freeze_new_objects
 from splittune.simulation.local_cluster import LOG_DIRECTORY_NAME, LocalCluster
 
 REGRESSION_STATUS = 1
@@ -46,10 +47,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         # The children import their modules while this process imports its own.
         cluster.start_standbys(settings.cluster)
 
-        from splittune.cli.progress import describe_summary, open_progress_display
-        from splittune.report.results import REPORT_FILE_NAME
-        from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME, check_output_directory
-        from splittune.simulation.simulate import run_simulation
+        with freeze_new_objects():
+            from splittune.cli.progress import describe_summary, open_progress_display
+            from splittune.report.results import REPORT_FILE_NAME
+            from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME, check_output_directory
+            from splittune.simulation.simulate import run_simulation
 
         check_output_directory(output_directory, [arguments.config])
         with open_progress_display() as observer:

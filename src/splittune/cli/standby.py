@@ -10,12 +10,12 @@ import sys
 from pathlib import Path
 
 from splittune.cli.main import main
-from splittune.processes import configure_allocator, configure_library_threads
+from splittune.processes import configure_allocator, configure_library_threads, freeze_new_objects
 
 _MODULE_NAMES = {
-    "shard": ("shard.process", "codec.calibrated.codec"),
+    "shard": ("shard.process", "model.int8_product", "model.softmax_sampling", "codec.calibrated.codec"),
     "aggregator": ("aggregator.process", "codec.calibrated.codec"),
-    "fleet": ("simulation.fleet", "codec.calibrated.codec"),
+    "fleet": ("simulation.fleet", "cli.progress", "codec.calibrated.codec"),
 }
 
 
@@ -25,8 +25,9 @@ def run_standby(command_name: str) -> None:
     if command_name != "aggregator":
         configure_allocator()
     try:
-        for module_name in _MODULE_NAMES[command_name]:
-            importlib.import_module(f"splittune.{module_name}")
+        with freeze_new_objects():
+            for module_name in _MODULE_NAMES[command_name]:
+                importlib.import_module(f"splittune.{module_name}")
     finally:
         # A failed import is reported in the log too.
         log_path, *arguments = json.load(sys.stdin)
