@@ -18,7 +18,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from benchmarks.speed.measured_run import load_messages
+from benchmarks.speed.measured_run import build_equal_phones, load_messages
 from splittune.processes import count_usable_cores
 from splittune.report.held_out import write_messages
 from splittune.simulation.link import LINK_NAMES
@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--corpus", type=Path, required=True)
     parser.add_argument("--model", default="distilbert/distilgpt2")
     parser.add_argument("--users", type=int, help="train on this many users only")
+    parser.add_argument("--messages", type=int, help="give each of `--users` this many messages")
     parser.add_argument("--epochs", type=int, default=3)
     parser.add_argument("--pack", action="store_true")
     parser.add_argument("--link", choices=LINK_NAMES, default="none")
@@ -96,6 +97,8 @@ def run_training(
 def main() -> None:
     arguments = parse_arguments()
     training, held_out = load_messages(arguments.corpus)
+    if arguments.messages:
+        training = build_equal_phones(training, arguments.users, arguments.messages)
     training = dict(itertools.islice(training.items(), arguments.users))
     texts = list(itertools.chain.from_iterable(training.values()))
     subset = {"subset": random.Random(0).sample(texts, min(arguments.peft_messages, len(texts)))}
