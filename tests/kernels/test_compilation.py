@@ -3,6 +3,8 @@ import shutil
 import subprocess
 import sys
 
+import pytest
+
 from splittune import kernels
 
 KERNEL_SOURCE = (
@@ -32,3 +34,30 @@ def test_kernel_runs_without_a_writable_cache_directory(tmp_path):
     environment = os.environ | dict.fromkeys(names, str(tmp_path / "__pycache__"))
     command = [sys.executable, "-c", "import callee; print(callee.get_value())"]
     assert int(subprocess.check_output(command, cwd=tmp_path, env=environment)) == 7
+
+
+def run_cached_kernel(directory, preamble="pass"):
+    """Return the kernel's result and its number of cache hits."""
+    if not (directory / "kernels").exists():
+        shutil.copytree(kernels.__path__[0], directory / "kernels", ignore=shutil.ignore_patterns("*.nb?"))
+        (directory / "callee.py").write_text(KERNEL_SOURCE.format("", "get_value", 7))
+    script = f"{preamble}; from callee import get_value; print(get_value(), len(get_value.stats.cache_hits))"
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(directory / "cache")}
+    output = subprocess.check_output([sys.executable, "-B", "-c", script], cwd=directory, env=environment)
+    return tuple(map(int, output.split()))
+
+
+@pytest.mark.parametrize("pattern", ["callee.*.nbi", "callee.*.nbc"])
+def test_truncated_cache_file_is_replaced(tmp_path, pattern):
+    run_cached_kernel(tmp_path)
+    [path] = tmp_path.rglob(pattern)
+    for size in (0, 20):
+        os.truncate(path, size)
+        assert run_cached_kernel(tmp_path) == (7, 0)
+    assert run_cached_kernel(tmp_path) == (7, 1)
+
+
+def test_kernel_runs_if_its_cache_cannot_be_saved(tmp_path):
+    limit_file_size = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))"
+    assert run_cached_kernel(tmp_path, limit_file_size) == (7, 0)
+    assert not list(tmp_path.rglob("*.nbc"))

@@ -2,14 +2,35 @@
 
 import contextlib
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numba
+from numba.core.caching import FunctionCache
 
 _SOURCES = (path.read_bytes() for path in sorted(Path(__file__).parents[1].rglob("*.py")))
 _SOURCE_CHECKSUM = zlib.crc32(b"".join(source for source in _SOURCES if b"compile_kernel(" in source))
+
+
+class _OptionalCache(FunctionCache):
+    """numba writes its files without fsync, and raises on a truncated file and on a full disk."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        with self._clear_index_on_error():
+            return super().load_overload(sig, target_context)
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with self._clear_index_on_error():
+            super().save_overload(sig, data)
+
+    @contextlib.contextmanager
+    def _clear_index_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception:  # Unpickling a corrupt file can raise any exception.
+            with contextlib.suppress(OSError):
+                self.flush()
 
 
 def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:
@@ -22,7 +43,7 @@ def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:
         kernel = numba.njit(nogil=True, error_model="numpy", **options)(function)
         # numba raises RuntimeError if no cache directory is writable. Each process then compiles the kernel.
         with contextlib.suppress(RuntimeError):
-            kernel.enable_caching()
+            kernel._cache = _OptionalCache(function)
         return kernel
 
     return decorate
