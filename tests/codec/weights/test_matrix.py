@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import math
 
 import numpy as np
@@ -10,7 +11,7 @@ from hypothesis import strategies as st
 from splittune.codec.weights.matrix_format import decode_matrix, encode_matrix
 from splittune.codec.weights.packed_matrix import PackedMatrix
 from splittune.codec.weights.quantizer import Sensitivity, quantize_matrix
-from splittune.errors import FrameError
+from splittune.errors import FrameError, PhoneStorageError
 from tests.codec.weights.test_golden_matrix import CONTENT as GOLDEN_CONTENT
 
 
@@ -103,3 +104,15 @@ def test_parent_in_the_same_stage_is_refused():
     grid.parents[row] = row
     with pytest.raises(FrameError, match="earlier stage"):
         decode_matrix(encode_matrix(grid, np.zeros(grid.shape, np.float32)))
+
+
+def test_full_disk_during_decoding_is_retryable(tmp_path, monkeypatch):
+    def write_partial_records(self, data, file):
+        file.write(bytes(100))
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch, pytest.raises(PhoneStorageError, match="No space left") as raised:
+        patch.setattr(PackedMatrix, "_write_records", write_partial_records)
+        PackedMatrix(GOLDEN_CONTENT, tmp_path / "matrix")
+    assert raised.value.is_retryable
+    assert PackedMatrix(GOLDEN_CONTENT, tmp_path / "matrix").shape == (15, 5)

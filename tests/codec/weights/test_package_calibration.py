@@ -120,9 +120,11 @@ def test_frequent_row_that_the_prior_missed_is_refined(tmp_path, monkeypatch, mo
         return predicted_frequencies.index_fill(0, torch.tensor(load_tokenizer(spec).encode(" ").ids), 1e-12)
 
     monkeypatch.setattr(calibration, "estimate_token_frequencies", estimate_rare_space)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "empty"))
     with monkeypatch.context() as patch, pytest.raises(ModelError, match="too coarse"):
         patch.setattr(calibration, "_MAX_ATTEMPT_COUNT", 1)
         create_run(tmp_path / "unrefined", model_directory)
+    assert list((tmp_path / "empty/splittune/decoded").iterdir()) == []
     assert measure_embedding_error(create_run(tmp_path / "run", model_directory), " ") < 0.05
 
 

@@ -113,6 +113,7 @@ class PackageCalibration:
             row_excesses = torch.stack(errors).amax(0) / (tolerance * _MAX_FREQUENT_ROW_ERROR)
             if excess <= 1 and row_excesses.max() <= 1:
                 return matrices, repair, _LOSS_PER_DIVERGENCE * divergence
+            weights.delete_decoded_files()
             if excess > 1:
                 nats_per_value /= _REFINEMENT_MARGIN * excess
             refined_frequencies = (

@@ -81,6 +81,7 @@ class PackageWeights(Weights):
         self._decoded_directory = decoded_directory or get_cache_directory() / "decoded"
         self._files = files
         self._matrices: dict[str, PackedMatrix] = {}
+        self._decoded_paths: list[Path] = []
 
     def __contains__(self, name: str) -> bool:
         return self.is_quantized(name) or super().__contains__(name)
@@ -108,6 +109,12 @@ class PackageWeights(Weights):
         matrices = [(matrix.read_rows, matrix.shape) for matrix in map(self._load_matrix, names)]
         return StreamedLinear(matrices, self.read_stacked_bias(modules), backend, output_order)
 
+    def delete_decoded_files(self) -> None:
+        """Matrices that are loaded, in any process, stay readable."""
+        for path in self._decoded_paths:
+            with contextlib.suppress(OSError):
+                path.unlink()
+
     def _load_matrix(self, name: str) -> "PackedMatrix":
         # Imported on use, because numba takes time and memory that a 16-bit package does not need.
         from splittune.codec.weights.packed_matrix import PackedMatrix
@@ -115,5 +122,6 @@ class PackageWeights(Weights):
         if name not in self._matrices:
             path = self._files.verify_file(MATRIX_PREFIX + name)
             decoded_path = self._decoded_directory / f"{path.name}{DECODED_SUFFIX}"
+            self._decoded_paths.append(decoded_path)
             self._matrices[name] = PackedMatrix(path.read_bytes(), decoded_path)
         return self._matrices[name]

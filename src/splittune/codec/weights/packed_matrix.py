@@ -15,7 +15,7 @@ import safetensors.numpy
 import torch
 
 from splittune.codec.weights.matrix_format import decode_matrix
-from splittune.errors import ConfigurationError
+from splittune.errors import PhoneStorageError
 from splittune.kernels.compilation import compile_kernel
 from splittune.model.linear import round_up
 
@@ -53,7 +53,7 @@ class PackedMatrix:
                     fcntl.flock(file, fcntl.LOCK_UN)
         except OSError as error:
             directory = path.parent if path else "TMPDIR"
-            raise ConfigurationError(
+            raise PhoneStorageError(
                 f"cannot write the decoded weights to {directory}: {error.strerror}"
             ) from error
         self.shape = (len(self._index["row_steps"]), len(self._index["column_steps"]))
