@@ -38,7 +38,15 @@ def test_target_fleet_has_a_step_in_flight_on_every_active_phone():
 
 
 @pytest.mark.parametrize(
-    ("token_count", "expected_limit"), [(10**6, 3000), (16 * 10**6, 20_000), (10**10, 1_600_000)]
+    ("token_count", "expected_limit"),
+    [
+        (3000, 100),
+        (250_000, 1500),
+        (10**6, 2048),
+        (2_400_000, 3000),
+        (16 * 10**6, 20_000),
+        (10**10, 1_600_000),
+    ],
 )
 def test_computing_limit_grows_with_the_run(token_count, expected_limit):
     plan = plan_rounds(TrainingSettings(), RunProgress(reported_token_count=token_count))

@@ -9,9 +9,11 @@ from splittune.training.progress import RunProgress, estimate_run_length
 SERIAL_PASS_COUNT = 800
 """The run's tokens over those in gradient passes. Accuracy follows this number."""
 MIN_COMPUTING_LIMIT_FACTOR = 3
-"""Times the square root of the run's tokens, so that a small run still computes several passes at once."""
+"""Times the square root of the run's tokens, so that a small run still computes passes concurrently."""
+MAX_SMALL_RUN_PASS_COUNT = 2
+"""`MIN_COMPUTING_LIMIT_FACTOR` raises the limit to at most this many passes. More of them cost accuracy."""
 MAX_COMPUTING_LIMIT_FACTOR = 16
-"""Times the same root, since the critical batch size grows no faster than that."""
+"""Times the square root of the run's tokens, since the critical batch size grows no faster than that."""
 MIN_SERIAL_PASS_COUNT = 30
 """Lower limit on the run's tokens over those in gradient passes."""
 MIN_SERIAL_STEP_COUNT = 20
@@ -99,8 +101,9 @@ def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> Ro
 
 def _compute_default_computing_limit(run_token_count: int) -> int:
     root = math.sqrt(run_token_count)
-    factor = min(max(root / SERIAL_PASS_COUNT, MIN_COMPUTING_LIMIT_FACTOR), MAX_COMPUTING_LIMIT_FACTOR)
-    return math.ceil(min(factor * root, run_token_count / MIN_SERIAL_PASS_COUNT))
+    min_limit = min(MIN_COMPUTING_LIMIT_FACTOR * root, MAX_SMALL_RUN_PASS_COUNT * NOMINAL_STEP_TOKEN_COUNT)
+    max_limit = min(MAX_COMPUTING_LIMIT_FACTOR * root, run_token_count / MIN_SERIAL_PASS_COUNT)
+    return math.ceil(min(max(run_token_count / SERIAL_PASS_COUNT, min_limit), max_limit))
 
 
 def _select_limit(configured_limit: int | None, round_token_count: int | None, default_limit: int) -> int:
