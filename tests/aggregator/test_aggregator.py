@@ -4,6 +4,7 @@ import threading
 import numpy as np
 import pytest
 
+from splittune.aggregator import open_round
 from splittune.aggregator import service as aggregator_module
 from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, Aggregator
 from splittune.config.training import TrainingSettings
@@ -23,10 +24,14 @@ from tests.ledger_fixtures import (
     build_phone_update,
     build_update,
     create_aggregator,
+    ledger,  # noqa: F401
     open_new_run,
     quantize,
     sqlite_ledger,  # noqa: F401
+    store_settings,  # noqa: F401
 )
+from tests.polling import wait_until
+from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -117,8 +122,8 @@ def test_restart_after_every_round_gives_the_same_versions_and_average(sqlite_le
     with open_new_run(other_settings) as other_ledger:
         uninterrupted = create_aggregator(sqlite_ledger)
         for start in range(0, 18, 3):
-            for ledger in (sqlite_ledger, other_ledger):
-                commit_steps(ledger, range(start, start + 3))
+            for target in (sqlite_ledger, other_ledger):
+                commit_steps(target, range(start, start + 3))
             assert uninterrupted.poll_ledger()
             assert create_aggregator(other_ledger).poll_ledger()
         for key in ((Stream.SHARD, 6), (Stream.PHONE, 3)):
@@ -144,6 +149,45 @@ def test_large_stream_saves_weights_and_average_in_every_round_and_momentum_in_s
     np.testing.assert_array_equal(first.optimizer.momentum, second.optimizer.momentum)
     assert np.all(first.version.weights != second.version.weights)
     assert np.all(first.optimizer.average != second.optimizer.average)
+    assert_applied_exactly_once(sqlite_ledger)
+
+
+def test_average_that_is_stored_in_every_fourth_round_is_always_read_exactly(ledger, monkeypatch):
+    monkeypatch.setattr(open_round, "MIN_PENDING_AVERAGE_VALUE_COUNT", VALUE_COUNT)
+    heads = []
+    commit_round = ledger.commit_round
+    ledger.commit_round = lambda proposal: heads.append(proposal.head) or commit_round(proposal)
+    for index in range(10):
+        if index % 3 == 0:
+            aggregator = create_aggregator(ledger)
+        ledger.commit_group("s", [build_update(phone_index, index) for phone_index in range(3)])
+        assert aggregator.poll_ledger()
+        assert len(heads[-1].pending_average_weights) == (index + 1) % 4
+        for average in (
+            ledger.read_adapters().weights[-VALUE_COUNT:],
+            ledger.peek_head(Stream.SHARD).optimizer.average,
+        ):
+            np.testing.assert_array_equal(average, heads[-1].optimizer.average)
+
+
+def test_sum_that_arrives_during_a_round_is_fetched_then_and_applied_once(sqlite_ledger):
+    fetched_ids = []
+    peek_gradient_sums = sqlite_ledger.peek_gradient_sums
+    sqlite_ledger.peek_gradient_sums = lambda group_ids: (
+        fetched_ids.extend(group_ids) or peek_gradient_sums(group_ids)
+    )
+
+    def commit_after_next_fetch(proposal):
+        del sqlite_ledger.commit_round
+        sqlite_ledger.commit_group("s", [build_update(index, 1) for index in range(3)])
+        wait_until(lambda: len(fetched_ids) == 2)
+        return sqlite_ledger.commit_round(proposal)
+
+    sqlite_ledger.commit_round = commit_after_next_fetch
+    sqlite_ledger.commit_group("s", [build_update(index) for index in range(3)])
+    aggregator = create_aggregator(sqlite_ledger)
+    assert aggregator.poll_ledger() and aggregator.poll_ledger()
+    assert len(fetched_ids) == 2
     assert_applied_exactly_once(sqlite_ledger)
 
 

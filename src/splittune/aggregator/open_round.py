@@ -10,11 +10,15 @@ import numpy as np
 from splittune.store.records import AdapterVersion, GroupRecord, RoundProposal, Stream, StreamHead
 from splittune.store.rounds import compute_content_digest, compute_version_digest
 from splittune.training.differential_privacy import NOISE_SEED_BYTES, add_noise, derive_noise
+from splittune.training.optimizer_state import update_average
 from splittune.training.progress import RunProgress
-from splittune.training.stream_optimizer import RoundSum, StreamOptimizer
+from splittune.training.stream_optimizer import OptimizerStep, RoundSum, StreamOptimizer
 
 MAX_GROUP_COUNT = 20_000
 """Keeps the claiming statement within the parameter limits of SQLite and PostgreSQL."""
+MIN_PENDING_AVERAGE_VALUE_COUNT = 2**18
+AVERAGE_INTERVAL_ROUND_COUNT = 4
+"""A larger stream stores its average this often. It must be at most `RECENT_VERSION_COUNT`."""
 
 Quantize = Callable[[np.ndarray, bytes], bytes]
 """Maps the phone stream's weights and its previous canonical form to the new canonical form."""
@@ -75,7 +79,10 @@ class OpenRound:
             parent_digest=parent.digest,
             content_digest=content_digest,
             head=StreamHead(
-                version=version, optimizer=step.state, noise_seed=secrets.token_bytes(NOISE_SEED_BYTES)
+                version=version,
+                optimizer=step.state,
+                noise_seed=secrets.token_bytes(NOISE_SEED_BYTES),
+                pending_average_weights=self._list_pending_average_weights(step),
             ),
             groups=groups,
             gradient_sum=self._gradient_sum,
@@ -84,3 +91,15 @@ class OpenRound:
             mean_staleness=total.mean_staleness,
             progress=progress,
         )
+
+    def _list_pending_average_weights(self, step: OptimizerStep) -> tuple[float, ...]:
+        """Return none if the round must store the average, which doubles its bytes."""
+        pending_weights = (*self.parent.pending_average_weights, step.average_weight)
+        if (
+            step.weights.size < MIN_PENDING_AVERAGE_VALUE_COUNT
+            or len(pending_weights) == AVERAGE_INTERVAL_ROUND_COUNT
+        ):
+            return ()
+        # The average of a stream whose schedule has ended does not follow from its versions.
+        replayed = update_average(self.parent.optimizer.average, step.weights, step.average_weight)
+        return pending_weights if np.array_equal(replayed, step.state.average) else ()

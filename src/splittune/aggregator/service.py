@@ -1,5 +1,6 @@
 """The aggregator: turns the acknowledged updates of both streams into versions, and seals the run."""
 
+import contextlib
 import logging
 import math
 import random
@@ -7,6 +8,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 
@@ -14,7 +16,7 @@ from splittune.aggregator.open_round import OpenRound, Quantize, RoundNoise
 from splittune.aggregator.state_saver import StateSaver
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
-from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
 from splittune.monitoring import create_counters
 from splittune.store.column_types import decode_compact_vector
 from splittune.store.ledger import Ledger
@@ -34,6 +36,7 @@ TAKEOVER_ROUND_COUNT = 4
 RETRY_SECONDS = 0.25
 MAX_FETCH_BYTES = 16 * 2**20
 MAX_LOCAL_SUM_COUNT = 32
+PREFETCH_INTERVAL_SECONDS = 0.1
 BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
 COUNTER_NAMES = ("committed_rounds_total", "round_conflicts_total", "store_errors_total")
 
@@ -72,6 +75,8 @@ class Aggregator:
     ) -> None:
         self._feeds = feeds
         self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
+        self._prefetched_sums: dict[bytes, np.ndarray] = {}
+        self._round_executor = ThreadPoolExecutor(1, thread_name_prefix="round")
         self._has_new_groups = threading.Event()
         self.state_saver = StateSaver(ledger, clock)
         self._ledger = ledger
@@ -169,7 +174,7 @@ class Aggregator:
                     break
                 continue
             open_round = self._collect_groups(stream, backlog)
-            if open_round is None or (stream in due_streams and not self._commit_round(open_round, backlog)):
+            if open_round is None or (stream in due_streams and not self._close_round(open_round, backlog)):
                 # Another aggregator has committed a round, or a failover has lost one.
                 self._rounds.clear()
                 break
@@ -255,9 +260,24 @@ class Aggregator:
         sums = {
             key: decode_compact_vector(total) for key, total in self._local_sums.copy() if key in group_ids
         }
+        sums |= {key: total for key, total in self._prefetched_sums.items() if key in group_ids}
         if foreign_ids := group_ids - sums.keys():
             sums |= self._ledger.peek_gradient_sums(list(foreign_ids))
         return sums
+
+    def _close_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
+        """Do `_commit_round`, and meanwhile fetch the sums of the next round."""
+        self._prefetched_sums.clear()
+        commit = self._round_executor.submit(self._commit_round, open_round, backlog)
+        with contextlib.suppress(SplittuneError):
+            while not wait([commit], PREFETCH_INTERVAL_SECONDS).done:
+                groups = open_round.select_groups(
+                    self._ledger.peek_backlog().groups[open_round.parent.version.stream]
+                )
+                if len(groups) <= MAX_LOCAL_SUM_COUNT:
+                    group_ids = {group.group_id for group in groups} - self._prefetched_sums.keys()
+                    self._prefetched_sums |= self._fetch_sums(group_ids)
+        return commit.result()
 
     def _commit_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
         stream = open_round.parent.version.stream

@@ -10,8 +10,8 @@ import sqlalchemy as sa
 
 from splittune.errors import LedgerRollbackError, StoreUnavailableError
 
-POOL_SIZE = 6
-"""An aggregator has five threads that use the store. A shard opens at most four connections."""
+POOL_SIZE = 7
+"""An aggregator has seven threads that use the store. A shard opens at most four connections."""
 
 FetchRows = Callable[[], Sequence[Any]]
 """Returns the rows of a deferred statement.

@@ -52,6 +52,7 @@ from splittune.store.versions import (
     find_version,
     find_version_digest,
     list_retained_versions,
+    read_average,
     read_chain_ends,
     read_full_adapters,
     read_version,
@@ -288,11 +289,17 @@ class LedgerReader:
     def peek_head(self, stream: Stream) -> StreamHead:
         with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
             momentum, covariances = read_optimizer_vectors(transaction, stream)
-            columns = stream_heads.c["average", "scalars", "noise_seed"]
+            columns = stream_heads.c["scalars", "noise_seed", "pending_average_weights"]
             query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
             row = transaction.execute_statement(query).one()
             version = read_version(transaction, stream)
+            average = read_average(transaction, stream)
         state = OptimizerState(
-            momentum=momentum, covariances=covariances, average=row.average, scalars=row.scalars
+            momentum=momentum, covariances=covariances, average=average, scalars=row.scalars
         )
-        return StreamHead(version=version, optimizer=state, noise_seed=row.noise_seed)
+        return StreamHead(
+            version=version,
+            optimizer=state,
+            noise_seed=row.noise_seed,
+            pending_average_weights=tuple(row.pending_average_weights or ()),
+        )

@@ -268,6 +268,8 @@ class StreamHead:
     optimizer: OptimizerState
     noise_seed: bytes = field(repr=False)
     """Secret source of the next round's noise, with differential privacy. That round replaces it."""
+    pending_average_weights: tuple[float, ...] = ()
+    """The averaging weights of the latest versions, which readers add to the stored average."""
 
 
 @dataclass(frozen=True, kw_only=True)

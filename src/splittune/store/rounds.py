@@ -64,7 +64,8 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         version_digest=version.digest,
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
-        average=optimizer.average,
+        pending_average_weights=proposal.head.pending_average_weights,
+        **{} if proposal.head.pending_average_weights else {"average": optimizer.average},
     )
     group_ids = [group.group_id for group in proposal.groups]
     fetch_claimed = transaction.defer_statement(

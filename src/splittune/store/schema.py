@@ -196,9 +196,11 @@ versions = _define_table(
 stream_heads = _define_table(
     "stream_heads",
     {"stream": _STREAM},
+    nullable=["pending_average_weights"],
     version_digest=sa.LargeBinary,
     noise_seed=sa.LargeBinary,
     scalars=sa.JSON,
+    pending_average_weights=sa.JSON,
     average=Vector,
 )
 optimizer_states = _define_table("optimizer_states", {"stream": _STREAM}, momentum=Vector, covariances=Vector)

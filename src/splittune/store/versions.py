@@ -9,6 +9,7 @@ from splittune.errors import ConfigurationError
 from splittune.store.records import AdapterVersion, FullAdapters, Stream
 from splittune.store.schema import rounds, stream_heads, versions
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
+from splittune.training.optimizer_state import update_average
 
 RECENT_VERSION_COUNT = 8
 MAX_SPACED_VERSION_COUNT = 16
@@ -33,9 +34,8 @@ def read_full_adapters(transaction: RunTransaction, shard_version_number: int | 
     numbers = transaction.version_numbers
     averages = {}
     if shard_version_number is None:
-        query = transaction.select_rows(stream_heads, stream_heads.c["stream", "average"])
         averages = {
-            row.stream: row.average for row in transaction.execute_statement(query) if row.average.size
+            stream: average for stream in Stream if (average := read_average(transaction, stream)).size
         }
     else:
         is_version = (versions.c.stream == Stream.SHARD) & (versions.c.number == shard_version_number)
@@ -54,6 +54,18 @@ def read_full_adapters(transaction: RunTransaction, shard_version_number: int | 
         phone_version_number=numbers[Stream.PHONE],
         is_average=bool(averages),
     )
+
+
+def read_average(transaction: RunTransaction, stream: Stream) -> np.ndarray:
+    """Return the running average of the latest version, which is empty before the first round."""
+    columns = stream_heads.c["average", "pending_average_weights"]
+    query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
+    row = transaction.execute_statement(query).one()
+    average, pending_weights = row.average, row.pending_average_weights or ()
+    first_number = transaction.version_numbers[stream] + 1 - len(pending_weights)
+    for number, average_weight in enumerate(pending_weights, first_number):
+        average = update_average(average, read_version(transaction, stream, number).weights, average_weight)
+    return average
 
 
 def find_version(transaction: RunTransaction, stream: Stream, number: int | None) -> AdapterVersion | None:

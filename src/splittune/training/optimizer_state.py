@@ -18,3 +18,8 @@ class OptimizerState:
     average: np.ndarray = field(default_factory=_create_empty_vector)
     """The weights to export."""
     scalars: dict[str, float] = field(default_factory=dict)
+
+
+def update_average(average: np.ndarray, weights: np.ndarray, average_weight: float) -> np.ndarray:
+    """Return the running average after a version with `weights`. `average` may be empty."""
+    return average + np.float32(average_weight) * (weights - average) if average.size else weights

@@ -12,7 +12,7 @@ import numpy as np
 from splittune.config.training import TrainingSettings
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.spec import ModelSpec
-from splittune.training.optimizer_state import OptimizerState
+from splittune.training.optimizer_state import OptimizerState, update_average
 from splittune.training.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.training.progress import RunProgress
 from splittune.training.regularization import Regularization, RegularizationPlanner, plan_regularization
@@ -48,6 +48,7 @@ class OptimizerStep:
     state: OptimizerState
     learning_rate: float
     gradient_norm: float
+    average_weight: float
 
 
 class StreamOptimizer:
@@ -82,6 +83,7 @@ class StreamOptimizer:
         self._gains = np.resize(np.array([1, up_matrix_gain], np.float32), len(shapes)).repeat(sizes)
         self._matrix_ends = np.cumsum(sizes)
         self._covariance_ends = np.cumsum([RowCovariance.count_values(max(shape)) for shape in shapes])
+        self.covariance_value_count = int(self._covariance_ends[-1])
 
     def apply_round(
         self, weights: np.ndarray, state: OptimizerState, round_sum: RoundSum, progress: RunProgress
@@ -109,8 +111,7 @@ class StreamOptimizer:
         covariances = list(self.map_matrices(update_matrix, previous_covariances, *matrices))
         change = schedule.learning_rate * self.project(self._gains * direction)
         weights = schedule.weight_decay_factor * weights - change
-        average = state.average if state.average.size else weights
-        average = average + schedule.average_weight * (weights - average)
+        average = update_average(state.average, weights, schedule.average_weight)
         return OptimizerStep(
             weights=average if end_token_count and not progress.remaining_token_count else weights,
             state=OptimizerState(
@@ -121,6 +122,7 @@ class StreamOptimizer:
             ),
             learning_rate=schedule.learning_rate,
             gradient_norm=gradient_norm,
+            average_weight=schedule.average_weight,
         )
 
     def _get_configured_regularization(self, _: RunProgress) -> Regularization:
@@ -130,8 +132,8 @@ class StreamOptimizer:
 
     def _split_covariances(self, values: np.ndarray) -> list[RowCovariance]:
         # A new run has no values. A migrated run has fewer axes, and estimates them again during its warm-up.
-        if values.size != self._covariance_ends[-1]:
-            values = np.zeros(self._covariance_ends[-1], np.float32)
+        if values.size != self.covariance_value_count:
+            values = np.zeros(self.covariance_value_count, np.float32)
         parts = np.split(values, self._covariance_ends[:-1])
         return list(map(RowCovariance.from_values, parts, map(max, self._shapes)))
 
