@@ -67,6 +67,18 @@ def test_errors_of_the_same_row_in_different_steps_average_out(checkpoint_and_we
     assert compute_relative_error(estimates.mean(0), expected_rows) < single_error / 8
 
 
+def test_errors_of_equal_rows_in_one_step_average_out(checkpoint_and_weight):
+    checkpoint, weight = checkpoint_and_weight
+    # A large value, as GPT-2's hidden states have, would make the int8 step of its row coarse.
+    distinct_rows = draw_hidden(2, scale=1).index_put_((torch.arange(2),) * 2, torch.tensor(150.0))
+    hidden = distinct_rows.bfloat16().float().repeat_interleave(300, dim=0)
+
+    rows = create_head(checkpoint).compute_expected_rows(hidden)
+
+    expected_rows = create_head(checkpoint, "auto").compute_expected_rows(hidden)
+    assert compute_relative_error(rows.mean(0), expected_rows.mean(0)) < 0.006
+
+
 @pytest.mark.parametrize("precision", ["float32", "bfloat16"])
 def test_explicit_floating_point_precision_does_not_sample(checkpoint_and_weight, precision):
     checkpoint, weight = checkpoint_and_weight

@@ -82,7 +82,7 @@ class OutputHead:
         self._tiles: dict[int, Linear] = {}
         """By first token ID."""
         self._int8_tiles: dict[int, Linear] = {}
-        """They compute the logits that are sampled. `compute_logits` does not use them."""
+        """Only `compute_prediction` uses them."""
         for start in () if is_streamed else self._tile_starts:
             weight = self._read_tile_weight(self._read_rows, start)
             if self._sampled_weight is not None:
@@ -118,12 +118,14 @@ class OutputHead:
 
     @flush_denormals()
     def compute_prediction(self, hidden: torch.Tensor) -> Prediction:
-        operand, expected_rows, log_normalizers = self._reduce_vocabulary(hidden)
+        operand, expected_rows, log_normalizers = self._reduce_vocabulary(hidden, allows_int8=True)
         entropies = log_normalizers - (expected_rows * operand).sum(1)
         return Prediction(download_tensor(expected_rows.add_(self._mean_row)), download_tensor(entropies))
 
+    @flush_denormals()
     def compute_expected_rows(self, hidden: torch.Tensor) -> torch.Tensor:
-        return self.compute_prediction(hidden).expected_rows
+        """It cancels a phone's term, so int8 logits would leave a bias (journal/gradient-bias.md)."""
+        return download_tensor(self._reduce_vocabulary(hidden)[1].add_(self._mean_row))
 
     @flush_denormals()
     def compute_loss_gradient(
@@ -182,7 +184,9 @@ class OutputHead:
         weight[: len(stored)].sub_(self._mean_row.cpu())
         return weight
 
-    def _reduce_vocabulary(self, hidden: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
+    def _reduce_vocabulary(
+        self, hidden: torch.Tensor, allows_int8: bool = False
+    ) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
 
         A row's logits have mean 0, so the sum of their exponentials cannot underflow. It rarely overflows,
@@ -193,7 +197,8 @@ class OutputHead:
         padded_row_count = round_up(row_count, self._row_multiple)
         operand = pad_rows(hidden, padded_row_count, backend.device, backend.matrix_dtype)
         if self._sampled_weight is not None:
-            return operand[:row_count], *self._sample_vocabulary(hidden, operand, self._sampled_weight)
+            tiles = self._tiles | self._int8_tiles if allows_int8 else self._tiles
+            return operand[:row_count], *self._sample_vocabulary(hidden, operand, tiles, self._sampled_weight)
         totals, row_sums = self._sum_exponentials(operand, None)
         log_normalizers = totals.log()
         if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
@@ -206,7 +211,7 @@ class OutputHead:
         return operand[:row_count], row_sums.div_(totals)[:row_count], log_normalizers[:row_count, 0]
 
     def _sample_vocabulary(
-        self, hidden: torch.Tensor, operand: torch.Tensor, weight: torch.Tensor
+        self, hidden: torch.Tensor, operand: torch.Tensor, tiles: dict[int, Linear], weight: torch.Tensor
     ) -> tuple[torch.Tensor, torch.Tensor]:
         """Return an estimate of the expected rows, and the logits' logsumexp."""
         # Imported on use, because numba takes time and memory that other heads do not need.
@@ -215,8 +220,7 @@ class OutputHead:
         sampler = SoftmaxSampler(hidden, self._vocabulary_size)
 
         def sample_tile(first_token_id: int) -> TileSample:
-            tile = self._int8_tiles.get(first_token_id) or self._tiles[first_token_id]
-            return sampler.sample_tile(tile.forward(operand), first_token_id)
+            return sampler.sample_tile(tiles[first_token_id].forward(operand), first_token_id)
 
         first_sample = sample_tile(0)
         with map_tasks(sample_tile, self._tile_starts[1:]) as other_samples:
