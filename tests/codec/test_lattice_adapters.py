@@ -57,7 +57,7 @@ def test_gradient_noise_ratio_is_inverse_to_the_token_count_within_limits():
         codec.encode_gradient(gradient, np.random.default_rng(0), count) for count in (4096, 1024, 128, 1)
     ]
     ratios = [float((codec.decode_gradient(frame) - gradient).square().mean()) for frame in frames]
-    assert ratios == pytest.approx([0.01, 0.01, 0.08, 0.12], rel=0.25)
+    assert ratios == pytest.approx([0.01, 0.01, 0.08, 0.08], rel=0.25)
 
 
 def test_gradient_noise_follows_each_block_and_correlation_saves_bits():

@@ -68,7 +68,7 @@ def test_errors_of_the_same_row_in_different_steps_average_out(checkpoint_and_we
 
 
 def test_errors_of_equal_rows_in_one_step_average_out(checkpoint_and_weight):
-    checkpoint, weight = checkpoint_and_weight
+    checkpoint, _ = checkpoint_and_weight
     # A large value, as GPT-2's hidden states have, would make the int8 step of its row coarse.
     distinct_rows = draw_hidden(2, scale=1).index_put_((torch.arange(2),) * 2, torch.tensor(150.0))
     hidden = distinct_rows.bfloat16().float().repeat_interleave(300, dim=0)

@@ -22,21 +22,21 @@ class CalibratedSettings:
     proportion to the hidden size. Below 5 epochs, that of the cut gradient falls in proportion to the epochs.
     """
 
-    activation_noise_nats: float = 0.00125
+    activation_noise_nats: float = 0.0025
     """Estimated rise of the loss, per token, from the cut activation's error at the end of the run."""
     first_epoch_noise_nats: float = 0.04
     """The same estimate at the start of the run. It falls geometrically to `activation_noise_nats`."""
     final_hidden_noise: float = 0.55
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""
-    head_gradient_noise: float = 0.057
+    head_gradient_noise: float = 0.08
     """Relative weighted noise of the head gradient. One draw serves all visits of a batch."""
-    cut_gradient_noise: float = 0.42
+    cut_gradient_noise: float = 0.6
     """Relative weighted noise of the cut gradient. It is drawn afresh in every step."""
-    adapter_gradient_noise: float = 0.042
+    adapter_gradient_noise: float = 0.06
     """Relative noise of a phone's adapter gradient over 1,024 tokens. Smaller updates get more."""
     adapter_weight_error: float = 0.04
     """Relative error of each adapter matrix that phones receive."""
-    data_rich_noise_factor: float = 12.0
+    data_rich_noise_factor: float = 6.0
     """Factor on the gradients' noise energy from 180 tokens an epoch for each adapter weight on."""
     data_rich_phone_fraction: float = 1.0
     """The part of a data-rich run in which the phone's adapters train. Later steps have no cut gradient.

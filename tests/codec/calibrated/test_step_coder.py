@@ -251,7 +251,7 @@ def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
 @pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
 @pytest.mark.parametrize("backend", [PLAIN_BACKEND, BFLOAT16_BACKEND])
 def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
-    visits = Visits(profile, BatchLayout((3, 20)), backend=backend, head_gradient_noise=0.08)
+    visits = Visits(profile, BatchLayout((3, 20)), backend=backend)
     visits.visit_tensor(activation[1:7].repeat(4, 1))
     gradient = 1e-3 * draw_normal(0, 24, 64)
     draw_count = 300
@@ -367,7 +367,7 @@ def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, a
         coder = visits.open_step()
         return [coder.encode(kind, activation) for kind in TensorKind]
 
-    expected_frames = encode_frames(1, 4, 16**0.82 * 1e-6)
+    expected_frames = encode_frames(1, 4, 8e-6)
     assert encode_frames(1, 1, 1e-6)[ACTIVATION] != expected_frames[ACTIVATION]
     assert encode_frames(16, 1, 1e-6) == expected_frames
 

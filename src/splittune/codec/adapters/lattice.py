@@ -35,7 +35,7 @@ _STEP_TOLERANCE = 1.4
 _HYSTERESIS = 0.6
 """A symbol changes only once its weight is this many steps away, so it does not flip from round to round."""
 _CHECKSUM_RANGE = 2**23
-_MAX_NOISE_FACTOR = 12
+_MAX_NOISE_FACTOR = 8
 """Limits the gradient noise of a fleet in which all updates are small."""
 
 

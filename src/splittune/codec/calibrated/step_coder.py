@@ -26,7 +26,7 @@ _DERIVED_NOISE_FRACTION = 0.25
 """Noise of the rows in `Reference.derived`, over that of the head gradient. It adds 6% variance."""
 _MIN_HEAD_GRADIENT_RATE = 0.765
 """Ideal bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
-_ACTIVATION_EXPONENT = 0.82
+_ACTIVATION_EXPONENT = 0.75
 """The cut activation's final target grows with this power of the gradients' factor, since it has a bias."""
 _CUT_GRADIENT_KEYFRAME_INTERVAL = 6
 """In visits. It limits the frames that each side replays to predict a cut gradient."""
@@ -142,7 +142,7 @@ class CalibratedStepCoder(FramingCoder):
             gains = fit_gains(prediction, coefficients)
             gains.scale_coefficients(prediction)
             coefficients -= prediction
-        min_rate = _MIN_HEAD_GRADIENT_RATE / math.cbrt(self.context.gradient_noise_factor)
+        min_rate = _MIN_HEAD_GRADIENT_RATE / math.sqrt(self.context.gradient_noise_factor)
         payload = coder.encode_layer(
             coefficients,
             noise_variance,
