@@ -24,7 +24,7 @@ class CalibratedSettings:
 
     activation_noise_nats: float = 0.0025
     """Estimated rise of the loss, per token, from the cut activation's error at the end of the run."""
-    first_epoch_noise_nats: float = 0.04
+    first_epoch_noise_nats: float = 0.01
     """The same estimate at the start of the run. It falls geometrically to `activation_noise_nats`."""
     final_hidden_noise: float = 0.55
     """Relative weighted error of the final hidden state. The shard cancels it in the head gradient."""

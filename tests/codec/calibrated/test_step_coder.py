@@ -359,11 +359,14 @@ def test_cut_gradient_resumes_with_a_keyframe_after_a_visit_without_one(
     assert not read_frame_header(visits.open_step().encode(CUT_GRADIENT, activation)).is_keyframe
 
 
-def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, activation):
+@pytest.mark.parametrize("run_progress", [0, 1])
+def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, activation, run_progress):
     def encode_frames(factor, gradient_noise, activation_noise_nats):
         targets = {"head_gradient_noise": gradient_noise / 100, "cut_gradient_noise": gradient_noise}
+        targets["first_epoch_noise_nats"] = 2 * activation_noise_nats
         visits = Visits(profile, BATCH.layout, activation_noise_nats=activation_noise_nats, **targets)
         visits.gradient_noise_factor = factor
+        visits.run_progress = run_progress
         coder = visits.open_step()
         return [coder.encode(kind, activation) for kind in TensorKind]
 

@@ -27,7 +27,7 @@ _DERIVED_NOISE_FRACTION = 0.25
 _MIN_HEAD_GRADIENT_RATE = 0.765
 """Ideal bits a value. A gradient that needs fewer is repetitive: training shrinks it, but not its noise."""
 _ACTIVATION_EXPONENT = 0.75
-"""The cut activation's final target grows with this power of the gradients' factor, since it has a bias."""
+"""The cut activation's target grows with this power of the gradients' factor, since it has a bias."""
 _CUT_GRADIENT_KEYFRAME_INTERVAL = 6
 """In visits. It limits the frames that each side replays to predict a cut gradient."""
 _LINK_INDEXES = {TensorKind.CUT_ACTIVATION: 0, TensorKind.CUT_GRADIENT: -1}
@@ -106,8 +106,7 @@ class CalibratedStepCoder(FramingCoder):
         settings = self._settings
         encoder = ActivationEncoder(coder, tensor, settings.error_bound, self.context.random_generator)
         noise_nats = settings.calibrated.compute_activation_noise_nats(self.context.run_progress)
-        size_factor = max(self.context.gradient_noise_factor**_ACTIVATION_EXPONENT / self._width_factor, 1)
-        noise_nats *= self._width_factor * size_factor**self.context.run_progress
+        noise_nats *= max(self._width_factor, self.context.gradient_noise_factor**_ACTIVATION_EXPONENT)
         noise_variance = noise_nats / coder.basis.sensitivity
         if self.context.reference.version:
             reference = coder.sum_layers(self._parse_chain(TensorKind.CUT_ACTIVATION))
