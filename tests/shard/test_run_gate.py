@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.config.training import TrainingSettings
-from splittune.errors import RefusalCode
+from splittune.errors import RefusalCode, RefusalError
 from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, REFUSAL_RULES, RefusalKind
 from splittune.shard.drain import DrainState
 from splittune.shard.run_gate import MIN_PAUSE_HINT_SECONDS, RunGate
@@ -46,3 +46,18 @@ def test_phone_that_obeys_hints_retries_rarely_in_a_long_outage(monkeypatch, cod
     assert gate.draw_outage_hint(code) is None
     set_outage(tracker, drain, code)
     assert gate.draw_outage_hint(code) <= MIN_PAUSE_HINT_SECONDS
+
+
+def test_backlog_is_refused_from_one_token_above_its_limit():
+    tracker = SimpleNamespace(has_view=True, require_current=lambda: None)
+    drain = DrainState()
+    settings = TrainingSettings(computing_token_count=4096)
+    gate = RunGate(settings, lambda progress: TrafficPlan(run_progress=0), tracker, drain, None)
+    set_outage(tracker, drain, None)
+
+    tracker.view.unclaimed_token_counts[Stream.SHARD] = 2 * settings.computing_token_count
+    gate.require_open_run()
+
+    tracker.view.unclaimed_token_counts[Stream.SHARD] += 1
+    with pytest.raises(RefusalError, match="aggregation_backlog"):
+        gate.require_open_run()
