@@ -16,7 +16,7 @@ from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, PhoneUpdateEvent, read_history
 
 STEPS_PER_ADAPTER_FRAME = 2.75
-"""Measured for phones of 500 full samples (journal/traffic-by-run-size.md)."""
+"""Measured for phones of 500 full samples (journal/traffic-by-run-size.md). A larger step has one frame."""
 
 
 def extrapolate_traffic(run_directory: Path, phone_token_count: int) -> dict[str, Any]:
@@ -33,8 +33,9 @@ def extrapolate_traffic(run_directory: Path, phone_token_count: int) -> dict[str
     bytes_per_token = {name: count / token_count for name, count in byte_counts.items()}
 
     training_fraction = sum(update.token_count for update in updates) / summary["acknowledged_token_count"]
-    step_count = summary["epoch_count"] * phone_token_count / NOMINAL_STEP_TOKEN_COUNT
-    frame_count = training_fraction * step_count / STEPS_PER_ADAPTER_FRAME
+    step_token_count = fmean(update.token_count / len(update.step_indexes) for update in updates)
+    frame_token_count = max(STEPS_PER_ADAPTER_FRAME * NOMINAL_STEP_TOKEN_COUNT, step_token_count)
+    frame_count = training_fraction * summary["epoch_count"] * phone_token_count / frame_token_count
     frame_bytes = {
         "adapter_gradient": fmean(update.frame_bytes for update in updates),
         "adapter_sync": fmean(sync.sync_bytes for sync in syncs),

@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from benchmarks.traffic.extrapolation import extrapolate_traffic
 from benchmarks.traffic.tables import group_runs, iterate_total_rows
 from splittune.phone.client.transport import Link
@@ -26,20 +28,27 @@ def test_runs_are_compared_with_the_baseline_of_their_seed():
     assert list(iterate_total_rows(runs))[-1] == expected_row
 
 
-def test_extrapolation_scales_tensors_by_tokens_and_adapter_frames_by_their_count(tmp_path):
+@pytest.mark.parametrize(("scale", "frame_count"), [(1, 4), (5.632, 2)])
+def test_extrapolation_scales_tensors_by_tokens_and_adapter_frames_by_their_count(
+    tmp_path, scale, frame_count
+):
     payloads = {"cut_activation": [3000, 1000], "adapter_gradient": [50, 0], "adapter_sync": [70, 0]}
     summary = {"uplink_bytes": 5000, "downlink_bytes": 620, "evaluation_bytes": 500, "epoch_count": 2}
-    summary |= {"acknowledged_token_count": 2000, "payload_bytes_by_epoch": payloads}
+    summary |= {"acknowledged_token_count": 2000 * scale, "payload_bytes_by_epoch": payloads}
     (tmp_path / "summary.json").write_text(json.dumps(summary))
     with contextlib.closing(HistoryWriter(tmp_path / HISTORY_FILE_NAME, Link())) as history:
         for sync_bytes in (70, 0):
             history.record_event(GrantEvent(0, "", "", 0, "", sync_bytes, 0, 0, ""))
         history.record_event(
-            PhoneUpdateEvent("", [0], token_count=1000, version_number=0, frame_bytes=50, epoch_index=0)
+            PhoneUpdateEvent(
+                "", [0], token_count=round(1000 * scale), version_number=0, frame_bytes=50, epoch_index=0
+            )
         )
-    # Half of the 22 steps train the phone's adapters, and they share 4 frames of each kind.
-    expected = {"cut_activation": 45_056, "adapter_gradient": 200, "adapter_sync": 280, "overhead": 11_264}
-    assert extrapolate_traffic(tmp_path, 11_264)["extrapolated_phone_bytes"] == expected | {"total": 56_800}
+    # Half of the tokens train the phone's adapters: 11 small steps that share 4 frames, or 2 large steps.
+    expected = {"cut_activation": 45_056 / scale, "overhead": 11_264 / scale}
+    expected |= {"adapter_gradient": 50 * frame_count, "adapter_sync": 70 * frame_count}
+    expected["total"] = sum(expected.values())
+    assert extrapolate_traffic(tmp_path, 11_264)["extrapolated_phone_bytes"] == pytest.approx(expected)
 
 
 def test_benchmark_runs_a_rival_codec_in_every_process(tmp_path):
