@@ -1,8 +1,12 @@
+import os
+import subprocess
+import sys
+
 import pytest
 import torch
 
 from splittune.config.model import ComputeSettings, ModelSettings
-from splittune.model.backend import select_backend, select_shard_precision
+from splittune.model.backend import has_native_int8, select_backend, select_shard_precision
 from splittune.model.batch import build_token_batch
 from splittune.model.linear import create_block_linear
 from splittune.model.parts import ShardModel
@@ -11,7 +15,21 @@ from tests.model.reference import compute_relative_error
 from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
 
 BACKEND = select_backend(ComputeSettings(precision="int8"))
+ERROR_FACTOR = 1 if has_native_int8() else 126 / 89
 pytestmark = pytest.mark.skipif(not BACKEND.uses_int8, reason="the processor has no int8 products")
+
+# Each row is one column's outlier, which the rotation turns into the largest level in every column.
+MULTIPLY_LARGEST_LEVELS = """
+import torch
+from splittune.model import int8_product
+
+int8_product.has_native_int8 = lambda: False
+rows = torch.eye(1024)[:128]
+rows = torch.cat([rows, -rows])
+for is_dithered in (False, True):
+    result = int8_product.Int8Product(rows, is_dithered=is_dithered).multiply_rows(rows)
+    torch.testing.assert_close(result, rows @ rows.T, rtol=0, atol=0.02)
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -23,7 +41,7 @@ def multiply_rows(multiply, rows):
     return multiply(rows.to(BACKEND.matrix_dtype)).float()
 
 
-@pytest.mark.parametrize("row_count", [33, 256])
+@pytest.mark.parametrize("row_count", [65, 256])
 @pytest.mark.parametrize("shape", [(576, 768), (1088, 2048)])
 def test_both_directions_match_float32(shape, row_count):
     weight = torch.randn(shape)
@@ -34,9 +52,13 @@ def test_both_directions_match_float32(shape, row_count):
     assert (
         0.005
         < compute_relative_error(multiply_rows(linear.forward, inputs), inputs @ weight.T + bias)
-        < 0.016
+        < 0.016 * ERROR_FACTOR
     )
-    assert 0.005 < compute_relative_error(multiply_rows(linear.backward, gradient), gradient @ weight) < 0.018
+    assert (
+        0.005
+        < compute_relative_error(multiply_rows(linear.backward, gradient), gradient @ weight)
+        < 0.018 * ERROR_FACTOR
+    )
 
 
 def test_large_column_mean_and_large_bos_row_do_not_raise_the_error():
@@ -47,7 +69,12 @@ def test_large_column_mean_and_large_bos_row_do_not_raise_the_error():
     inputs[0, 5] = 5000
     outputs = multiply_rows(create_block_linear(weight, None, BACKEND).forward, inputs)
     expected = inputs @ weight.T
-    assert ((outputs - expected).norm(dim=1) / expected.norm(dim=1)).max() < 0.02
+    assert ((outputs - expected).norm(dim=1) / expected.norm(dim=1)).max() < 0.02 * ERROR_FACTOR
+
+
+def test_largest_levels_do_not_saturate_without_vnni():
+    environment = os.environ | {"ONEDNN_MAX_CPU_ISA": "AVX2"}
+    subprocess.run([sys.executable, "-c", MULTIPLY_LARGEST_LEVELS], env=environment, check=True)
 
 
 def test_backward_keeps_entries_below_one_level_on_average():
@@ -56,7 +83,7 @@ def test_backward_keeps_entries_below_one_level_on_average():
     gradient = torch.full((512, 1088), 1e-4)
     gradient[:, 0] = 1
     result = multiply_rows(create_block_linear(weight, None, BACKEND).backward, gradient)
-    assert float(result.mean()) == pytest.approx(1024e-4, rel=0.05)
+    assert float(result.mean()) == pytest.approx(1024e-4, rel=0.05 * ERROR_FACTOR)
 
 
 def test_backward_keeps_zero_tiny_and_non_finite_rows_apart():
@@ -68,7 +95,7 @@ def test_backward_keeps_zero_tiny_and_non_finite_rows_apart():
     gradient[4, 7] = torch.inf
     result = multiply_rows(create_block_linear(weight, None, BACKEND).backward, gradient)
     assert result[1].abs().max() < 1e-25
-    assert compute_relative_error(result[2], gradient[2] @ weight) < 0.02
+    assert compute_relative_error(result[2], gradient[2] @ weight) < 0.02 * ERROR_FACTOR
     assert result.isfinite().all(1).logical_not().nonzero().flatten().tolist() == [3, 4]
 
 

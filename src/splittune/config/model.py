@@ -48,8 +48,8 @@ class ComputeSettings:
     precision: Precision = "auto"
     """Type of the matrix products. `auto` is bfloat16 where the device supports it natively, else float32.
 
-    On a shard, `auto` is `int8`: the same, but large frozen matrices use 8-bit products if the processor has
-    VNNI or AMX, and on any CPU the head's gradient is estimated from a sample of the vocabulary.
+    On a shard, `auto` is `int8`: the same, but large frozen matrices use 8-bit products on x86, and on any
+    CPU the head's gradient is estimated from a sample of the vocabulary.
     """
     threads_per_step: int | None = None
     """Threads of one step's matrix products. More lower the latency, and the throughput per core.

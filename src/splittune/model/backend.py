@@ -47,9 +47,7 @@ def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Ba
     )
     matrix_dtype = torch.bfloat16 if uses_bfloat16 else torch.float32
     packs_weights = uses_onednn and allows_packing
-    # Without these instructions, oneDNN's 16-bit partial sums saturate.
-    has_native_int8 = _has_any_capability("avx512_vnni", "avx_vnni", "amx_int8")
-    uses_int8 = packs_weights and has_native_int8 and settings.precision == "int8"
+    uses_int8 = packs_weights and settings.precision == "int8"
     # Not under a phone's `auto`: the noise would add 5% to the bytes of its head gradient.
     samples_softmax = device.type == "cpu" and settings.precision == "int8"
     return Backend(device, matrix_dtype, uses_onednn, packs_weights, uses_int8, samples_softmax)
@@ -58,6 +56,11 @@ def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Ba
 def select_shard_precision(settings: ComputeSettings) -> ComputeSettings:
     """Resolve `auto`."""
     return dataclasses.replace(settings, precision="int8") if settings.precision == "auto" else settings
+
+
+def has_native_int8() -> bool:
+    """Without these instructions, oneDNN adds each pair of 8-bit products in 16 bits."""
+    return _has_any_capability("avx512_vnni", "avx_vnni", "amx_int8")
 
 
 def _has_any_capability(*names: str) -> bool:

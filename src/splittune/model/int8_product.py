@@ -1,7 +1,7 @@
 """A product with a fixed matrix in 8-bit integers, at twice the bfloat16 rate (journal/int8-products.md).
 
 Both operands are rotated by the same block-diagonal Hadamard matrix, which leaves the product unchanged and
-spreads outlier columns. Each row then has one scale. The relative error is about 1.2%.
+spreads outlier columns. Each row then has one scale. The relative error is about 1.2%, or 1.6% without VNNI.
 """
 
 import math
@@ -12,11 +12,14 @@ import torch
 from splittune.kernels.compilation import compile_kernel
 from splittune.kernels.hadamard import transform_hadamard
 from splittune.kernels.simd import allocate_aligned
+from splittune.model.backend import has_native_int8
 
 _MAX_BLOCK_SIZE = 1024
-_MAX_LEVEL = 126.0
-"""Leaves a margin of one level for the scale's truncation to bfloat16."""
-_ZERO_POINT = 128
+_NATIVE_ZERO_POINT = 128
+_UNSATURATED_ZERO_POINT = 91
+"""Rows then have levels up to 181 and weights up to 90, so the sum of two products fits 16 bits."""
+_LEVEL_MARGIN = 2
+"""For the rounding, and for the scale's truncation to bfloat16."""
 _MIN_SCALE = 2.0**-100
 _TYPICAL_ROW_COUNT = 1024
 _DITHER_START_COUNT = 4096
@@ -29,6 +32,7 @@ def _quantize_rows(
     center: np.ndarray,
     signs: np.ndarray,
     block_size: int,
+    max_level: int,
     offsets: np.ndarray,
     levels: np.ndarray,
     scales: np.ndarray,
@@ -50,7 +54,7 @@ def _quantize_rows(
         max_bits = np.int32(0)
         for index in range(column_count):
             max_bits = max(max_bits, np.int32(value_bits[index] & 0x7FFFFFFF))
-        exact_scale = np.float32(np.int32(max_bits).view(np.float32) / _MAX_LEVEL + _MIN_SCALE)
+        exact_scale = np.float32(np.int32(max_bits).view(np.float32) / max_level + _MIN_SCALE)
         scales[row_index] = np.uint32(exact_scale.view(np.uint32) & 0xFFFF0000).view(np.float32)
         inverse_scale = np.float32(1) / scales[row_index]
         row_offsets = offsets[row_index * _DITHER_ROW_STRIDE % (len(offsets) - column_count + 1) :]
@@ -68,15 +72,16 @@ class Int8Product:
         self._block_size = 4 ** (round(math.log2(math.gcd(column_count, _MAX_BLOCK_SIZE))) // 2)
         self._signs = random_generator.choice(np.array([-1, 1], np.float32), column_count)
         self._zero_center = torch.zeros(column_count)
-        self._offsets = np.full(column_count, _ZERO_POINT + 0.5, np.float32)
+        self._zero_point = _NATIVE_ZERO_POINT if has_native_int8() else _UNSATURATED_ZERO_POINT
+        self._offsets = np.full(column_count, self._zero_point + 0.5, np.float32)
         levels, scales = self._quantize_matrix(weight, self._zero_center)
-        signed_levels = levels.bitwise_xor_(_ZERO_POINT).view(torch.int8)
+        signed_levels = levels.sub_(self._zero_point).view(torch.int8)
         self._weight = torch.ops.onednn.qlinear_prepack(signed_levels, [_TYPICAL_ROW_COUNT, column_count])
         self._weight_scales = scales / self._block_size
         self._weight_zero_points = torch.zeros(len(weight), dtype=torch.int64)
         if is_dithered:
             dither = random_generator.random(column_count + _DITHER_START_COUNT, np.float32)
-            self._offsets = _ZERO_POINT + dither
+            self._offsets = self._zero_point + dither
 
     def multiply_rows(self, rows: torch.Tensor) -> torch.Tensor:
         product, scales = self._multiply_levels(rows, self._zero_center)
@@ -96,7 +101,7 @@ class Int8Product:
         product = torch.ops.onednn.qlinear_pointwise.default(
             qx=levels,
             x_scale=1.0,
-            x_zero_point=_ZERO_POINT,
+            x_zero_point=self._zero_point,
             qw=self._weight,
             w_scale=self._weight_scales,
             w_zero_point=self._weight_zero_points,
@@ -120,6 +125,7 @@ class Int8Product:
             center.numpy(),
             self._signs,
             self._block_size,
+            self._zero_point - _LEVEL_MARGIN,
             self._offsets,
             levels.numpy(),
             scales.numpy(),

@@ -17,6 +17,8 @@ _INT8_SIZE_MULTIPLE = 64
 _MIN_INT8_SIZE = 576
 """Of both sides of a matrix. Below it, quantizing the operand takes most of the time that int8 saves."""
 _CENTER_ROW_COUNT = 32
+_MAX_EXACT_ROW_COUNT = 64
+"""So few rows take little longer in floating point than the two that always need it."""
 
 
 def round_up(count: int, multiple: int) -> int:
@@ -90,7 +92,7 @@ class Int8Linear:
         self._transposed_product = None if is_forward_only else Int8Product(weight.T, is_dithered=True)
 
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        if len(inputs) <= _CENTER_ROW_COUNT:
+        if len(inputs) <= _MAX_EXACT_ROW_COUNT:
             return self._exact.forward(inputs)
         center = inputs[1 :: len(inputs) // _CENTER_ROW_COUNT].mean(0)
         first_output, center_output = self._exact.forward(torch.stack([inputs[0], center]))
