@@ -53,7 +53,7 @@ def main() -> None:
     def run_visit(budget_bytes: int) -> None:
         resources = ComputeResources(codec=codec, passes=LocalPasses(model, model.head, budget_bytes))
         computation = ShardComputation(resources, context, activation_frame)
-        computation.run_first_pass(version)
+        computation.encode_hidden(computation.run_first_pass(version))
         computation.decode_inputs(gradient_frame)
         computation.run_gradient_pass(version)
         computation.encode_reply()

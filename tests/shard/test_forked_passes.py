@@ -36,7 +36,7 @@ def compare_passes(model_directory):
     spec = inspect_model(ModelSettings(name=str(model_directory)))
     model = ShardModel(spec, ComputeSettings(precision="float32"))
     local = LocalPasses(model, model.head, graph_budget_bytes=0)
-    forked = ForkedPasses(model, model.head, process_count=3, part_count=4)
+    forked = ForkedPasses(model, model.head, process_count=3, part_count=3, gradient_part_count=4)
     version = SimpleNamespace(number=0, weights=0.05 * torch.randn(spec.shard_layout.value_count).numpy())
 
     too_long = PassInput(BatchLayout((300,)), torch.zeros(301, spec.hidden_size))

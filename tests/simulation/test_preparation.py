@@ -15,20 +15,21 @@ from tests.tiny_models import create_tiny_model
 
 
 @pytest.mark.parametrize(
-    ("in_flight_token_count", "step_token_count", "hidden_size", "core_count", "expected_thread_count"),
+    ("in_flight_token_count", "step_token_count", "hidden_size", "core_count", "expected_counts"),
     [
-        (2048, 1000, 768, 32, 12),
-        (2048, 1000, 768, 128, 12),
-        (2048, 1000, 64, 32, 1),
-        (2048, 1000, 768, 1, 1),
-        (5000, 1000, 768, 32, 7),
-        (5000, 300, 768, 32, 2),
-        (10**6, 1000, 768, 32, 4),
-        (10**6, 1000, 768, 8, 1),
+        (2048, 1000, 768, 32, (4, 6)),
+        (2048, 1000, 768, 128, (4, 12)),
+        (2048, 1000, 2048, 32, (12, 12)),
+        (2048, 1000, 64, 32, (1, 1)),
+        (2048, 1000, 768, 1, (1, 1)),
+        (5000, 1000, 2048, 32, (7, 7)),
+        (5000, 300, 768, 32, (2, 2)),
+        (10**6, 1000, 768, 32, (4, 6)),
+        (10**6, 1000, 768, 8, (1, 1)),
     ],
 )
 def test_steps_in_flight_divide_the_cores(
-    in_flight_token_count, step_token_count, hidden_size, core_count, expected_thread_count
+    in_flight_token_count, step_token_count, hidden_size, core_count, expected_counts
 ):
     settings = build_settings(
         {"training.in_flight_token_count": in_flight_token_count, "training.computing_token_count": 4000},
@@ -38,9 +39,28 @@ def test_steps_in_flight_divide_the_cores(
     overrides = divide_cores(settings, EpochSize(10**6, step_token_count), hidden_size, core_count)
 
     settings = build_settings(overrides, settings)
-    assert settings.compute.threads_per_step == expected_thread_count
+    thread_count = settings.compute.threads_per_step
+    assert (thread_count, settings.shard.gradient_part_count) == expected_counts
     assert settings.shard.worker_count <= settings.fleet.compute_slots
-    assert core_count <= settings.fleet.compute_slots * expected_thread_count <= 2 * core_count
+    assert core_count <= settings.fleet.compute_slots * thread_count <= 2 * core_count
+
+
+@pytest.mark.parametrize(
+    ("values", "step_token_count", "hidden_size", "expected_shard_count"),
+    [
+        ({}, 45, 768, 8),
+        ({}, 1000, 768, 2),
+        ({}, 45, 2048, 2),
+        ({"training.active_phone_limit": 20}, 45, 768, 2),
+        ({"cluster.shards": 1}, 45, 768, 1),
+    ],
+)
+def test_many_tiny_steps_of_a_narrow_model_get_more_shards(
+    values, step_token_count, hidden_size, expected_shard_count
+):
+    settings = build_settings({"training.active_phone_limit": 256} | values)
+    overrides = divide_cores(settings, EpochSize(10**5, step_token_count), hidden_size, 32)
+    assert overrides["cluster.shards"] == expected_shard_count
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,8 @@ from splittune.config.validation import require_range
 class ShardSettings:
     worker_count: int | None = None
     """Steps that are computed at once. Default: the usable cores divided by `compute.threads_per_step`."""
+    gradient_part_count: int | None = None
+    """Processes of one gradient pass, for a model up to 1,024 wide. Default: the threads of a step."""
     max_in_flight_tokens_per_worker: int = 65_536
     """Limit on admitted tokens, most of which wait for their phones. It bounds the shard's memory."""
     graph_budget_bytes: int = 8 * 2**30
@@ -30,6 +32,7 @@ class ShardSettings:
         require_range(
             self,
             "worker_count",
+            "gradient_part_count",
             "max_in_flight_tokens_per_worker",
             "max_reference_age",
             "keyframe_bytes_per_second",

@@ -6,6 +6,7 @@ from typing import Literal
 from splittune.config.validation import require_range
 
 LinkName = Literal["none", "wifi", "4g", "3g", "mixed"]
+DEFAULT_SHARD_COUNT = 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -66,8 +67,8 @@ class FleetSettings:
 
 @dataclass(frozen=True, kw_only=True)
 class ClusterSettings:
-    shards: int = 2
-    """Shard processes that `simulate` starts."""
+    shards: int | None = None
+    """Shard processes that `simulate` starts. Default: 2, or up to one per 4 cores if steps are tiny."""
     aggregators: int = 2
     """Aggregator processes that `simulate` starts."""
     evaluating_phones: int | None = None

@@ -148,9 +148,10 @@ class ShardComponents:
 
     def _create_passes(self) -> LocalPasses:
         """It may fork, so it precedes every thread and connection."""
-        process_count = min(self.worker_count * self._thread_count, count_usable_cores())
+        part_count = self._options.settings.gradient_part_count or self._thread_count
+        process_count = min(self.worker_count * part_count, count_usable_cores())
         if is_forking_faster(self._model, process_count):
-            return ForkedPasses(self._model, self._phone_head, process_count, self._thread_count)
+            return ForkedPasses(self._model, self._phone_head, process_count, self._thread_count, part_count)
         return LocalPasses(self._model, self._phone_head, self._options.settings.graph_budget_bytes)
 
     def _create_admission(self) -> Admission:
@@ -187,7 +188,9 @@ class ShardComponents:
                 sync_encoder=SyncEncoder(self.tracker, codec.adapters, self._signer),
                 observe_stage=options.observe_stage,
             ),
-            workers=WorkerPool(self._admission, self._gate, self.worker_count, self._thread_count),
+            workers=WorkerPool(
+                self._admission, self._gate, self.worker_count, self._thread_count, self._spec.hidden_size
+            ),
             resources=ComputeResources(codec=codec, passes=self._passes),
             auditor=ErrorAuditor(
                 self._spec.hidden_size,

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import IO
 
-from splittune.config.simulation import ClusterSettings
+from splittune.config.simulation import DEFAULT_SHARD_COUNT, ClusterSettings
 from splittune.errors import SplittuneError
 from splittune.processes import exit_with_parent
 
@@ -89,7 +89,8 @@ class LocalCluster:
 
     def start_standbys(self, settings: ClusterSettings) -> None:
         """Start the interpreters that `start_process` will use for shards, aggregators and one fleet."""
-        for name, count in {"fleet": 1, "shard": settings.shards, "aggregator": settings.aggregators}.items():
+        shard_count = settings.shards or DEFAULT_SHARD_COUNT
+        for name, count in {"fleet": 1, "shard": shard_count, "aggregator": settings.aggregators}.items():
             while len(self._standbys[name]) < count:
                 arguments = ["splittune.cli.standby", name]
                 self._standbys[name].append(_start_module(arguments, subprocess.PIPE, subprocess.DEVNULL))

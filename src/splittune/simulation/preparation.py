@@ -5,10 +5,12 @@ import random
 from typing import NamedTuple
 
 from splittune.config.loading import Settings, build_settings
+from splittune.config.simulation import DEFAULT_SHARD_COUNT
 from splittune.errors import ConfigurationError, DataError
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.phone.data.batches import tokenize_messages
 from splittune.processes import raise_open_file_limit, select_thread_count
+from splittune.shard.step.forked_passes import MAX_HIDDEN_SIZE
 from splittune.simulation.corpus import Corpus
 from splittune.simulation.population import Population
 from splittune.training.progress import RunProgress
@@ -18,6 +20,12 @@ MAX_COMPUTING_STEPS_PER_PHONE = 2
 """One on the phone, and one on its shard."""
 GRADIENT_PASS_FRACTION = 0.5
 """The time of a step's gradient pass and commit, over that of all its computation."""
+GRADIENT_CORE_FRACTION = 0.75
+MIN_COLUMNS_PER_STEP_THREAD = 160
+MIN_DIVIDED_TOKEN_COUNT = 256
+CORES_PER_SHARD = 4
+PHONES_PER_SHARD = 32
+"""Active phones. Like `CORES_PER_SHARD`, it applies to steps below `MIN_DIVIDED_TOKEN_COUNT`."""
 THREAD_UTILIZATION = 0.6
 SHARD_CORE_HEADROOM = 1.5
 MAX_MEASURED_PHONE_COUNT = 1000
@@ -103,7 +111,13 @@ def divide_cores(
     A step computes in one process at a time, so the steps in flight, not the processes, divide the cores.
     """
     training = settings.training
-    shard_count = settings.cluster.shards
+    shard_count = settings.cluster.shards or DEFAULT_SHARD_COUNT
+    max_thread_count = hidden_size // MIN_COLUMNS_PER_STEP_THREAD
+    if hidden_size <= MAX_HIDDEN_SIZE and epoch.mean_step_token_count < MIN_DIVIDED_TOKEN_COUNT:
+        max_thread_count = 1
+        # The time of such steps is mostly Python's, which limits a shard to one core.
+        useful_count = min(core_count // CORES_PER_SHARD, training.active_phone_limit // PHONES_PER_SHARD)
+        shard_count = settings.cluster.shards or max(shard_count, useful_count)
     plan = plan_rounds(training, RunProgress(reported_token_count=training.epochs * epoch.token_count))
     # Each shard runs at least one gradient pass.
     pass_count = max(shard_count, plan.max_computing_token_count / epoch.mean_step_token_count)
@@ -112,15 +126,21 @@ def divide_cores(
         max(shard_count, plan.max_admitted_token_count / epoch.mean_step_token_count),
         training.active_phone_limit * min(settings.phone.pipeline_depth, MAX_COMPUTING_STEPS_PER_PHONE),
     )
-    thread_count = settings.compute.threads_per_step or select_thread_count(
-        hidden_size, core_count / step_count
+    thread_count = settings.compute.threads_per_step or max(
+        1, min(max_thread_count, math.ceil(core_count / step_count))
+    )
+    # The run's rate is the tokens in gradient passes over a pass's duration, so those get further cores.
+    part_count = settings.compute.threads_per_step or select_thread_count(
+        hidden_size, max(thread_count, GRADIENT_CORE_FRACTION * core_count // pass_count)
     )
     # A step's further threads are idle for much of its time, so more steps compute than the cores could hold.
     slot_count = math.ceil(core_count / (1 + THREAD_UTILIZATION * (thread_count - 1)))
     # Shards differ in load, so each may take more than an equal share.
-    worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / settings.cluster.shards))
+    worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / shard_count))
     return {
+        "cluster.shards": shard_count,
         "compute.threads_per_step": thread_count,
         "shard.worker_count": settings.shard.worker_count or worker_count,
+        "shard.gradient_part_count": settings.shard.gradient_part_count or part_count,
         "fleet.compute_slots": settings.fleet.compute_slots or slot_count,
     }

@@ -119,6 +119,7 @@ def run_simulation(
     epoch = measure_epoch(population, spec, requested)
     settings = adopt_stored_settings(directory, requested, plan_training(requested, population, epoch))
     settings = build_settings(divide_cores(settings, epoch, spec.hidden_size, count_usable_cores()), settings)
+    assert settings.cluster.shards is not None
 
     with lock_directory(directory), reserve_shard_urls(settings.cluster.shards) as shard_urls:
         with compile_during_calibration(settings.codec.name, observer.report_task) as on_progress:

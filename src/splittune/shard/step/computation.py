@@ -64,7 +64,7 @@ class EncodedReply(NamedTuple):
 class ShardComputation:
     """The two passes of an attempt may use different versions of the shard's adapters.
 
-    The gradient pass decodes and encodes nothing, because its duration counts as staleness.
+    Coding is separate from the passes, because a gradient pass's duration counts as staleness.
     """
 
     def __init__(self, resources: ComputeResources, context: StepContext, activation_frame: bytes) -> None:
@@ -83,13 +83,20 @@ class ShardComputation:
         return self._coder.exchanges_head_tensors
 
     def decode_sample(self, sample_index: int) -> torch.Tensor:
-        return self._decode_activation().cut_activation[self._layout.get_sample_rows(sample_index)]
+        return self.decode_activation().cut_activation[self._layout.get_sample_rows(sample_index)]
 
-    def run_first_pass(self, version: AdapterVersion) -> bytes:
-        """Return the final hidden state's frame."""
-        step = self._decode_activation()
+    def decode_activation(self) -> PassInput:
+        if self._input is None:
+            cut_activation = self._coder.decode(TensorKind.CUT_ACTIVATION, self._activation_frame)
+            self._input = PassInput(self._layout, cut_activation)
+        return self._input
+
+    def run_first_pass(self, version: AdapterVersion) -> torch.Tensor:
+        step = self.decode_activation()
         with self._resources.measure_model_time():
-            final_hidden = self._resources.passes.compute_hidden(step, version)
+            return self._resources.passes.compute_hidden(step, version)
+
+    def encode_hidden(self, final_hidden: torch.Tensor) -> bytes:
         return self._coder.encode(TensorKind.FINAL_HIDDEN, final_hidden)
 
     def prepare_correction(self) -> None:
@@ -98,7 +105,7 @@ class ShardComputation:
             self._cancelled_rows = compute_cancelled_rows(self._coder, self._resources.passes)
 
     def decode_inputs(self, head_gradient_frame: bytes | None) -> None:
-        self._decode_activation()
+        self.decode_activation()
         self._label_term = decode_label_term(
             self._coder, head_gradient_frame, self._resources.passes, self._cancelled_rows
         )
@@ -124,9 +131,3 @@ class ShardComputation:
         if self._cut_gradient is not None:
             frame = self._coder.encode(TensorKind.CUT_GRADIENT, self._cut_gradient)
         return EncodedReply(frame, self._coder.build_link())
-
-    def _decode_activation(self) -> PassInput:
-        if self._input is None:
-            cut_activation = self._coder.decode(TensorKind.CUT_ACTIVATION, self._activation_frame)
-            self._input = PassInput(self._layout, cut_activation)
-        return self._input

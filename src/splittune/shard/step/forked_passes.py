@@ -31,10 +31,18 @@ logger = logging.getLogger(__name__)
 class ForkedPasses(LocalPasses):
     """The workers hold no state, so a gradient pass never reuses the first pass."""
 
-    def __init__(self, model: ShardModel, phone_head: PhoneHead, process_count: int, part_count: int) -> None:
-        """A pass has up to `part_count` parts."""
+    def __init__(
+        self,
+        model: ShardModel,
+        phone_head: PhoneHead,
+        process_count: int,
+        part_count: int,
+        gradient_part_count: int,
+    ) -> None:
+        """A gradient pass has up to `gradient_part_count` parts, and any other up to `part_count`."""
         super().__init__(model, phone_head, graph_budget_bytes=0)
         self._part_count = part_count
+        self._gradient_part_count = gradient_part_count
         # The workers inherit what a first pass imports and compiles.
         layout = BatchLayout((1,) * MIN_PART_ROW_COUNT)
         rows = torch.randn(layout.row_count, model.spec.hidden_size)
@@ -47,45 +55,41 @@ class ForkedPasses(LocalPasses):
         return self._workers.cpu_seconds
 
     def compute_hidden(self, step: PassInput, version: AdapterVersion) -> torch.Tensor:
-        layouts = split_layout(step.layout, self._count_parts(step.layout.row_count))
+        layouts, thread_count = _divide_pass(step.layout, self._part_count)
         adapters = [torch.from_numpy(version.weights)] * len(layouts)
         activations = split_rows(step.cut_activation, layouts)
-        [parts] = self._map_parts(self._compute_part_hidden, layouts, activations, adapters)
+        [parts] = self._map_parts(self._compute_part_hidden, thread_count, layouts, activations, adapters)
         return join_rows(parts)
 
     def compute_expected_rows(self, hidden: torch.Tensor) -> torch.Tensor:
-        layouts = split_layout(BatchLayout((1,) * (len(hidden) - 1)), self._count_parts(len(hidden)))
-        [parts] = self._map_parts(self._compute_part_rows, layouts, split_rows(hidden, layouts))
+        layouts, thread_count = _divide_pass(BatchLayout((1,) * (len(hidden) - 1)), self._part_count)
+        [parts] = self._map_parts(self._compute_part_rows, thread_count, layouts, split_rows(hidden, layouts))
         return join_rows(parts)
 
     def compute_gradients(
         self, step: PassInput, label_term: torch.Tensor, version: AdapterVersion
     ) -> PassGradients:
-        layouts = split_layout(step.layout, self._count_parts(step.layout.row_count))
+        layouts, thread_count = _divide_pass(step.layout, self._gradient_part_count)
         adapters = [torch.from_numpy(version.weights)] * len(layouts)
         activations = split_rows(step.cut_activation, layouts)
         label_terms = split_rows(label_term, layouts)
         for layout, part in zip(layouts, label_terms, strict=True):
             part[0] *= layout.sample_count / step.layout.sample_count
         cut_gradients, adapter_gradients, loss_sums = self._map_parts(
-            self._compute_part_gradients, layouts, activations, label_terms, adapters
+            self._compute_part_gradients, thread_count, layouts, activations, label_terms, adapters
         )
         cut_gradient = join_rows(cut_gradients)
         cut_gradient[0] = sum(part[0] for part in cut_gradients)
         return PassGradients(cut_gradient, torch.stack(adapter_gradients).sum(0), float(sum(loss_sums)))
 
-    def _count_parts(self, row_count: int) -> int:
-        return max(1, min(self._part_count, row_count // MIN_PART_ROW_COUNT))
-
     def _map_parts(
         self,
         method: Callable[..., list[torch.Tensor]],
+        thread_count: int,
         layouts: Sequence[BatchLayout],
         *arguments: Sequence[torch.Tensor],
     ) -> list[tuple[torch.Tensor, ...]]:
         """Return, for each result of `method`, its value in every part."""
-        # A batch of a few long samples has fewer parts than cores.
-        thread_count = max(1, self._count_parts(sum(layout.row_count for layout in layouts)) // len(layouts))
 
         def compute_part(layout: BatchLayout, *tensors: torch.Tensor) -> list[torch.Tensor]:
             call = (method.__name__, thread_count, layout, [tensor.numpy() for tensor in tensors])
@@ -126,6 +130,13 @@ class ForkedPasses(LocalPasses):
         forward_pass = self._model.forward(cut_activation, layout, adapters)
         gradients = self._backpropagate_loss(forward_pass, layout, label_term)
         return [gradients.cut_gradient, gradients.adapter_gradient, torch.tensor([gradients.loss_sum])]
+
+
+def _divide_pass(layout: BatchLayout, max_core_count: int) -> tuple[list[BatchLayout], int]:
+    """Return the parts, and the threads of each. A batch of a few long samples has fewer parts than cores."""
+    core_count = max(1, min(max_core_count, layout.row_count // MIN_PART_ROW_COUNT))
+    layouts = split_layout(layout, core_count)
+    return layouts, core_count // len(layouts)
 
 
 def is_forking_faster(model: ShardModel, process_count: int) -> bool:

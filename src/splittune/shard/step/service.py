@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import time
 from collections import Counter
 from collections.abc import AsyncGenerator, Callable
@@ -57,8 +56,7 @@ class StepService:
         hidden_frame = b""
         preparation = None
         if computation.needs_head_gradient:
-            first_pass = computation.run_first_pass
-            hidden_frame = await self.workers.run_pass(attempt, first_pass, is_gradient_pass=False)
+            hidden_frame = await self._run_first_pass(attempt, computation)
             preparation = asyncio.create_task(self._prepare_correction(attempt, computation))
         self.observe_stage(StepStage.FORWARD_DONE)
 
@@ -73,9 +71,9 @@ class StepService:
 
         if preparation is not None:
             await preparation
-        await self.workers.start_coding(functools.partial(computation.decode_inputs, head_gradient_frame))
+        await self.workers.start_coding(attempt, computation.decode_inputs, head_gradient_frame)
         result = await self.workers.run_pass(attempt, computation.run_gradient_pass, is_gradient_pass=True)
-        encoding = self.workers.start_coding(computation.encode_reply)
+        encoding = self.workers.start_coding(attempt, computation.encode_reply)
         self.observe_stage(StepStage.BACKWARD_DONE)
 
         receipt, shard_version = await self.updates.save_shard_update(attempt, result)
@@ -126,6 +124,11 @@ class StepService:
         )
         return replace(reply, admission=admission)
 
+    async def _run_first_pass(self, attempt: Attempt, computation: ShardComputation) -> bytes:
+        await self.workers.start_coding(attempt, computation.decode_activation)
+        hidden = await self.workers.run_pass(attempt, computation.run_first_pass, is_gradient_pass=False)
+        return await self.workers.start_coding(attempt, computation.encode_hidden, hidden)
+
     async def _prepare_correction(self, attempt: Attempt, computation: ShardComputation) -> None:
         """Runs while the phone evaluates its head. After a refusal, the gradient pass does this work."""
         with contextlib.suppress(RefusalError):
@@ -136,7 +139,7 @@ class StepService:
     async def _audit_sample(
         self, attempt: Attempt, computation: ShardComputation, sample_index: int, audit_rows: bytes | None
     ) -> None:
-        decoded_rows = await asyncio.to_thread(computation.decode_sample, sample_index)
+        decoded_rows = await self.workers.start_coding(attempt, computation.decode_sample, sample_index)
         try:
             self.auditor.check_sample(decoded_rows, audit_rows)
         except RefusalError:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from splittune.errors import RefusalCode
 from splittune.model.backend import set_thread_count
@@ -15,20 +15,31 @@ from splittune.store.records import AdapterVersion
 
 Result = TypeVar("Result")
 
+MIN_CONCURRENT_VALUE_COUNT = 200_000
+"""Of a step's tensors. Threads that code smaller ones spend most of their time exchanging the GIL."""
+
 
 class WorkerPool:
     """Admission orders the passes and bounds their queue: every pass belongs to an admitted attempt."""
 
-    def __init__(self, admission: Admission, gate: RunGate, worker_count: int, thread_count: int) -> None:
+    def __init__(
+        self, admission: Admission, gate: RunGate, worker_count: int, thread_count: int, hidden_size: int
+    ) -> None:
         """`thread_count` is that of each worker."""
         self.executor = ThreadPoolExecutor(worker_count, "worker", set_thread_count, (thread_count,))
         self._codec_executor = ThreadPoolExecutor(worker_count, "codec", set_thread_count, (1,))
+        self._serial_executor = ThreadPoolExecutor(1, "serial-codec", set_thread_count, (1,))
+        self._hidden_size = hidden_size
         self._admission = admission
         self._gate = gate
 
-    def start_coding(self, code_tensors: Callable[[], Result]) -> asyncio.Future[Result]:
+    def start_coding(
+        self, attempt: Attempt, code_tensors: Callable[..., Result], *arguments: Any
+    ) -> asyncio.Future[Result]:
         """The codec uses one thread, so it would leave the other threads of a worker idle."""
-        return asyncio.wrap_future(self._codec_executor.submit(code_tensors))
+        is_large = attempt.context.layout.row_count * self._hidden_size >= MIN_CONCURRENT_VALUE_COUNT
+        executor = self._codec_executor if is_large else self._serial_executor
+        return asyncio.wrap_future(executor.submit(code_tensors, *arguments))
 
     async def run_pass(
         self, attempt: Attempt, compute: Callable[[AdapterVersion], Result], *, is_gradient_pass: bool
