@@ -74,6 +74,7 @@ def sample_matrix_rates(stop: threading.Event) -> tuple[float, float]:
 def main() -> None:
     arguments = parse_arguments()
     training, held_out = load_messages(arguments.corpus)
+    held_out = build_equal_phones(held_out, 1, 2)
     overrides = UNLIMITED_IN_FLIGHT | {
         "model.name": arguments.model,
         "training.epochs": arguments.epochs,
