@@ -51,6 +51,10 @@ and could not have sampled anyway.
 The cost that remains is storage. The shard's references hold the sampled term that cancels the phone's softmax, and were 8% larger in that pair, of which 1% is the phone's frames. A dense cancelled
 term would avoid this for an estimated 3% of a pythia-1b shard's time.
 
+## The cancelled term has no int8 logits
+
+The paired runs above never combined int8 logits with the codec's coarse hidden state. Together they [bias the gradient](gradient-bias.md).
+
 ## Not built
 
 - One noise sequence for all rows of a batch. The codec could predict it, but its error would not average out over the rows.

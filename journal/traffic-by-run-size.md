@@ -112,8 +112,7 @@ In real runs it gained nothing:
 | `forum` with 16-bit weights, perplexity | 46.08 | 46.11 | 45.73 |
 | The same, bytes a token | 816 | 978 | 18,552 |
 
-So these four targets are not the cause. Not yet separated: the sync's error, the coarse first activation, the coarse hidden state with the sampled head, and the package.
+So these four targets are not the cause, and commit 7e52a5c restored them. [gradient-bias.md](gradient-bias.md) has the cause.
 
-We nearly reverted the change, and kept it for pythia-1b. There, `forum` ended at 26.79, 26.94 and 26.84, or 0.9% above `none`, where the one earlier run had
-27.09. That is weak evidence, but accuracy precedes bytes. The `none` runs themselves spread by 1.5% on `forum` and 4.6% on `languages`, against 0.7% and 0.3%
-before fcfda1f changed the order of admission. The earlier pairs had that change only in their compressed run, so it may explain part of their gap. That is untested.
+The halving had stayed for a while because of pythia-1b. There, `forum` ended at 26.79, 26.94 and 26.84, or 0.9% above `none`, where the one earlier run had
+27.09. That was weak evidence: the `none` runs themselves spread by 1.5% on `forum` and 4.6% on `languages`.

@@ -25,6 +25,8 @@ HINT_FACTORS = {"hint-low": 0.1, "hint-high": 10}
 CASE_SETTINGS: dict[str, dict[str, Any]] = {
     "none": {"codec.name": "none"},
     "default": {},
+    "codec-alone": {"package.quantize": False},
+    "package-alone": {"codec.name": "none", "package.quantize": True},
     "unsteered-none": {"codec.name": "none", "fleet.arrivals": "unsteered"},
     "unsteered": {"fleet.arrivals": "unsteered"},
     "512-active-none": MANY_PHONES | {"codec.name": "none"},

@@ -11,6 +11,8 @@ BASELINE_CASES = {
     "centralized": [],
     "none": ["centralized"],
     "default": ["none", "centralized"],
+    "codec-alone": ["none"],
+    "package-alone": ["none"],
     "unsteered-none": ["centralized"],
     "unsteered": ["unsteered-none", "centralized"],
     "512-active-none": ["512-synchronous"],
