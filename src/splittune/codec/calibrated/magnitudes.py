@@ -7,7 +7,7 @@ import functools
 
 import numpy as np
 
-from splittune.codec.entropy.ans import TOTAL_FREQUENCY, AnsStack, TokenModel, build_model
+from splittune.codec.entropy.ans import TOTAL_FREQUENCY, AnsStack, BlockModels, TokenModel, build_model
 from splittune.codec.levels import expand_levels, round_to_levels
 from splittune.errors import FrameError
 
@@ -30,29 +30,24 @@ def select_tables(mean_squares: np.ndarray) -> np.ndarray:
 def encode_magnitudes(magnitudes: np.ndarray, table_indexes: np.ndarray) -> bytes:
     """`magnitudes` is int32 [block_count, block_size]."""
     stack = AnsStack(_END_MARKER)
-    for block, table_index in zip(magnitudes[::-1], table_indexes[::-1].tolist(), strict=True):
-        model, shift = _build_table(table_index)
-        if shift:
-            stack.push_uniform(block % (1 << shift), np.array([1 << shift], np.int32))
-        stack.push_tokens((block >> shift).astype(np.uint8), model)
+    stack.push_blocks(magnitudes, table_indexes, _build_tables())
     return stack.serialize()
 
 
 def decode_magnitudes(stream: bytes, table_indexes: np.ndarray, block_size: int) -> np.ndarray:
     stack = AnsStack(stream)
-    magnitudes = np.empty((len(table_indexes), block_size), np.int32)
-    for block, table_index in zip(magnitudes, table_indexes.tolist(), strict=True):
-        model, shift = _build_table(table_index)
-        block[:] = stack.pop_tokens(block_size, model)
-        if shift:
-            block <<= shift
-            block += stack.pop_uniform(block_size, np.array([1 << shift], np.int32))
+    magnitudes = stack.pop_blocks(block_size, table_indexes, _build_tables())
     if stack.serialize() != _END_MARKER:
         raise FrameError(f"the magnitude stream of {len(stream)} bytes does not end with its last block")
     return magnitudes
 
 
 @functools.cache
+def _build_tables() -> BlockModels:
+    tables = [(*model, shift) for model, shift in map(_build_table, range(TABLE_COUNT))]
+    return BlockModels(*map(np.array, zip(*tables, strict=True)))
+
+
 def _build_table(table_index: int) -> tuple[TokenModel, int]:
     """Return a half-Gaussian model and the count of uniform low bits. IEEE 754 fixes every rounding."""
     shift = max(table_index - _MIN_SHIFTED_TABLE_INDEX, 0) // (2 * _TABLES_PER_OCTAVE)

@@ -30,6 +30,14 @@ class TokenModel(NamedTuple):
     """uint8: the token of every `2^_BUCKET_SHIFT`th quantile, at which the decoder's search starts."""
 
 
+class BlockModels(NamedTuple):
+    """Several `TokenModel`s, stacked. A value is a token followed by uniform low bits."""
+
+    starts: np.ndarray
+    bucket_tokens: np.ndarray
+    low_bit_counts: np.ndarray
+
+
 def build_model(frequencies: np.ndarray) -> TokenModel:
     """`frequencies` are at most 256 positive integers that sum to `TOTAL_FREQUENCY`."""
     starts = np.concatenate([[0], np.cumsum(frequencies)]).astype(np.uint32)
@@ -71,6 +79,14 @@ class AnsStack:
 
     def pop_tokens(self, count: int, model: TokenModel) -> np.ndarray:
         return _pop_tokens(self._registers, self._words, count, *model)
+
+    def push_blocks(self, blocks: np.ndarray, model_indexes: np.ndarray, models: BlockModels) -> None:
+        """Push each row with its own model. With one call for each, threads would mostly exchange the GIL."""
+        self._reserve_words(2 * blocks.size)
+        _push_blocks(self._registers, self._words, blocks, model_indexes.astype(np.int64), models)
+
+    def pop_blocks(self, block_size: int, model_indexes: np.ndarray, models: BlockModels) -> np.ndarray:
+        return _pop_blocks(self._registers, self._words, block_size, model_indexes.astype(np.int64), models)
 
     def _reserve_words(self, value_count: int) -> None:
         """A value emits at most one word."""
@@ -178,3 +194,40 @@ def _pop_tokens(
     registers[0] = state
     registers[1] = word_count
     return tokens
+
+
+@compile_kernel(boundscheck=True)
+def _push_blocks(
+    registers: np.ndarray,
+    words: np.ndarray,
+    blocks: np.ndarray,
+    model_indexes: np.ndarray,
+    models: BlockModels,
+) -> None:
+    tokens = np.empty(blocks.shape[1], np.uint8)
+    low_bits = np.empty(blocks.shape[1], np.int32)
+    for block_index in range(len(blocks) - 1, -1, -1):
+        shift = models.low_bit_counts[model_indexes[block_index]]
+        for index, value in enumerate(blocks[block_index]):
+            tokens[index] = value >> shift
+            low_bits[index] = value & ((1 << shift) - 1)
+        if shift:
+            _push_uniform(registers, words, low_bits, np.full(1, 1 << shift, np.int32))
+        _push_tokens(registers, words, tokens, models.starts[model_indexes[block_index]])
+
+
+@compile_kernel(boundscheck=True)
+def _pop_blocks(
+    registers: np.ndarray, words: np.ndarray, block_size: int, model_indexes: np.ndarray, models: BlockModels
+) -> np.ndarray:
+    blocks = np.empty((len(model_indexes), block_size), np.int32)
+    for block_index, model_index in enumerate(model_indexes):
+        shift = models.low_bit_counts[model_index]
+        starts, bucket_tokens = models.starts[model_index], models.bucket_tokens[model_index]
+        for index, token in enumerate(_pop_tokens(registers, words, block_size, starts, bucket_tokens)):
+            blocks[block_index, index] = token << shift
+        if shift:
+            ranges = np.full(1, 1 << shift, np.int32)
+            for index, low_bits in enumerate(_pop_uniform(registers, words, block_size, ranges)):
+                blocks[block_index, index] += low_bits
+    return blocks
