@@ -2,7 +2,7 @@
 
     python -m benchmarks.speed.roofline --model EleutherAI/pythia-1b
 
-A shard step is forward, one `compute_expected_rows` and backward. A phone step is forward, the head
+A shard step is forward, one `compute_prediction` and backward. A phone step is forward, the head
 loss and backward.
 FLOPs are those that the result needs: two products with each frozen matrix, LoRA, and causal attention
 without padding. Batches differ in every step, and steps alternate with measurements of the matrix rate, so
@@ -105,7 +105,7 @@ def build_step(spec: ModelSpec, compute: ComputeSettings, side: str) -> Callable
         rows = received[: batch.layout.row_count]
         if isinstance(model, ShardModel):
             shard_pass = model.forward(rows, batch.layout, shard_adapters)
-            shard_pass.backward(model.head.compute_expected_rows(shard_pass.output))
+            shard_pass.backward(model.head.compute_prediction(shard_pass.output).expected_rows)
         else:
             phone_pass = model.forward(batch, phone_adapters)
             phone_pass.backward(model.head.compute_loss_gradient(rows, batch)[1])
