@@ -117,3 +117,17 @@ def test_every_phone_of_the_data_trains_whatever_the_evaluating_fraction(tmp_pat
         )
         wait_until(lambda: harness.cluster.processes["fleet"].poll() == 0)
         assert harness.ledger.read_status().sample_count == 20
+
+
+def test_large_phone_computes_in_several_slots_and_saves_each_sample_once(tmp_path):
+    with start_harness(tmp_path, {"training.epochs": 2}) as harness:
+        values = {"compute.threads_per_step": 2, "fleet.compute_slots": 4}
+        result = run_command(
+            "fleet",
+            harness.run.phone_path,
+            *("--data", write_data_file(tmp_path / "messages.jsonl", [100, 5])),
+            *("--state-dir", harness.phones_directory),
+            *("--config", write_config_file(tmp_path / "fleet.toml", values)),
+        )
+        assert result.returncode == 0, result.stderr
+        assert harness.ledger.read_status().sample_count == 210

@@ -17,6 +17,8 @@ class PhoneHooks:
 
     enter_compute: Callable[[], AbstractContextManager[object]] = contextlib.nullcontext
     """Entered around each computation."""
+    computation_count: int = 1
+    """Computations that may run at once. Each has its own threads and temporary tensors."""
     observe_stage: Callable[[StepStage], None] = lambda stage: None
     observe_samples: Callable[[Sequence[Sample]], None] = lambda samples: None
     """Called with the samples of each admitted attempt."""

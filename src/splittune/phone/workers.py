@@ -19,19 +19,23 @@ Result = TypeVar("Result")
 
 class Workers:
     def __init__(
-        self, thread_count: int, enter_compute: Callable[[], AbstractContextManager[object]]
+        self,
+        thread_count: int,
+        enter_compute: Callable[[], AbstractContextManager[object]],
+        computation_count: int = 1,
     ) -> None:
         self._enter_compute = enter_compute
         self._heap_trimmer = HeapTrimmer()
         self._is_closed = False
         self._jobs: set[concurrent.futures.Future[Any]] = set()
-        # One thread does the tensor work of all steps, so that they share one set of temporary tensors.
-        self._compute_thread = ThreadPoolExecutor(1, "phone-compute", set_thread_count, (thread_count,))
+        self._compute_threads = ThreadPoolExecutor(
+            computation_count, "phone-compute", set_thread_count, (thread_count,)
+        )
         self._request_threads = ThreadPoolExecutor(MAX_REQUEST_THREAD_COUNT, "phone-request")
 
     def run_computation(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
-        """Run `job` after the computations that were submitted before it."""
-        return self._track_job(self._compute_thread.submit(self._compute, job))
+        """Start `job` after the computations that were submitted before it."""
+        return self._track_job(self._compute_threads.submit(self._compute, job))
 
     def run_blocking(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Run `job` at once."""
@@ -39,14 +43,14 @@ class Workers:
 
     def trim_heap(self) -> None:
         """Return free memory to the system, because the phone is about to wait."""
-        self._compute_thread.submit(self._heap_trimmer.trim_heap)
+        self._compute_threads.submit(self._heap_trimmer.trim_heap)
 
     def close(self) -> None:
         """End the threads. A job that outlasts `CLOSE_TIMEOUT_SECONDS` finishes in the background."""
         if not self._is_closed:
             self._is_closed = True
             is_idle = not concurrent.futures.wait(self._jobs.copy(), CLOSE_TIMEOUT_SECONDS).not_done
-            self._compute_thread.shutdown(wait=is_idle, cancel_futures=True)
+            self._compute_threads.shutdown(wait=is_idle, cancel_futures=True)
             self._request_threads.shutdown(wait=is_idle, cancel_futures=True)
 
     def _track_job(self, job: concurrent.futures.Future[Result]) -> asyncio.Future[Result]:

@@ -16,9 +16,9 @@ class ComputeSlots:
 
     def __init__(self, fleet_directory: Path, settings: FleetSettings) -> None:
         directory = fleet_directory / "slots"
-        slot_count = settings.compute_slots or count_usable_cores()
+        self.slot_count = settings.compute_slots or count_usable_cores()
         directory.mkdir(parents=True, exist_ok=True)
-        self._paths = [str(directory / str(index)) for index in range(slot_count)]
+        self._paths = [str(directory / str(index)) for index in range(self.slot_count)]
 
     @contextlib.contextmanager
     def hold_slot(self) -> Iterator[None]:

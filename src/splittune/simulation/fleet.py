@@ -33,6 +33,7 @@ from splittune.simulation.simulated_phone import (
 from splittune.simulation.worker_pool import ProcessPool, WorkerExit
 
 MAX_CRASHES_PER_PHONE = 8
+MAX_COMPUTATIONS_PER_PHONE = 3
 TRAINING_SLOTS_PER_EVALUATING_SLOT = 8
 MAX_STEERED_WAIT_SECONDS = 5.0
 """A phone that must wait longer releases its slot, if the phones outnumber the slots."""
@@ -64,6 +65,7 @@ class Fleet:
         self._settings = settings
         self._phone_settings = phone_settings
         self._slots = ComputeSlots(directory, settings)
+        self._message_count = sum(map(population.count_messages, range(population.phone_count)))
         self._crash_counts = Counter[PhoneKey]()
 
     def run_phones(
@@ -117,8 +119,16 @@ class Fleet:
             phone_settings=self._select_phone_settings(key),
             slots=self._slots,
             enrolment_path=self._enrolment_path,
+            computation_count=self._select_computation_count(key),
         )
         return phone.run_session()
+
+    def _select_computation_count(self, key: PhoneKey) -> int:
+        """With spare cores, a phone with much of the text gets several slots, or it would finish alone."""
+        if key.is_evaluating or (self._runtime.compute.threads_per_step or 1) == 1:
+            return 1
+        fraction = self._population.count_messages(key.index) / self._message_count
+        return min(1 + int(fraction * self._slots.slot_count), MAX_COMPUTATIONS_PER_PHONE)
 
     def _select_phone_settings(self, key: PhoneKey) -> PhoneSettings:
         settings = self._phone_settings

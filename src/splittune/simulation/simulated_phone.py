@@ -72,6 +72,7 @@ class SimulatedPhone:
     phone_settings: PhoneSettings
     slots: ComputeSlots
     enrolment_path: Path | None = None
+    computation_count: int = 1
 
     def run_session(self) -> SessionOutcome:
         has_dropped_out = (self.directory / _DROPOUT_FILE_NAME).exists()
@@ -89,7 +90,11 @@ class SimulatedPhone:
             for observe in observers:
                 observe(stage)
 
-        hooks = PhoneHooks(enter_compute=self.slots.hold_slot, observe_stage=observe_stage)
+        hooks = PhoneHooks(
+            enter_compute=self.slots.hold_slot,
+            computation_count=self.computation_count,
+            observe_stage=observe_stage,
+        )
         if (factor := HARMFUL_GRADIENT_FACTORS.get(self.settings.harm)) and self._is_harmful():
             hooks = dataclasses.replace(hooks, transform_gradient=lambda gradient: factor * gradient)
         result = train_phone(

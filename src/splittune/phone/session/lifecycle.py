@@ -47,7 +47,7 @@ def open_session(
         contextlib.closing(
             BatchReferences(state, runtime.bundle, settings.reference_budget_bytes)
         ) as references,
-        contextlib.closing(Workers(thread_count, hooks.enter_compute)) as workers,
+        contextlib.closing(Workers(thread_count, hooks.enter_compute, hooks.computation_count)) as workers,
     ):
         yield SessionContext(
             runtime=runtime,
