@@ -98,6 +98,7 @@ def _attend(
     head are stacked into one matrix.
     """
     head_size = architecture.head_size
+    rotary_size = architecture.rotary_size
     dtype = projected.dtype
     scale = architecture.score_scale or head_size**-0.5
     slot_count = plan.bin_count * plan.bin_width
@@ -115,7 +116,7 @@ def _attend(
         exact = part.float()
         if rotation is not None:
             view_bins(exact).view(torch.complex64)[..., : rotation.shape[3]].mul_(rotation)
-            part.copy_(exact)
+            part[..., :rotary_size] = exact[..., :rotary_size]
         return exact
 
     heads = projected.view(-1, head_size).index_select(0, plan.input_indices)
@@ -135,8 +136,8 @@ def _attend(
         torch.bmm(weights.mT, gradient, out=value_gradient)
         if rotation is not None:
             inverse_rotation = rotation.conj_physical()
-            rotate_pairs(query_gradient, inverse_rotation)
-            rotate_pairs(key_gradient, inverse_rotation)
+            rotate_pairs(query_gradient[..., :rotary_size], inverse_rotation)
+            rotate_pairs(key_gradient[..., :rotary_size], inverse_rotation)
         gradient = head_gradient.index_select(0, plan.input_gradient_indices).view(plan.padded_row_count, -1)
         gradient[0] = torch.cat([view_bins(part)[:, :, 0] for part in parts], dim=1).sum(0).flatten()
         gradient[plan.row_count :] = 0

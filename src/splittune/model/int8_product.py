@@ -11,7 +11,7 @@ import torch
 
 from splittune.kernels.compilation import compile_kernel
 from splittune.kernels.hadamard import transform_hadamard
-from splittune.kernels.simd import allocate_aligned
+from splittune.kernels.simd import LANE_COUNT, allocate_aligned, prefetch_vector
 from splittune.model.backend import has_native_int8
 
 _MAX_BLOCK_SIZE = 1024
@@ -44,11 +44,16 @@ def _quantize_rows(
     column_count = row_bits.shape[1]
     values = allocate_aligned(column_count)
     value_bits = values.view(np.int32)
+    value_pairs = row_bits.ravel().view(np.float32)
     for row_index in range(len(row_bits)):
         for index in range(column_count):
             value = np.uint32(np.uint32(row_bits[row_index, index]) << 16).view(np.float32)
             values[index] = (value - center[index]) * signs[index]
         for start in range(0, column_count, block_size):
+            # The next row arrives from memory during the transform.
+            next_start = ((row_index + 1) * column_count + start) // 2
+            for index in range(next_start, next_start + block_size // 2, LANE_COUNT):
+                prefetch_vector(value_pairs, index)
             transform_hadamard(values[start : start + block_size])
         # The bits of magnitudes are ordered like their values, with NaN last.
         max_bits = np.int32(0)
