@@ -160,16 +160,16 @@ class EmulatedRun:
         self._progress = RunProgress()
         self._canonical = adapter_codec.quantize(torch.from_numpy(self.phone_stream.weights), None)
         self._canonical_version_number = 0
-        self._held_canonicals: dict[int, bytes | None] = {}
+        self._held_versions: dict[int, tuple[int, bytes | None]] = {}
         self._unsent_updates: dict[int, Update] = {}
         self._uplink: collections.deque[AdmittedStep] = collections.deque()
         self._computing: collections.deque[AdmittedStep] = collections.deque()
         self._downlink: collections.deque[AdmittedStep] = collections.deque()
 
     def join_phone(self, phone_index: int) -> None:
-        if phone_index in self._held_canonicals:
+        if phone_index in self._held_versions:
             return
-        self._held_canonicals[phone_index] = None
+        self._held_versions[phone_index] = (0, None)
         token_count = self._settings.epochs * sum(
             batch.layout.token_count for batch in self._phones[phone_index]
         )
@@ -181,17 +181,13 @@ class EmulatedRun:
 
     def admit_step(self, step: Step) -> None:
         self.join_phone(step.phone_index)
-        held_canonical = self._held_canonicals[step.phone_index]
-        if held_canonical != self._canonical:
-            frame = self._adapter_codec.encode_sync(self._canonical, held_canonical)
-            self.byte_counts["adapter_sync"][step.epoch_index] += len(frame)
-            self._held_canonicals[step.phone_index] = self._canonical
+        version_number, canonical = self._sync_adapters(step)
         self._uplink.append(
             AdmittedStep(
                 step=step,
                 token_count=self._phones[step.phone_index][step.batch_index].layout.token_count,
-                phone_canonical=self._canonical,
-                phone_version_number=self.phone_stream.version_number,
+                phone_canonical=canonical,
+                phone_version_number=version_number,
             )
         )
         while count_tokens(self._uplink) > self._get_link_token_count():
@@ -211,6 +207,18 @@ class EmulatedRun:
         self.phone_stream.close_round(self._progress)
         self.shard_stream.close_round(self._progress)
         return np.concatenate([self.phone_stream.state.average, self.shard_stream.state.average])
+
+    def _sync_adapters(self, step: Step) -> tuple[int, bytes]:
+        """Return the number and the canonical form of the version on which the phone computes `step`."""
+        number, canonical = self._held_versions[step.phone_index]
+        traffic_plan = self._plan_traffic(self._progress)
+        max_version_lag = traffic_plan.compute_max_version_lag(self._plan_rounds().phone_round_token_count)
+        if canonical is None or self.phone_stream.version_number - number > max_version_lag:
+            frame = self._adapter_codec.encode_sync(self._canonical, canonical)
+            self.byte_counts["adapter_sync"][step.epoch_index] += len(frame)
+            number, canonical = self.phone_stream.version_number, self._canonical
+            self._held_versions[step.phone_index] = (number, canonical)
+        return number, canonical
 
     def _plan_rounds(self) -> RoundPlan:
         """Return the run's plan, with its limits lowered to the capacity."""

@@ -28,7 +28,7 @@ def create_plan(relative_size, completed_fraction, values=None):
         (5, {"codec.name": "none"}),
         (5, {"training.differential_privacy.epsilon": 8}),
         (5, {"codec.calibrated.assumed_tokens_per_weight": 0}),
-        (5, dict.fromkeys(RULE, 1)),
+        (0.9, dict.fromkeys(RULE, 1)),
     ],
 )
 def test_small_uncompressed_or_private_run_keeps_every_gradient_and_its_precision(relative_size, values):
@@ -44,6 +44,16 @@ def test_plan_follows_the_size_up_to_the_largest_measured_one(relative_size, noi
     assert (before.gradient_noise_factor, before.run_progress) == pytest.approx((noise_factor, 0.9))
     assert before.trains_phone_adapters
     assert after == dataclasses.replace(before, run_progress=1, trains_phone_adapters=False)
+
+
+@pytest.mark.parametrize(
+    ("relative_size", "round_count", "expected_lag"),
+    [(0.9, 1700, 0), (1, 200, 0), (10, 1700, 6), (10, 10**5, 8)],
+)
+def test_only_a_data_rich_run_of_many_rounds_allows_a_version_lag(relative_size, round_count, expected_lag):
+    plan = create_plan(relative_size, 0.5, {"codec.calibrated.data_rich_phone_fraction": 1})
+    round_token_count = round(relative_size * DATA_RICH_TOKEN_COUNT / round_count)
+    assert plan.compute_max_version_lag(round_token_count) == expected_lag
 
 
 def test_assumed_size_gives_a_small_run_the_plan_of_a_large_one():

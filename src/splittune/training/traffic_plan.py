@@ -10,6 +10,9 @@ from splittune.training.progress import RunProgress
 
 DATA_RICH_TOKENS_PER_WEIGHT = 180
 """Tokens of an epoch. The plan does not change above this size, since larger runs tolerated no more noise."""
+MAX_VERSION_LAG_RUN_FRACTION = 1 / 250
+"""A burst of 8 steps lasts about 1/300 of a run if one phone in eight is active and each has 300 steps."""
+MAX_VERSION_LAG = 8
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +25,12 @@ class TrafficPlan:
     """Acknowledged tokens at which the phone's adapters complete their schedule, if before the run's end."""
     trains_phone_adapters: bool = True
     """If not, a step has no cut gradient, and so no backward pass on the phone and no phone update."""
+    max_lag_token_count: int = 0
+    """The tokens of the phone stream by which a phone's adapters may be outdated without a sync."""
+
+    def compute_max_version_lag(self, phone_round_token_count: int) -> int:
+        """The lag lets the steps of a burst share one sync and one adapter gradient."""
+        return min(self.max_lag_token_count // phone_round_token_count, MAX_VERSION_LAG)
 
 
 TrafficPlanner = Callable[[RunProgress], TrafficPlan]
@@ -43,7 +52,13 @@ def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunP
     relative_size = min(tokens_per_weight / DATA_RICH_TOKENS_PER_WEIGHT, 1.0)
     noise_factor = max(relative_size * targets.data_rich_noise_factor, 1.0)
     if relative_size <= targets.data_rich_phone_fraction:
-        return TrafficPlan(run_progress=progress.completed_fraction, gradient_noise_factor=noise_factor)
+        return TrafficPlan(
+            run_progress=progress.completed_fraction,
+            gradient_noise_factor=noise_factor,
+            max_lag_token_count=round(MAX_VERSION_LAG_RUN_FRACTION * progress.reported_token_count)
+            if relative_size == 1
+            else 0,
+        )
     end_token_count = round(targets.data_rich_phone_fraction / relative_size * progress.reported_token_count)
     return TrafficPlan(
         run_progress=replace(progress, reported_token_count=end_token_count).completed_fraction,

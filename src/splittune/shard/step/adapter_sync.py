@@ -5,7 +5,7 @@ import zlib
 from collections import OrderedDict
 
 from splittune.codec.interface import AdapterCodec
-from splittune.protocol.messages import AdapterSync
+from splittune.protocol.messages import AdapterSync, AdmitRequest
 from splittune.run.credentials import Signer
 from splittune.shard.run_tracker import RunTracker
 from splittune.store.records import AdapterVersion, Stream
@@ -23,10 +23,13 @@ class SyncEncoder:
         self._syncs: OrderedDict[tuple[int, int | None], asyncio.Future[tuple[bytes, int]]] = OrderedDict()
         """Frames and checksums, by the numbers of the version and its base, least recently used first."""
 
-    async def encode_sync(self, held_version_number: int | None) -> AdapterSync | None:
-        """Return None if the phone holds the newest version."""
+    async def encode_sync(self, request: AdmitRequest, max_version_lag: int) -> AdapterSync | None:
+        """Return None if the phone holds its highest version, at most `max_version_lag` before the newest."""
         version = self._tracker.phone_version
-        if held_version_number == version.number:
+        held_version_number = request.held_version_number
+        highest_number = request.highest_phone_version.number if request.highest_phone_version else 0
+        min_number = max(version.number - max_version_lag, highest_number)
+        if held_version_number is not None and min_number <= held_version_number <= version.number:
             return None
         base = self._tracker.get_canonical(held_version_number)
         key = (version.number, None if base is None else held_version_number)

@@ -110,7 +110,10 @@ class GrantService:
             refusal = build_refusal_message(error)
         if not admitted:
             return AdmitReply((), refusal=refusal)
-        sync = await self.sync_encoder.encode_sync(request.held_version_number)
+        round_plan = self.gate.compute_round_plan()
+        traffic_plan = self.gate.plan_traffic(self.gate.tracker.view.progress)
+        max_version_lag = traffic_plan.compute_max_version_lag(round_plan.phone_round_token_count)
+        sync = await self.sync_encoder.encode_sync(request, max_version_lag)
         reply_bytes = enclosing_reply_bytes + (len(sync.frame) if sync else 0)
         for attempt in admitted:
             self.attempts.expect_request(attempt, "forward", reply_bytes)
@@ -119,7 +122,7 @@ class GrantService:
         return AdmitReply(
             grants=tuple(Grant(reference.version, reference.digest) for reference in references),
             turn_timeout_milliseconds=round(1000 * min(map(self.attempts.get_turn_timeout, admitted))),
-            max_update_token_count=self.gate.compute_round_plan().max_summed_token_count,
+            max_update_token_count=round_plan.max_summed_token_count,
             run_progress_percent=round(100 * admitted[0].context.run_progress),
             gradient_noise_percent=round(100 * admitted[0].context.gradient_noise_factor),
             sync=sync,
