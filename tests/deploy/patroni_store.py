@@ -3,8 +3,10 @@
 One etcd server stands for a separate etcd cluster, and no fault affects it.
 """
 
+import base64
 import contextlib
 import functools
+import json
 import shutil
 import subprocess
 import urllib.request
@@ -76,6 +78,11 @@ class PatroniStore(ReplicatedStore):
         return (
             b"Success" in subprocess.run([find_program("patronictl"), *options], capture_output=True).stdout
         )
+
+    def has_leader_key(self):
+        query = json.dumps({"key": base64.b64encode(b"/service/splittune/leader").decode()}).encode()
+        with urllib.request.urlopen(f"http://{self._etcd_address}/v3/kv/range", query) as response:
+            return "kvs" in json.load(response)
 
     def find_synchronous_standby(self):
         return next((index for index in range(3) if self.has_role(index, "synchronous")), None)

@@ -15,6 +15,7 @@ from tests.faults.cluster import FaultCluster
 from tests.faults.processes import ROLLBACK_EXIT_CODE
 from tests.faults.test_store_faults import *  # noqa: F403
 from tests.faults.test_store_rollback import assert_phone_is_refused
+from tests.polling import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -50,8 +51,10 @@ def test_deposed_primary_that_takes_the_vacant_leader_key_erases_no_commit(store
         # The successor's lease is 20 s.
         time.sleep(23)
         store.resume_member(deposed)
-        for index in others:
-            store.restart_member(index)
+        store.restart_member(successor)
+        # The standby could take a vacant key too, and would then diverge from the successor.
+        wait_until(store.has_leader_key)
+        store.restart_member(*others - {successor})
         time.sleep(15)
         store.kill_member(deposed)
         store.force_failover(successor)
