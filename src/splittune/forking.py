@@ -10,15 +10,18 @@ import struct
 import time
 import traceback
 from collections.abc import Callable, Sequence
+from multiprocessing.connection import wait
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 
 from splittune.errors import SplittuneError
-from splittune.processes import exit_with_parent
+from splittune.processes import exit_with_parent, release_free_memory
 
 Result = TypeVar("Result")
 
+IDLE_SECONDS = 2.0
+"""A worker that gets no call for this long returns its free heap to the system."""
 _LENGTH = struct.Struct("Q")
 
 
@@ -76,6 +79,8 @@ class ForkedWorkers:
             for parent_connection in self._cpu_seconds:
                 parent_connection.close()
             while True:
+                if not wait([connection], IDLE_SECONDS):
+                    release_free_memory()
                 function_index, arguments = _receive_value(connection)
                 try:
                     outcome: tuple[Any, Exception | None] = self._functions[function_index](*arguments), None

@@ -36,7 +36,8 @@ def compare_passes(model_directory):
     spec = inspect_model(ModelSettings(name=str(model_directory)))
     model = ShardModel(spec, ComputeSettings(precision="float32"))
     local = LocalPasses(model, model.head, graph_budget_bytes=0)
-    forked = ForkedPasses(model, model.head, process_count=3, part_count=3, gradient_part_count=4)
+    forked = ForkedPasses(model, model.head, 0, process_count=3, part_count=3, gradient_part_count=4)
+    undivided = ForkedPasses(model, model.head, 2**30, process_count=1, part_count=1, gradient_part_count=1)
     version = SimpleNamespace(number=0, weights=0.05 * torch.randn(spec.shard_layout.value_count).numpy())
 
     too_long = PassInput(BatchLayout((300,)), torch.zeros(301, spec.hidden_size))
@@ -55,6 +56,12 @@ def compare_passes(model_directory):
         )
         torch.testing.assert_close(actual, expected, rtol=1e-3, atol=1e-3)
     assert forked.worker_cpu_seconds > 0
+
+    layout = BatchLayout((100,) * 64)
+    step = PassInput(layout, torch.randn(layout.row_count, spec.hidden_size))
+    undivided.compute_hidden(step, version)
+    assert undivided.compute_gradients(step, step.cut_activation, version).reuses_first_pass
+    assert undivided.worker_cpu_seconds == 0
 
 
 def has_exited(process):

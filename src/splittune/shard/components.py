@@ -150,9 +150,10 @@ class ShardComponents:
         """It may fork, so it precedes every thread and connection."""
         part_count = self._options.settings.gradient_part_count or self._thread_count
         process_count = min(self.worker_count * part_count, count_usable_cores())
+        arguments = (self._model, self._phone_head, self._options.settings.graph_budget_bytes)
         if is_forking_faster(self._model, process_count):
-            return ForkedPasses(self._model, self._phone_head, process_count, self._thread_count, part_count)
-        return LocalPasses(self._model, self._phone_head, self._options.settings.graph_budget_bytes)
+            return ForkedPasses(*arguments, process_count, self._thread_count, part_count)
+        return LocalPasses(*arguments)
 
     def _create_admission(self) -> Admission:
         limits = ShardLimits(

@@ -15,7 +15,7 @@ from splittune.forking import ForkedWorkers, WorkerExitError
 from splittune.model.backend import set_thread_count
 from splittune.model.batch import BatchLayout, join_rows, split_layout, split_rows
 from splittune.model.parts import ShardModel
-from splittune.shard.step.passes import LocalPasses, PassGradients, PassInput
+from splittune.shard.step.passes import MIN_CONCURRENT_VALUE_COUNT, LocalPasses, PassGradients, PassInput
 from splittune.store.records import AdapterVersion
 from splittune.training.head_correction import PhoneHead
 
@@ -29,18 +29,19 @@ logger = logging.getLogger(__name__)
 
 
 class ForkedPasses(LocalPasses):
-    """The workers hold no state, so a gradient pass never reuses the first pass."""
+    """The workers hold no state, so their gradient pass never reuses the first pass."""
 
     def __init__(
         self,
         model: ShardModel,
         phone_head: PhoneHead,
+        graph_budget_bytes: int,
         process_count: int,
         part_count: int,
         gradient_part_count: int,
     ) -> None:
         """A gradient pass has up to `gradient_part_count` parts, and any other up to `part_count`."""
-        super().__init__(model, phone_head, graph_budget_bytes=0)
+        super().__init__(model, phone_head, graph_budget_bytes)
         self._part_count = part_count
         self._gradient_part_count = gradient_part_count
         # The workers inherit what a first pass imports and compiles.
@@ -55,6 +56,8 @@ class ForkedPasses(LocalPasses):
         return self._workers.cpu_seconds
 
     def compute_hidden(self, step: PassInput, version: AdapterVersion) -> torch.Tensor:
+        if self._is_local(step.cut_activation):
+            return super().compute_hidden(step, version)
         layouts, thread_count = _divide_pass(step.layout, self._part_count)
         adapters = [torch.from_numpy(version.weights)] * len(layouts)
         activations = split_rows(step.cut_activation, layouts)
@@ -62,6 +65,8 @@ class ForkedPasses(LocalPasses):
         return join_rows(parts)
 
     def compute_expected_rows(self, hidden: torch.Tensor) -> torch.Tensor:
+        if self._is_local(hidden):
+            return super().compute_expected_rows(hidden)
         layouts, thread_count = _divide_pass(BatchLayout((1,) * (len(hidden) - 1)), self._part_count)
         [parts] = self._map_parts(self._compute_part_rows, thread_count, layouts, split_rows(hidden, layouts))
         return join_rows(parts)
@@ -69,6 +74,8 @@ class ForkedPasses(LocalPasses):
     def compute_gradients(
         self, step: PassInput, label_term: torch.Tensor, version: AdapterVersion
     ) -> PassGradients:
+        if self._is_local(step.cut_activation):
+            return super().compute_gradients(step, label_term, version)
         layouts, thread_count = _divide_pass(step.layout, self._gradient_part_count)
         adapters = [torch.from_numpy(version.weights)] * len(layouts)
         activations = split_rows(step.cut_activation, layouts)
@@ -81,6 +88,10 @@ class ForkedPasses(LocalPasses):
         cut_gradient = join_rows(cut_gradients)
         cut_gradient[0] = sum(part[0] for part in cut_gradients)
         return PassGradients(cut_gradient, torch.stack(adapter_gradients).sum(0), float(sum(loss_sums)))
+
+    def _is_local(self, rows: torch.Tensor) -> bool:
+        """A large, undivided pass is as fast on a thread, which shares the heap and the compiled kernels."""
+        return self._gradient_part_count == 1 and rows.numel() >= MIN_CONCURRENT_VALUE_COUNT
 
     def _map_parts(
         self,

@@ -12,6 +12,9 @@ from splittune.model.parts import ShardModel, ShardPass
 from splittune.store.records import AdapterVersion
 from splittune.training.head_correction import PhoneHead, add_prediction_term
 
+MIN_CONCURRENT_VALUE_COUNT = 200_000
+"""Of a step's tensors. Threads that work on smaller ones spend most of their time exchanging the GIL."""
+
 
 @dataclass(eq=False, frozen=True)
 class PassInput:

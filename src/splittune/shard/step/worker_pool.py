@@ -11,12 +11,10 @@ from splittune.shard.admission.service import Admission
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.attempts import Attempt
+from splittune.shard.step.passes import MIN_CONCURRENT_VALUE_COUNT
 from splittune.store.records import AdapterVersion
 
 Result = TypeVar("Result")
-
-MIN_CONCURRENT_VALUE_COUNT = 200_000
-"""Of a step's tensors. Threads that code smaller ones spend most of their time exchanging the GIL."""
 
 
 class WorkerPool:
