@@ -33,7 +33,14 @@ import numpy as np
 import sqlalchemy as sa
 import uvloop
 
-from benchmarks.scale.loaded_shard import PHONES_PER_SHARD, Load, LoadedShard, ShardTimes, create_gradients
+from benchmarks.scale.loaded_shard import (
+    PHONES_PER_SHARD,
+    Load,
+    LoadedShard,
+    ShardTimes,
+    create_gradients,
+    retry_until_available,
+)
 from splittune.aggregator.optimizer_process import move_to_child_process
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
@@ -151,9 +158,9 @@ def summarize_rounds(ledger: Ledger) -> dict[str, Any]:
 
 
 def run_load(load: Load, shard_indices: range, aggregator_count: int) -> dict[str, Any]:
-    create_loaded_run(load)
+    retry_until_available(create_loaded_run, load)
     is_postgresql = not load.store.url.startswith(SQLITE_PREFIX)
-    initial_bytes = read_postgresql_bytes(load.store) if is_postgresql else None
+    initial_bytes = retry_until_available(read_postgresql_bytes, load.store) if is_postgresql else None
     for stream in Stream:
         create_gradients(load.count_values(stream))
     gc.freeze()
@@ -163,7 +170,10 @@ def run_load(load: Load, shard_indices: range, aggregator_count: int) -> dict[st
     with ProcessPoolExecutor(max(len(shard_indices), 1), context) as pool:
         shards = list(pool.map(run_shard, [load] * len(shard_indices), shard_indices))
     with Ledger(load.store, load.run_id) as ledger:
-        while (status := ledger.read_status()).state not in (RunState.SEALED, RunState.HALTED):
+        while (status := retry_until_available(ledger.read_status)).state not in (
+            RunState.SEALED,
+            RunState.HALTED,
+        ):
             if shards and not status.shards:
                 ledger.set_run_state(RunState.DRAINING)
             time.sleep(0.5)

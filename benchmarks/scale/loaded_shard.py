@@ -10,14 +10,14 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
-from splittune.errors import RefusalError
+from splittune.errors import RefusalError, StoreUnavailableError
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
 from splittune.shard.admission.workers import Job, WorkerScheduler
@@ -38,6 +38,9 @@ GRADIENT_COUNT = 5
 POLL_SECONDS = 0.01
 RETRY_SECONDS = 0.1
 AVERAGED_SECONDS = 0.5
+MAX_OUTAGE_SECONDS = 30.0
+
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,6 +79,16 @@ def create_gradients(value_count: int) -> np.ndarray:
     return np.random.default_rng(0).standard_normal((GRADIENT_COUNT, value_count), np.float32)
 
 
+def retry_until_available(call: Callable[..., Result], *arguments: Any) -> Result:
+    """Connections time out while hundreds of shards start, and during a failover."""
+    deadline = time.monotonic() + MAX_OUTAGE_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(StoreUnavailableError):
+            return call(*arguments)
+        time.sleep(RETRY_SECONDS)
+    return call(*arguments)
+
+
 class LoadedShard:
     def __init__(self, load: Load, shard_index: int) -> None:
         self._load = load
@@ -98,7 +111,7 @@ class LoadedShard:
 
     async def commit_steps(self) -> ShardTimes:
         for phone_id in self._phone_ids:
-            self._ledger.enrol_phone(phone_id, planned_token_count=2**31)
+            retry_until_available(self._ledger.enrol_phone, phone_id, False, 2**31)
         async with asyncio.TaskGroup() as group:
             coroutines = (self._tracker.follow_ledger(lambda: self._lease), self._committer.run())
             background_tasks = list(map(group.create_task, coroutines))
