@@ -152,3 +152,16 @@ reaches 600 MB in float32, so none was adopted. Not built:
 The decoded matrices are named files with a checksum, written under a lock, so a killed or concurrent start only repeats the work.
 The peak did not fall: 673 MB in bfloat16, 726 MB in float32, and 665 MB in bfloat16 with one step in flight. In a process with only the model,
 which peaked at 588 MB, parts of 12 MiB gave 592, tiles of half the size 586, a cache of 8 kernels 580, and `M_MMAP_THRESHOLD` of 3 MiB 580.
+
+## Without the codec's matrices
+Peak MB of a process with only a phone's computations: two visits, two steps in flight, and a trim after each computation. One run each, on busy cores. A whole phone is 35 to 55 MB higher.
+
+| Variant | Between computations | Forward | Head | Backward | CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| bfloat16 | 503 | 618 | 586 | 612 | 20 |
+| float32 | 542 | 641 | 634 | 691 | 32 |
+| float32, with the profile's reflections decoded and applied in every product | 456 | 591 | 573 | 615 | 42 |
+| The same, and `M_MMAP_THRESHOLD` of 5 MiB | 457 | 555 | 546 | 594 | 40 |
+
+Of the 542 MB, 198 are library pages (PyTorch 94, LLVM 72), 199 the heap after the imports, 29 the tokenizer, model and kernels, 88 the matrices and 28 the steps. Both changes together would cost a quarter more time and still leave a whole
+phone above 600 MB, so neither was built.

@@ -116,3 +116,22 @@ So these four targets are not the cause, and commit 7e52a5c restored them. [grad
 
 The halving had stayed for a while because of pythia-1b. There, `forum` ended at 26.79, 26.94 and 26.84, or 0.9% above `none`, where the one earlier run had
 27.09. That was weak evidence: the `none` runs themselves spread by 1.5% on `forum` and 4.6% on `languages`.
+
+## One sync and one adapter gradient for a burst
+A shard now skips the sync if the phone's version is at most 1/250 of a data-rich run old. That needs no knowledge of bursts: one lasts about 1/300 of the target fleet's run, and the next comes 1/39 later. The phone's sum stays open, since its version does not change.
+
+Emulation with `none`: pythia-14m at rank 4 and its 2,048 most frequent tokens, 62 phones of 48 full steps, 3 epochs, and no limit on an update's tokens. A throwaway patch held the version for each burst.
+
+| Variant | Phone updates | Phone rounds | Perplexity, seeds 1 to 3 |
+| --- | --- | --- | --- |
+| A sync for every version | about 2,700 | about 775 | 61.27, 60.95, 60.84 |
+| **One for each burst** | 1,116 | 558 | 61.25, 61.31, 60.67: +0.1% |
+
+The larger updates made the rounds larger, so the staleness stayed near 2. In the target fleet I estimate 6, which halves the phone's rate over 1,700 rounds. That case is not measured.
+A real pythia-14m run had 53 syncs in 426 grants, and was too small for its updates to span steps. The extrapolation therefore still assumes 2.75 steps a frame, which I estimate to be 3 MB too much.
+
+## Where the activation's residuals go
+One recorded pythia-1b batch takes 344 bytes a token in five visits. With frozen adapters it takes 300, and as one keyframe at the last precision 275. So the adapters' change costs 44 and the refinement in layers 25.
+Thresholds of 1.8 to 20 for a low-rank component, and steps of 8 to 40 for its factors, saved at most 0.5%. Beyond rank 10, successive changes have cosines from -0.5 to 0.4, so extrapolating them cannot help.
+
+Letting only some tiny phones train their adapters was not built. Their first sync and two keyframes alone exceed the 94 kB that 30 times less traffic allows.

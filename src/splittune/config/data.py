@@ -15,7 +15,10 @@ class SampleSettings:
     max_sample_tokens: int = 128
     """Tokens of a sample after its BOS. Without `pack`, longer messages are truncated."""
     batch_token_count: int = 1024
-    """Target tokens of one step. A batch has at most `batch_token_count + max_sample_tokens`."""
+    """Target tokens of one step. A batch has at most `batch_token_count + max_sample_tokens`.
+
+    4096 saves a fifth of the tensors' bytes, but steps take longer and more memory. Use it in data-rich runs.
+    """
     max_phrase_repetitions: int = 4
     """Copies of a phrase on which one phone trains, until the model has learnt the phrase from other phones.
 

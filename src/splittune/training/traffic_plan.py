@@ -11,7 +11,7 @@ from splittune.training.progress import RunProgress
 DATA_RICH_TOKENS_PER_WEIGHT = 180
 """Tokens of an epoch. The plan does not change above this size, since larger runs tolerated no more noise."""
 MAX_VERSION_LAG_RUN_FRACTION = 1 / 250
-"""A burst of 8 steps lasts about 1/300 of a run if one phone in eight is active and each has 300 steps."""
+"""Slightly longer than a burst in the target fleet (journal/traffic-by-run-size.md)."""
 MAX_VERSION_LAG = 8
 
 
