@@ -76,4 +76,65 @@ Wrong guesses:
 - Falling back to the store at once looked harmless. With 256 shards on one 32-core machine, late answers caused 1,149 direct commits, which
   made all answers later: 22,000 tokens/s of a possible 131,000. A shard now waits 3 s first.
 
-Not tried: 8-bit sums, and writing the running average less often. Each would halve one of the two large parts of the log.
+## Removing serial stages
+
+A shard has one submission in flight, so a receipt follows its pass by 1.5 cycles on average, and by two of the slowest cycles at p99.
+A p99 of 250 ms needs cycles of about 100 ms. These are mean times at the 1B shape, with 16 shards, 2 aggregators and a limit of 620,000.
+
+| Stage, ms | One machine, 320b59f | One machine, 918e44a | Virtual machines, 030c8e1 | The same with digests only |
+| --- | --- | --- | --- | --- |
+| The shard sums and encodes | 45 | 10 | 9 | 7 |
+| Upload and reply: eight sums through one event loop | 29 | 36 | 40 | 41 |
+| Waiting for the previous transaction and for other shards | 51 | 29 | 34 | 43 |
+| Adding the sums, and the transaction | 71 | 73 | 200 | 58 |
+| Cycle | 196 | 148 | 283 | 149 |
+
+The roofline on those virtual machines is about 150 ms: 17 MB into an aggregator at 260 MB/s, 2.1 MB to the primary at 42 MB/s, its replication, and
+two round trips. So even a perfect implementation has a p99 of 300 ms there.
+
+Rounds are a second bound. Shards stop at twice the limit in unclaimed tokens, and a group stays unclaimed for up to two rounds. So throughput
+is at most the limit over a round's duration, and a million tokens a second need rounds under 620 ms.
+
+| 13 virtual machines, 5 ms to the store, 12 s | Runs | Tokens/s | Receipt p50, ms | p99 of the slowest machine, ms | Round, ms |
+| --- | --- | --- | --- | --- | --- |
+| 320b59f | 3 | 909,000 to 994,000 | 455 to 494 | 1,371 to 1,518 | 536 to 553 |
+| Two round trips, sums prepared during the previous commit, covariances written in parts (c23972f) | 1 | 932,000 | 432 | 1,099 | 669 |
+| Also sums fetched during the previous round, shared memory for the optimizer, and the average in every fourth round (030c8e1) | 3 | 1,021,000 to 1,068,000 | 437 to 473 | 803 to 1,005 | 393 to 473 |
+| Digests only | 1 | 1,465,000 | 252 | 501 | 182 |
+
+The first and third rows alternated. The first row's commit path had reached 764,000 on other machines, whose aggregators had fewer cores,
+so **most of the gain since then is hardware**. The changes within a row were not separated, apart from the first row of the table of stages.
+Shared memory gained nothing measurable there: a proposal took about 100 ms with and without it, averaged over both streams. No run was long enough
+to time a second write of the covariances.
+
+### The object store's bound
+
+"Digests only" replaced each large vector in PostgreSQL by 33 bytes, as if an object store took no time. It gains 40% of throughput and halves the latency,
+and still misses 250 ms by a factor of two. A real one must receive the same 2.1 MB over the same link before the commit, which restores at least 50 ms of each cycle.
+It was not built: it is a second replicated service, and would meet no further target.
+
+### 8-bit sums lose
+
+They would halve the bytes. But the optimizer whitens and orthogonalizes, which amplifies white noise in a gradient's weak directions more than tenfold.
+Ten real gradients of pythia-1b, of 512 forum tokens each, went through the optimizer with each rounding.
+
+| Rounding | Relative error of the last sum | Of the last step |
+| --- | --- | --- |
+| bfloat16 | 0.17% | 1.2% |
+| 8 bits, nearest, one scale for 32 values | 0.7% | 8.5% |
+| The same for 128 values | 1.1% | 15% |
+| The same, unbiased | 1.6% | 21% |
+
+The effect on perplexity was not measured, so the sums stay in bfloat16.
+
+### Other options
+
+| Option | Outcome |
+| --- | --- |
+| Storing the average every 3 s | Reverted: after a takeover it would not be the latest, which the guarantees promise. Readers now replay up to three versions. |
+| A round in the transaction of its last sums | Not built. Their receipts would wait for the optimizer and for 3.7 MB more. |
+| Pushing versions | Not built. The long poll already sends a version when it is confirmed. |
+| `wal_init_zero = off`, a GIL switch interval of 0.5 ms, one write for a submission, and a third of the polls, together | A p50 of 329 to 374 ms against 387 to 528 ms, but the host withheld more time from the slower runs. Not kept. |
+
+256 shards on one 32-core machine reached all that their passes allow in two runs of three, before and after these changes, with a p99 of 0.5 to 0.7 s. While the host withheld
+processor time, they fell to 34,000 tokens/s with 1,101 direct commits, and the older commit did not finish. So the fallback to the store can still feed an overload.

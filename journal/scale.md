@@ -197,7 +197,9 @@ The shards' machines had a fifth core for the tunnel, the phones 16 machines ins
 A step now waits on its shard only if it is due within 3 s, where it was 7.5 s, so part of the lower p99 is waiting that became sleep. The summary
 therefore also has the time between receipts. The latency of a phone whose `check` fails starts at that failure.
 
-### Not fixed
+### Not fixed in that run
+
+[store-locks.md](store-locks.md) has the causes and fixes of the slow recoveries.
 
 | Observation | What is known | To try |
 | --- | --- | --- |
