@@ -94,3 +94,11 @@ after training on the text with the planted messages.
 
 Without planted messages, the limit changed distilgpt2's perplexity by 0.0% on that corpus, +0.4% on `forum` and +0.6% on `languages`, in one
 emulated pair each. The rule was chosen on the last two, where one real pair each gave -0.3% and +1.1%.
+
+## Why the limit costs most on `languages`
+
+**Wrong guess:** that byte-level tokens make short phrases look long. Among the 90 phrases with the most labels past four copies, Arabic text and partial characters are a small part.
+After `@user` and the end of a message, they are hashtags and topic words that few users share: `#MasterChefBR` has 2,706 such labels from 7 users, and the next three
+hashtags have 800 to 1,500 from 5 to 14 users. Centralized training sees every copy. We did not measure the cost of each phrase.
+
+To one phone, and to a model that has not learnt it, such a phrase looks the same as a secret. So the rule is unchanged.

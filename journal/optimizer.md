@@ -153,3 +153,27 @@ not tried together with Nesterov momentum.
 
 The axes cost time and state. On one core, 24, 64 and 160 axes took 6, 14 and 51 ms a round for distilgpt2's shard adapters, and 43, 112 and
 321 ms for pythia-1b's, whose state grows from 11 to 29 and 73 MB.
+
+## Further directions that were not adopted
+
+distilgpt2 on 180 users of languages, one epoch of 431,000 tokens, a head of 6,144 tokens, and 40 other training users as the held-out set. Each row is one run of
+one seed, and the shard's gradients were only 0.4 rounds stale. `experiments/optimizer_variants.py` has the changes to the direction, for A and B alike and with the whole head.
+
+| Change | Perplexity |
+| --- | --- |
+| None | 61.01 |
+| Each column is divided by its RMS before whitening, as in Adam | 61.05 |
+| The step is doubled within each matrix's own row space | 61.29 |
+| It is 3.5 times as long there, for B only | 61.97 |
+| Whitening exponent 0.6 for B | 60.78 |
+| No warm-up | 60.68 |
+| No warm-up, momentum 0.3, plus twice a second momentum of 0.95 | 60.04 |
+
+**Wrong guess:** that 64 axes leave the query and key columns undertrained. Scaling the columns gained nothing here, and cost 0.8% in three epochs of small forum.
+
+**Wrong guess:** that the training loss of a run's first half can rank variants. Column scaling raised it by 0.02 nats with an equal result, and the doubled step lowered it and
+ended worse. Probably it rewards following the phones of the moment. Variants that were stopped on that evidence therefore remain open: whitening by attention
+head, whitening with the previous covariance, and no step within a matrix's own row space.
+
+The second momentum is the best lead, at 1.1%. In three epochs with realistic staleness a similar one gained only 0.3%, and long momentum cost 2 to 3% in runs of
+27 rounds ([staleness.md](staleness.md#phones-in-a-round-and-the-limit-for-large-runs)). It adds stored state, and was not tried on Llama or 1B models.

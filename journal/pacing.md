@@ -128,3 +128,29 @@ over the tests' workloads, with seeds 0 and 1, on which the design was chosen.
 Priority for every new phone, as at 925b52a, was tried and reverted: one keyframe case rose to 1.56, and the least diverse tenth of a
 run had 40 effective phones against a bound of 66. That figure is unstable, though: small changes of other constants moved it between 43
 and 79. A new phone now waits for the phones that are already due.
+
+## The order of steps in real runs
+
+Two `none` runs of pythia-1b on languages-small differed by 4.6% after fcfda1f, and three by 0.3% before it. **Wrong guess:** that this commit's order left
+the largest phone alone at the end. That happens, and it happened before too.
+
+These are real `simulate` runs with a tiny model, whose shard passes slept for seconds as a large model's do. The order is read from the ledger. One run each.
+
+| Corpus, and the largest phone's share | Commit, seed | That phone's first step, and the last phone's, in the run | Last tenth: effective phones, that phone's share | Its mean update weight |
+| --- | --- | --- | --- | --- |
+| languages, 28 active, 5% | 320b59f, 1 | 2%, 10% | 37 (63 in the whole run), 5% | 1.00 |
+| languages-small, 6 active, 24% | 320b59f, 1 | 47%, 47% | 2.8 (12), 58% | 0.39 |
+| | 320b59f, 201 | 68%, 82% | 1.1, 97% | 0.36 |
+| | af01ac4, before fcfda1f, 201 | 70%, 77% | 1.1, 96% | 0.32 |
+
+With six active phones, a shard knows so few that each is due again before its steps in flight have ended. So large phones keep their slots, new ones arrive late, and
+the run is nearly unsteered. The seed decides when the largest phone arrives, and the limit on one phone's share then removes two thirds of its weight. That probably
+explains part of pythia-1b's gap to centralized training on this corpus. It does not explain why seed 201 gave 35.78 once and 37.31 once.
+
+The discrete-event simulation agrees. Over 12 seeds, the last tenth of languages has a median of 40 effective phones before fcfda1f and 43 after it.
+
+Not built:
+
+- Serving the least recently served phone's gradient pass first. On languages only 1.6% of the steps share a round with an earlier step of their phone. A round has few phones because it has few steps.
+- Pacing by `planned_token_count`, so that early phones leave room for later ones. A hint that is too high would then leave shards idle.
+- Making simulated phones release their slots sooner. It would improve the benchmark, and no real fleet.
