@@ -34,6 +34,10 @@ it adds 3.9 s to a reroute that takes 6 to 9 s on a busy machine.
 Expiry now skips a locked row. A renewal is also one round trip, which narrows the window but cannot close it, because psycopg writes
 each statement separately.
 
+With the fix, the test's phones needed 5.2 to 6.5 s on a busy machine. It still failed once, at 11.4 s, on ten cores shared with other work,
+where an ordinary step took 2.5 to 4.4 s. The first 4 s are the expiry of the shard's view. Expiring it sooner while commits succeed was not built,
+because a slow renewal would then cost phones their references.
+
 ## Phones' rows blocked every aggregator
 
 The shards of a lost aggregator repeat their submissions at all the others, and each of those then waited for a row that the lost one had locked.
