@@ -134,4 +134,4 @@ A real pythia-14m run had 53 syncs in 426 grants, and was too small for its upda
 One recorded pythia-1b batch takes 344 bytes a token in five visits. With frozen adapters it takes 300, and as one keyframe at the last precision 275. So the adapters' change costs 44 and the refinement in layers 25.
 Thresholds of 1.8 to 20 for a low-rank component, and steps of 8 to 40 for its factors, saved at most 0.5%. Beyond rank 10, successive changes have cosines from -0.5 to 0.4, so extrapolating them cannot help.
 
-Letting only some tiny phones train their adapters was not built. Their first sync and two keyframes alone exceed the 94 kB that 30 times less traffic allows.
+Letting only some tiny phones train their adapters was not built. I estimate that their syncs, two keyframes and overhead take 107 kB, which exceeds the 94 kB that 30 times less traffic allows.

@@ -28,7 +28,7 @@ def create_plan(relative_size, completed_fraction, values=None):
         (5, {"codec.name": "none"}),
         (5, {"training.differential_privacy.epsilon": 8}),
         (5, {"codec.calibrated.assumed_tokens_per_weight": 0}),
-        (0.9, dict.fromkeys(RULE, 1)),
+        (5, dict.fromkeys(RULE, 1)),
     ],
 )
 def test_small_uncompressed_or_private_run_keeps_every_gradient_and_its_precision(relative_size, values):

@@ -52,12 +52,11 @@ def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunP
     relative_size = min(tokens_per_weight / DATA_RICH_TOKENS_PER_WEIGHT, 1.0)
     noise_factor = max(relative_size * targets.data_rich_noise_factor, 1.0)
     if relative_size <= targets.data_rich_phone_fraction:
+        lag_fraction = MAX_VERSION_LAG_RUN_FRACTION if relative_size == 1 and noise_factor > 1 else 0
         return TrafficPlan(
             run_progress=progress.completed_fraction,
             gradient_noise_factor=noise_factor,
-            max_lag_token_count=round(MAX_VERSION_LAG_RUN_FRACTION * progress.reported_token_count)
-            if relative_size == 1
-            else 0,
+            max_lag_token_count=round(lag_fraction * progress.reported_token_count),
         )
     end_token_count = round(targets.data_rich_phone_fraction / relative_size * progress.reported_token_count)
     return TrafficPlan(
