@@ -19,8 +19,19 @@ With a signed operand, the first shape had not finished after 7 minutes. Quantiz
 one numba kernel for the rotation, the row maximum and the rounding. A pythia-1b pass of 1,024 tokens went from 3.5 to 2.2 s
 forward, and from 3.9 to 2.5 s backward.
 
-Without VNNI, weights must have 7 bits. That was 1.7 times as fast as float32 with oneDNN limited to AVX2, but whole runs on a slower
-machine showed no gain, and its accuracy was not checked. It was removed.
+### Without VNNI
+
+oneDNN then adds each pair of products in 16 bits. A first version with 7-bit weights was removed, because whole runs showed no gain. That was
+a wrong conclusion: those runs were waiting for threads ([pass-processes.md](pass-processes.md)).
+
+Both operands now have levels of at most 90 in magnitude, which cannot saturate. The error is 1.4 times that of 8 bits, where 7-bit weights give 1.6. With
+oneDNN limited to AVX2, a distilgpt2 pass is 1.5 times as fast as in float32 at 491 rows, 1.17 times at 88, and no faster at 36. So forward
+products of up to 64 rows stay in floating point. Against 8 bits, two emulated SmolLM2-135M runs of 53,000 tokens changed the perplexity by -0.07% and +0.06%.
+
+### What did not help a pythia-1b pass
+
+Products are 70% of it, at 520 to 620 GFLOP/s on a busy Zen 5 core and 680 on an idle one. Dividing them by rows or by outputs lost up to 30%, and huge pages
+gained nothing. Moving the zero point into a bias gained 0 to 4%, and was not adopted. Prefetching the next row made the quantizer, 5% of a pass, a quarter faster.
 
 ## Error of one step
 
