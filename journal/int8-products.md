@@ -28,9 +28,12 @@ Both operands now have levels of at most 90 in magnitude, which cannot saturate.
 oneDNN limited to AVX2, a distilgpt2 pass is 1.5 times as fast as in float32 at 491 rows, 1.17 times at 88, and no faster at 36. So forward
 products of up to 64 rows stay in floating point. Against 8 bits, two emulated SmolLM2-135M runs of 53,000 tokens changed the perplexity by -0.07% and +0.06%.
 
-### What did not help a pythia-1b pass
+### A pythia-1b shard against 925b52a
 
-Products are 70% of it, at 520 to 620 GFLOP/s on a busy Zen 5 core and 680 on an idle one. Dividing them by rows or by outputs lost up to 30%, and huge pages
+With the real checkpoint, three alternating pairs of 27 steps gave 1.61, 1.56 and 1.47 times the tokens per processor second. Two earlier pairs of 9 steps, side by side,
+gave 1.48 and 1.53.
+
+Products are 70% of a pass, at 520 to 620 GFLOP/s on a busy Zen 5 core and 680 on an idle one. Dividing them by rows or by outputs lost up to 30%, and huge pages
 gained nothing. Moving the zero point into a bias gained 0 to 4%, and was not adopted. Prefetching the next row made the quantizer, 5% of a pass, a quarter faster.
 
 ## Error of one step

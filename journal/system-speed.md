@@ -152,8 +152,7 @@ cores it has. Two ways to shorten that pass failed.
 lasted 0.98 s while three of the 8 cores were idle, and each shard process used under two cores. The likely cause is the GIL: a pass makes about 3,000 calls, and a thread that has to wait
 for the lock is slow to wake on a virtual machine. Four shards instead of two gave 1,564 against 863 tokens/s, one run each. Phones with three messages have the same limit.
 
-Not built: one pass for several waiting steps, or worker processes that share the weights. The first needs each step's own adapter gradient for the update weights, and is the
-lead for tiny phones and for a GPU. No GPU was available.
+[pass-processes.md](pass-processes.md) follows from this. Not built: one pass for several waiting steps, which is the lead for a GPU. No GPU was available.
 
 On 16 machines, commits were slower than in the run of b62daf0: 74% took under 1 s, against 99%. The runs differ in the commit path, and this one had shards of half the size and one-core store members. The primary
 cancelled at least four writes of the optimizer's state for their duration. The causes were not separated.
