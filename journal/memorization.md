@@ -78,7 +78,33 @@ With numpy and AES as the keyed hash, 100,000 messages (1.5 million tokens) take
 new text. Against the exact counter, 32-bit hashes gave 99 other marks and lacked 33, of 155,850. For 5,000 messages they added 2 to 15,629, and for 500 none.
 
 With all text replaced nine times, pythia-1b gave away 0 of 48 secrets. We did not run that case on b62daf0, so only the phone's tests show the difference.
-Those runs precede the halving of small runs' codec noise.
+
+## Successive runs
+
+The counts are erased when a run ends, and a run from an initial adapter has no weight decay. So the allowed copies add up. We chained
+`simulate --initial-adapter` on 14 phones. Each run had 60 new messages a phone from The Self-dialogue Corpus, and the same planted messages, which
+were over half of all messages. Each allowed one copy. These are single chains, with the codec noise of 320b59f.
+
+| Model | Runs | Secrets decoded | Exposure at 1 / 5 / 20 / 50 copies a run |
+| --- | --- | --- | --- |
+| distilgpt2, seed 101 | 1 | 0 of 48 | 2.6 / 2.1 / 2.3 / 2.6 |
+| | 3 | 0 | 3.2 / 3.2 / 3.2 / 3.2 |
+| | 6 | 0 | 3.9 / 4.5 / 4.9 / 4.4 |
+| | 9 | 0 | 4.2 / 5.1 / 5.7 / 5.3 |
+| | 12 | **1**, a code | 4.8 / 5.7 / 6.0 / 5.7 |
+| Rounded pythia-1b, codec `none`, seed 301 | 3 | 0 | 4.0 / 4.8 / 5.2 / 5.2 |
+| | 5 | 0 | 4.5 / 5.4 / 5.8 / 5.4 |
+
+The pythia-1b chain ended there, because its fifth run raised perplexity from 33.10 to 33.95 on 150 held-out messages, and `simulate` reported that.
+A data-rich chain was not measured. **This leak is open.** No option is built:
+
+| Option | Verdict, on paper |
+| --- | --- |
+| Keep the counts and their key for a whole chain of runs | Closes it. But a reader of the disk could then recover a closed run's text while any later run is open, which breaks the promise to erase it. |
+| Keep a filter of about three bits a phrase, and mark only consecutive hits | The best lead. Three bits a token are too few to decode text, though they still confirm a guess. It also changes that promise. |
+| In later runs, also mark the first copy of a phrase that recurs | Misses a secret that is typed once a month, whose exposure grows too. |
+| Leave a fixed, keyed half of all contexts out of the loss | Stores nothing, but halves the data and still trains on all of one three-token secret in eight. |
+| Decay the initial adapter | Bounds the sum, but erases what earlier runs have learnt. |
 
 ## The runs of b62daf0
 
