@@ -206,3 +206,26 @@ Real runs on languages then ended 3.6% above centralized training without compre
 study's runs with other held-out text, so its emulated gain from less whitening is not confirmed.
 
 Raising the limit on admitted tokens was rejected: on pythia-14m with momentum 0.93, `T / 20` already costs 4.7% against `T / 80`.
+
+## The limit for runs of a few million tokens
+
+`3 x sqrt(T)` gave a run of 2 million tokens 470 serial passes, where larger runs get 800. That floor now stops at two passes, or 2,048 tokens. Runs under 466,000 tokens
+and over 5.8 million are unchanged. Lowering the factor to 2 was rejected: the smallest runs already have one pass on each shard, so it would only have shrunk their backlog.
+
+Real `none` runs of distilgpt2 on languages, where the best centralized run has 41.64. Links and other code differ between the rows too.
+
+| Tokens in gradient passes | Links, seeds | Rounds | Staleness | Perplexity |
+| --- | --- | --- | --- | --- |
+| 4,656 | `mixed`, 201 to 203 | 1,049 to 1,107 | 1.4 | 42.93, 43.21, 43.25 |
+| 4,656 | Unthrottled, 1 | 975 | 1.5 | 43.09 |
+| **3,011** | Unthrottled, 301 to 303 | 2,096 to 2,179 | 1.0 | 42.49, 42.47, 42.77 |
+
+The gap fell from 3.6 to 2.3%, and the goal was 1%. About 1.1% of the rest is the limit on repeated phrases, which centralized training does not have
+([memorization.md](memorization.md#why-the-limit-costs-most-on-languages)). The price is 35% fewer tokens in passes here, and at most 47%, at 1.6 million tokens. Throughput can
+fall by as much where this limit sets it, and the aggregator commits twice the rounds. Neither was timed.
+
+Controls on languages, with seed 301:
+
+- **Unsteered** `none` on `mixed` links ends at 44.55, which is 7.0% above centralized training. The goal was 3%. Its last tenth has 9 effective phones, against 63 in the whole run.
+- **Four phones that multiply their gradients by 100** got mean update weights under 1e-9. The run ends at 42.85, against 42.81 without them.
+- **A hint of a tenth of the truth** has no effect once the reported plans exceed it, which they did by the second round. From there it equals no hint. That run was stopped at 9%.
