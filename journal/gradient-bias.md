@@ -72,3 +72,15 @@ Seed 1, unthrottled, with the halved targets and int8 in the cancelled term:
 - The four halved targets are restored. Their errors have next to no bias.
 
 No training run isolates the second change.
+
+## Result
+Real unthrottled runs of commit d3c6751, six at once on 18 cores. It also has a lower limit on tokens in gradient passes, which helps both cases.
+
+| Case | Seed 301 | 302 | 303 | Training MB a phone |
+| --- | --- | --- | --- | --- |
+| `none` | 42.49 | 42.47 | 42.77 | 68.7 |
+| Default | 42.81 | 42.81 | 42.45 | 3.2 |
+| Change | +0.74% | +0.80% | -0.75% | |
+
+The mean is +0.27%, with a standard error of 0.5%. It rests on one favourable pair, and the other two suggest 0.8%. The finer start costs about 60 bytes a token (estimated from the emulations), and
+the restored targets save about 160. pythia-1b was not run again.
