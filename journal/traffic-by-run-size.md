@@ -135,3 +135,21 @@ One recorded pythia-1b batch takes 344 bytes a token in five visits. With frozen
 Thresholds of 1.8 to 20 for a low-rank component, and steps of 8 to 40 for its factors, saved at most 0.5%. Beyond rank 10, successive changes have cosines from -0.5 to 0.4, so extrapolating them cannot help.
 
 Letting only some tiny phones train their adapters was not built. I estimate that their syncs, two keyframes and overhead take 107 kB, which exceeds the 94 kB that 30 times less traffic allows.
+
+## The same phones, before and after
+Real pythia-1b runs of 8 phones with 4,096 tokens each, all enrolled from the start, with data-rich settings, 16-bit weights and seed 301. One run each, extrapolated to 500 full samples:
+
+| MB | 320b59f | 1542e91 | The same with batches of 4,096 tokens |
+| --- | --- | --- | --- |
+| Cut activation | 23.1 | 23.4 | 18.2 |
+| Head gradient and hidden state | 11.4 | 9.9 | 7.3 |
+| Cut gradient | 7.1 | 7.1 | 5.6 |
+| Adapter gradient | 3.4 | 2.7 | 2.9 |
+| Adapter sync | 4.2 | 4.2 | 4.6 |
+| Audits and overhead | 3.2 | 2.9 | 3.1 |
+| **Total** | **52.4** | **50.4** | **41.8** |
+
+I had estimated 46 and 37. The code saves 5% of the activation, but its first target was halved in between for accuracy, which costs 9% in a replay. The last row is probably too high:
+each run drew one audit, twice its mean or more, and the phones probed a shard whose steps took a minute or two. These runs have too few rounds for a version lag.
+
+Tiny phones took 239 kB with 24 of them active, where an earlier run with 64 took 205. All three syncs were nearly whole, at 22 to 30 kB. The runs are not paired, so the cause is not established.
