@@ -229,3 +229,5 @@ Controls on languages, with seed 301:
 - **Unsteered** `none` on `mixed` links ends at 44.55, which is 7.0% above centralized training. The goal was 3%. Its last tenth has 9 effective phones, against 63 in the whole run.
 - **Four phones that multiply their gradients by 100** got mean update weights under 1e-9. The run ends at 42.85, against 42.81 without them.
 - **A hint of a tenth of the truth** has no effect once the reported plans exceed it, which they did by the second round. From there it equals no hint. That run was stopped at 9%.
+
+The emulated synchronous control for 512 active phones on forum was stopped after 40 core-minutes, so that comparison is still missing.
