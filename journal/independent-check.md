@@ -112,3 +112,55 @@ was not injected.
   now. 925b52a also counted phones between steps.
 - Three tests had been deleted, and are back: the store's write budget, the delivery of versions between lease renewals, and
   that new phones do not starve the others. All passed at once.
+
+## The final source of 0.3.0
+
+### What the list of promises lacked
+
+| Promise | Why no check could fail | Now |
+| --- | --- | --- |
+| Phones leave a failed shard | `failover` needs one receipt, which any of the other four shards supplies | `rerouting` follows each session that lost a request, and allows no `store_unavailable` from a healthy shard |
+| A deleted message is erased before the first request | The search ran only after the session | It also runs when the first request is written |
+| A hint is at most 6 hours | Only its sign was compared | `refusals` compares it, though these runs' hints are far shorter |
+
+Only tests cover differential privacy, the package's download, enrolment tokens, successive runs, the cap on active phones and a
+phone's share of a shard. pythia-14m's adapters are also too small for the optimizer's child process and the replayed average.
+
+### Runs
+
+Both had thirteen virtual machines and a random seed. The keyboards' machines had 6 cores, and then 5. In the second, two shards had
+3 cores, so that they computed in child processes. One of its partitions, between store members, took effect up to 10 s late.
+
+| Commit, seed | Phones | Sessions | Shard and phone updates | Result |
+| --- | --- | --- | --- | --- |
+| 320b59f, 740762 | 488 | 3,070 | 11,842 and 7,597 | All 51 held. Its keyboards did not yet search at the first request. |
+| f56bf1b, 121574 | 617 | 3,458 | 15,636 and 9,377 | 49 held. It reached 97% of the keyframe budget and 67% of the limit on admitted tokens. |
+
+### Two failed checks
+
+Neither lost or changed an update.
+
+- **`rerouting`: two sessions with `max_bytes` stayed on a paused shard until it resumed.** Their `check` request reserved room for a
+  step's reply, which was all of their remaining bytes. The liveness probe then waited for that reservation. `join` reserves in the
+  same way. The 33 other sessions that lost a request had a receipt within 9.1 s.
+- **`session_errors`: one session logged "Future exception was never retrieved"** for an aborted `join`. A done callback retrieves that
+  exception, and does not run if the future fails in the event loop's last iteration. That mechanism reproduces alone; the record
+  cannot prove that it was the cause.
+
+An earlier rehearsal, on a loaded machine with two shards, had failed `failover` on a paused shard, and its record is lost. Five further
+pauses under load passed. The longest outage was 8.9 s: 5 s until the lease expired, and 3 s for the other shard's first passes. A
+shard that was paused inside its lease renewal also blocked the others for 3.75 s, until 799797b. Both together would fail the check.
+
+### What reading found
+
+| Finding | Outcome |
+| --- | --- |
+| numba writes its cache without fsync. Empty cache files made every later `load_phone_runtime` raise `EOFError`, and a failed write raised too. | Fixed |
+| A full disk while decoding the package was not retryable, and rejected packages stayed in the cache. | Fixed |
+| The example app trained on the same messages again in each run. | Fixed, except for text that only a run's last session trained on |
+| A starting shard gets its whole keyframe share at once: 150% of the budget when one shard becomes two. | Now a stated limit |
+| Histories are not synced. On the first run's phones, `verify` reported 1,821 updates as never sent on the machine that lost power, and 583 on one with only old directories. | Open |
+| Truncation at `max_sample_tokens` drops 6.8% of the forum corpus's tokens (distilgpt2), and nothing reports it. | Open |
+
+Two replaced tests were looser, and both were corrected. One doubled the noise against which a gradient's bias is measured. The other
+started phones until one was refused, and so passed with a backlog limit 20 times too large, which its predecessor did not.
