@@ -142,7 +142,7 @@ Neither lost or changed an update.
 
 - **`rerouting`: two sessions with `max_bytes` stayed on a paused shard until it resumed.** Their `check` request reserved room for a
   step's reply, which was all of their remaining bytes. The liveness probe then waited for that reservation. `join` reserves in the
-  same way. The 33 other sessions that lost a request had a receipt within 9.1 s.
+  same way. The other sessions that lost a request had a receipt within 9.1 s.
 - **`session_errors`: one session logged "Future exception was never retrieved"** for an aborted `join`. A done callback retrieves that
   exception, and does not run if the future fails in the event loop's last iteration. That mechanism reproduces alone; the record
   cannot prove that it was the cause.
