@@ -18,7 +18,7 @@ from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
-from splittune.processes import select_thread_count
+from splittune.processes import release_free_memory, select_thread_count
 from splittune.protocol.enrolment_file import require_http_url, write_enrolment_file
 from splittune.protocol.manifest import (
     FILES_DIRECTORY_NAME,
@@ -121,6 +121,8 @@ def initialize_run(
     with use_threads(select_thread_count(spec.hidden_size)):
         model_files = model_files or build_model_files(spec, settings, on_progress)
         contents = profile or {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
+    # The calibration of a 1B model leaves about 18 GB on the heap, and `simulate` then starts its shards.
+    release_free_memory()
     files = write_package_files(contents | model_files.contents, run.phone_path / FILES_DIRECTORY_NAME)
     if model_files.repair is not None:
         replace_file(run.repair_path, model_files.repair)
