@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.config.data import SampleSettings
-from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
+from splittune.errors import ByteLimitError, RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, Link
@@ -46,6 +46,18 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
     assert waits == [HINT_SECONDS] * expected_wait_count
 
 
+def run_with_client(send_requests, max_bytes=None):
+    runtime = SimpleNamespace(
+        ssl_context=None,
+        settings=SimpleNamespace(samples=SampleSettings()),
+        spec=SimpleNamespace(hidden_size=8, phone_layout=SimpleNamespace(value_count=8)),
+    )
+    history = SimpleNamespace(record_event=lambda event: None)
+    with contextlib.closing(Workers(1, contextlib.nullcontext)) as workers:
+        client = shard_client.ShardClient(runtime, Link(), ByteBudget(max_bytes), history, workers)
+        return asyncio.run(send_requests(client))
+
+
 @pytest.mark.parametrize("answers_probe", [True, False])
 def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_probe):
     paths = []
@@ -78,15 +90,35 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
 
     monkeypatch.setattr(shard_client, "Connection", SilentConnection)
     monkeypatch.setattr(shard_client, "LIVENESS_INTERVAL_SECONDS", 3600.0)
-    runtime = SimpleNamespace(
-        ssl_context=None,
-        settings=SimpleNamespace(samples=SampleSettings()),
-        spec=SimpleNamespace(hidden_size=8, phone_layout=SimpleNamespace(value_count=8)),
-    )
-    history = SimpleNamespace(record_event=lambda event: None)
-    with contextlib.closing(Workers(1, contextlib.nullcontext)) as workers:
-        client = shard_client.ShardClient(runtime, Link(), ByteBudget(None), history, workers)
-        outcomes = asyncio.run(send_requests(client))
+    outcomes = run_with_client(send_requests)
     assert paths.count("/v3/ping") == 1
     expected = Message() if answers_probe else ShardUnreachableError("no reply to /v3/ping")
     assert list(map(repr, outcomes)) == [repr(expected)] * PENDING_REQUEST_COUNT
+
+
+@pytest.mark.parametrize("path", ["check", "join", "leave"])
+@pytest.mark.parametrize(
+    ("max_bytes", "expected_error"), [(30_000, ShardUnreachableError), (8_000, ByteLimitError)]
+)
+def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path, max_bytes, expected_error):
+    is_finished = threading.Event()
+
+    class SilentConnection(Connection):
+        silent_seconds = 7200.0
+
+        def post(self, path, body, **options):
+            if path != "/v3/ping":
+                is_finished.wait(60)
+            raise ShardUnreachableError(f"no reply to {path}")
+
+    async def send_request(client):
+        try:
+            async with asyncio.timeout(30):
+                await client.send_request(SHARDS[0].url, path, None, Message, token="")
+        finally:
+            is_finished.set()
+
+    monkeypatch.setattr(shard_client, "Connection", SilentConnection)
+    monkeypatch.setattr(shard_client, "PROBE_TIMEOUT_SECONDS", 0.1)
+    with pytest.raises(expected_error):
+        run_with_client(send_request, max_bytes)

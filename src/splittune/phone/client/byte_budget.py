@@ -22,6 +22,10 @@ def count_wire_bytes(body_bytes: int, needs_handshake: bool) -> int:
     return body_bytes + record_overhead_bytes + HEAD_BYTES + needs_handshake * HANDSHAKE_BYTES
 
 
+PROBE_BYTES = count_wire_bytes(MIN_REPLY_BYTES, needs_handshake=True) + HEAD_BYTES
+"""What a liveness probe reserves."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Reservation:
     total_bytes: int
@@ -46,19 +50,27 @@ class ByteBudget:
         return max(self._unspent_bytes - self.control_bytes, 0)
 
     async def reserve_bytes(
-        self, request_bytes: int, max_reply_bytes: int, *, needs_handshake: bool, step_count: int | None
+        self,
+        request_bytes: int,
+        max_reply_bytes: int,
+        *,
+        needs_handshake: bool,
+        step_count: int | None,
+        timeout_seconds: float | None = None,
     ) -> Reservation:
-        """Wait until the request fits beside the open ones. Raises ByteLimitError if it never will.
+        """Wait until the request fits beside the open ones.
 
+        Raises ByteLimitError if it never will, or if none of them ends within `timeout_seconds`.
         The reply gets an equal share among `step_count` steps, or at least half of that share if the open
-        requests leave less. None marks a request that may use `control_bytes`.
+        requests leave less. None marks a request that may use `control_bytes`, except for a probe's.
         """
         fixed_bytes = count_wire_bytes(request_bytes, needs_handshake)
         while True:
             spare_bytes = (self._unspent_bytes if step_count is None else self.step_bytes) - fixed_bytes
             if spare_bytes < MIN_REPLY_BYTES:
                 raise ByteLimitError(f"a request of {request_bytes} bytes would exceed max_bytes")
-            share_bytes = max(spare_bytes // (step_count or 1), MIN_REPLY_BYTES)
+            probe_bytes = min(PROBE_BYTES, spare_bytes // 2) if step_count is None else 0
+            share_bytes = max((spare_bytes - probe_bytes) // (step_count or 1), MIN_REPLY_BYTES)
             share_bytes = min(share_bytes, count_wire_bytes(max_reply_bytes, needs_handshake=False))
             granted_bytes = min(share_bytes, spare_bytes - self._reserved_bytes)
             if granted_bytes >= max(share_bytes // 2, MIN_REPLY_BYTES):
@@ -66,7 +78,11 @@ class ByteBudget:
                 reply_bytes = granted_bytes - granted_bytes // RECORD_OVERHEAD_DIVISOR
                 return Reservation(total_bytes=fixed_bytes + granted_bytes, reply_bytes=reply_bytes)
             self._released.clear()
-            await self._released.wait()
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    await self._released.wait()
+            except TimeoutError:
+                raise ByteLimitError("unanswered requests hold the rest of max_bytes") from None
 
     def release_bytes(self, reservation: Reservation, spent_bytes: int) -> None:
         self._reserved_bytes -= reservation.total_bytes

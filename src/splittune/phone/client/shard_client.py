@@ -122,7 +122,12 @@ class ShardClient:
             connection = Connection(url, self._ssl_context, self._link, CONNECT_TIMEOUT_SECONDS)
         try:
             reservation = await self.budget.reserve_bytes(
-                len(body), expected_reply_bytes, needs_handshake=not connection.is_open, step_count=step_count
+                len(body),
+                expected_reply_bytes,
+                needs_handshake=not connection.is_open,
+                step_count=step_count,
+                # The requests that hold the bytes never end if the shard is silent.
+                timeout_seconds=PROBE_TIMEOUT_SECONDS if is_probe else None,
             )
         except BaseException:
             self._idle_connections[url].append(connection)
@@ -142,7 +147,7 @@ class ShardClient:
             on_progress=on_progress and functools.partial(_call_in_loop, loop, on_progress),
         )
         start_bytes = connection.total_bytes
-        exchange = self._workers.run_blocking(post)
+        exchange = self._workers.run_blocking(functools.partial(_capture_error, post))
         # The reservation lasts until the thread returns, also if this coroutine is cancelled.
         exchange.add_done_callback(
             lambda _: self.budget.release_bytes(reservation, connection.total_bytes - start_bytes)
@@ -150,16 +155,15 @@ class ShardClient:
         try:
             await (asyncio.wait([exchange]) if is_probe else self._watch_exchange(connection, path, exchange))
             reply = exchange.result()
+            if isinstance(reply, Exception):
+                raise reply
         except BaseException:
             connection.abort()
-            suppress_exception_log(exchange)
             raise
         self._idle_connections[url].append(connection)
         return reply
 
-    async def _watch_exchange(
-        self, connection: Connection, path: str, exchange: asyncio.Future[tuple[int, bytes]]
-    ) -> None:
+    async def _watch_exchange(self, connection: Connection, path: str, exchange: asyncio.Future[Any]) -> None:
         """Await the reply, or raise the error of a probe. A paused process is silent, but TCP stays up."""
         interval_seconds = LIVENESS_INTERVAL_SECONDS * (QUEUED_LIVENESS_FACTOR if path == "admit" else 1)
         while not exchange.done():
@@ -185,6 +189,14 @@ class ShardClient:
 def convert_refusal(refusal: Refusal) -> RefusalError:
     """For a refusal inside a reply, of an admission or an update that the request included."""
     return RefusalError(refusal.code, refusal.detail, refusal.retry_after_milliseconds / 1000)
+
+
+def _capture_error(post: Callable[[], tuple[int, bytes]]) -> tuple[int, bytes] | Exception:
+    """An aborted request may fail as the event loop stops, and asyncio would log a future's exception."""
+    try:
+        return post()
+    except Exception as error:
+        return error
 
 
 def _call_in_loop(loop: asyncio.AbstractEventLoop, callback: Callable[[int], None], value: int) -> None:
