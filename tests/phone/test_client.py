@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from splittune.config.data import SampleSettings
-from splittune.errors import ByteLimitError, RefusalCode, RefusalError, ShardUnreachableError
+from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, Link
@@ -97,10 +97,8 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
 
 
 @pytest.mark.parametrize("path", ["check", "join", "leave"])
-@pytest.mark.parametrize(
-    ("max_bytes", "expected_error"), [(30_000, ShardUnreachableError), (8_000, ByteLimitError)]
-)
-def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path, max_bytes, expected_error):
+@pytest.mark.parametrize(("max_bytes", "message"), [(30_000, "/v3/ping"), (8_000, "no bytes for a probe")])
+def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path, max_bytes, message):
     is_finished = threading.Event()
 
     class SilentConnection(Connection):
@@ -119,6 +117,6 @@ def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path,
             is_finished.set()
 
     monkeypatch.setattr(shard_client, "Connection", SilentConnection)
-    monkeypatch.setattr(shard_client, "PROBE_TIMEOUT_SECONDS", 0.1)
-    with pytest.raises(expected_error):
+    monkeypatch.setattr(shard_client, "PROBE_RESERVATION_TIMEOUT_SECONDS", 0.1)
+    with pytest.raises(ShardUnreachableError, match=message):
         run_with_client(send_request, max_bytes)

@@ -23,7 +23,7 @@ def count_wire_bytes(body_bytes: int, needs_handshake: bool) -> int:
 
 
 PROBE_BYTES = count_wire_bytes(MIN_REPLY_BYTES, needs_handshake=True) + HEAD_BYTES
-"""What a liveness probe reserves."""
+"""What a liveness probe reserves. A request that may use `control_bytes` leaves up to this unreserved."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,19 +50,12 @@ class ByteBudget:
         return max(self._unspent_bytes - self.control_bytes, 0)
 
     async def reserve_bytes(
-        self,
-        request_bytes: int,
-        max_reply_bytes: int,
-        *,
-        needs_handshake: bool,
-        step_count: int | None,
-        timeout_seconds: float | None = None,
+        self, request_bytes: int, max_reply_bytes: int, *, needs_handshake: bool, step_count: int | None
     ) -> Reservation:
-        """Wait until the request fits beside the open ones.
+        """Wait until the request fits beside the open ones. Raises ByteLimitError if it never will.
 
-        Raises ByteLimitError if it never will, or if none of them ends within `timeout_seconds`.
         The reply gets an equal share among `step_count` steps, or at least half of that share if the open
-        requests leave less. None marks a request that may use `control_bytes`, except for a probe's.
+        requests leave less. None marks a request that may use `control_bytes`.
         """
         fixed_bytes = count_wire_bytes(request_bytes, needs_handshake)
         while True:
@@ -78,11 +71,7 @@ class ByteBudget:
                 reply_bytes = granted_bytes - granted_bytes // RECORD_OVERHEAD_DIVISOR
                 return Reservation(total_bytes=fixed_bytes + granted_bytes, reply_bytes=reply_bytes)
             self._released.clear()
-            try:
-                async with asyncio.timeout(timeout_seconds):
-                    await self._released.wait()
-            except TimeoutError:
-                raise ByteLimitError("unanswered requests hold the rest of max_bytes") from None
+            await self._released.wait()
 
     def release_bytes(self, reservation: Reservation, spent_bytes: int) -> None:
         self._reserved_bytes -= reservation.total_bytes

@@ -35,6 +35,8 @@ QUEUED_LIVENESS_FACTOR = 1.5
 """For `admit`, which a healthy shard often holds in its queue. A probe may cost a TLS handshake."""
 PROBE_TIMEOUT_SECONDS = 4.0
 """It includes the TLS handshake. A probe on an open connection has only the connect timeout."""
+PROBE_RESERVATION_TIMEOUT_SECONDS = 10.0
+"""For a probe whose bytes are held by unanswered requests. A healthy shard queues `admit` no longer."""
 REPLY_TIMEOUT_SECONDS = 1800.0
 """For a shard that keeps answering probes."""
 SMALL_REPLY_PATHS = ("ping", "update", "leave")
@@ -121,17 +123,20 @@ class ShardClient:
         else:
             connection = Connection(url, self._ssl_context, self._link, CONNECT_TIMEOUT_SECONDS)
         try:
-            reservation = await self.budget.reserve_bytes(
-                len(body),
-                expected_reply_bytes,
-                needs_handshake=not connection.is_open,
-                step_count=step_count,
-                # The requests that hold the bytes never end if the shard is silent.
-                timeout_seconds=PROBE_TIMEOUT_SECONDS if is_probe else None,
-            )
-        except BaseException:
+            async with asyncio.timeout(PROBE_RESERVATION_TIMEOUT_SECONDS if is_probe else None):
+                reservation = await self.budget.reserve_bytes(
+                    len(body),
+                    expected_reply_bytes,
+                    needs_handshake=not connection.is_open,
+                    step_count=step_count,
+                )
+        except BaseException as error:
             self._idle_connections[url].append(connection)
-            raise
+            if not isinstance(error, TimeoutError):
+                raise
+            failure = ShardUnreachableError(f"{url} is silent, and max_bytes leaves no bytes for a probe")
+            failure.is_timeout = True
+            raise failure from None
         is_reply_limited = reservation.reply_bytes < expected_reply_bytes
         probe_timeout_seconds = CONNECT_TIMEOUT_SECONDS if connection.is_open else PROBE_TIMEOUT_SECONDS
         loop = asyncio.get_running_loop()
