@@ -147,6 +147,11 @@ Neither lost or changed an update.
   exception, and does not run if the future fails in the event loop's last iteration. That mechanism reproduces alone; the record
   cannot prove that it was the cause.
 
+Such requests now leave a probe's bytes unreserved, and a request's thread returns its error instead of raising it. A probe that still gets no
+bytes for 10 s marks the shard as unreachable. Our first fix raised `ByteLimitError` there. A second reader found that this kept the shard, and could
+record the step as too large for every later session. With both fixes (0fc6bb0), a rehearsal with seed 583920 passed all 51 checks. It may not have
+met either rare case, and the run on thirteen machines was not repeated. Unit tests cover the first.
+
 An earlier rehearsal, on a loaded machine with two shards, had failed `failover` on a paused shard, and its record is lost. Five further
 pauses under load passed. The longest outage was 8.9 s: 5 s until the lease expired, and 3 s for the other shard's first passes. A
 shard that was paused inside its lease renewal also blocked the others for 3.75 s, until 799797b. Both together would fail the check.

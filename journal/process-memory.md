@@ -53,3 +53,8 @@ The small distilgpt2 run on 32 idle AVX2 cores, alternately, in tokens/s:
 The medians are 1% and 2% lower. That is about the spread of the runs, but all six pairs point the same way. Each step had 16 threads.
 With 5,079 tokens in flight (16 users, packed), `3f79d48` gave 1,323, 1,347 and 1,420, and `1934864`, which has other changes too, 1,387, 1,545 and 1,328.
 All threads now share one `malloc` lock, and a shard with more than three workers has not been timed before and after.
+
+## The calibration's heap
+
+A first `simulate` of pythia-1b exhausted a machine with 32 GB. Its own process peaks at 26 GB during the calibration, and still held 18.8 GB
+when two shards of 7 GB started. With one `malloc_trim` after the calibration it holds 1.7 GB, and the first minute of training takes 18 GB in all.
