@@ -157,6 +157,16 @@ def test_unwritable_decoded_directory_is_not_an_error(tmp_path):
     assert compute_largest_error(model, load_phone_runtime(run.phone_path).model) == 0
 
 
+def test_only_stale_decoded_matrices_are_deleted_from_decoded_directory(tmp_path):
+    run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
+    app_paths = [tmp_path / ("a" * 64 + suffix) for suffix in ("", ".partial", ".png")]
+    stale_path = tmp_path / ("b" * 64 + ".decoded")
+    for path in [*app_paths, stale_path]:
+        path.write_bytes(b"content")
+    load_phone_runtime(run.phone_path, decoded_directory=tmp_path)
+    assert [path for path in [*app_paths, stale_path] if path.exists()] == app_paths
+
+
 def test_runtime_needs_no_checkpoint_cache_or_server_library(tmp_path):
     run = create_run(tmp_path / "server" / "run", create_tiny_model("gpt2", tmp_path / "server" / "model"))
     shutil.move(run.phone_path, tmp_path / "phone")

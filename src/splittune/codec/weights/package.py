@@ -77,7 +77,7 @@ class PackageWeights(Weights):
         self.is_compact = has_matrices and decoded_directory is not None
         if decoded_directory is not None:
             with contextlib.suppress(OSError):
-                PackageFiles(decoded_directory, files.entries).delete_unlisted_files()
+                PackageFiles(decoded_directory, files.entries).delete_unlisted_files(DECODED_SUFFIX)
         self._decoded_directory = decoded_directory or get_cache_directory() / "decoded"
         self._files = files
         self._matrices: dict[str, PackedMatrix] = {}

@@ -58,12 +58,15 @@ class PackageFiles:
     def read_file(self, name: str) -> bytes:
         return self.verify_file(name).read_bytes()
 
-    def delete_unlisted_files(self) -> None:
-        """Delete partial files and those of other packages."""
+    def delete_unlisted_files(self, *suffixes: str) -> None:
+        """Delete the files whose name is a digest of another package followed by one of `suffixes`."""
         digests = {entry.digest for entry in self.entries.values()}
         for path in self.directory.iterdir():
-            name = path.name.removesuffix(DECODED_SUFFIX)
-            if re.fullmatch(rf"{DIGEST_PATTERN}(\.partial)?", name) and name not in digests:
+            if (
+                path.suffix in suffixes
+                and re.fullmatch(DIGEST_PATTERN, path.stem)
+                and path.stem not in digests
+            ):
                 path.unlink()
 
 
@@ -77,5 +80,5 @@ def write_package_files(contents: Mapping[str, bytes], directory: Path) -> Packa
         # A static HTTP server usually runs under another account, and these files hold no secret.
         (directory / entries[name].digest).chmod(0o644)
     files = PackageFiles(directory, entries)
-    files.delete_unlisted_files()
+    files.delete_unlisted_files("", ".partial")
     return files
