@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 MANIFEST_FORMAT_VERSION = 2
 """Format 1 has no package: its phones read the checkpoint, and `profile.bin` beside the manifest."""
 FILES_DIRECTORY_NAME = "files"
+_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-]+-----END \1-----")
 
 
 class _FormatHeader(msgspec.Struct):
@@ -84,6 +86,11 @@ class PhoneBundle:
     enrolment_secret: str
     shard_urls: tuple[str, ...]
     """Shards to ask first. Any of them names the others."""
+
+    def __post_init__(self) -> None:
+        # An operator's PEM file may also hold private keys, which must never reach a phone.
+        blocks = (f"{match[0]}\n" for match in _CERTIFICATE_PATTERN.finditer(self.authority_pem))
+        object.__setattr__(self, "authority_pem", "".join(blocks))
 
     @cached_property
     def manifest(self) -> RunManifest:
