@@ -5,6 +5,7 @@ import time
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
+from splittune.cli.output import print_warnings
 
 if TYPE_CHECKING:
     from splittune.run.directory import RunDirectory
@@ -93,7 +94,13 @@ def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> No
 
 
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
-    run.replace_store_url(arguments.url)
+    if source_error := run.replace_store_url(arguments.url):
+        print_warnings(
+            [
+                f"The old store was neither compared with the new one nor closed ({source_error}). "
+                "Make sure that no server can use it again."
+            ]
+        )
     print(f"Copy {run.server_configuration_path.parent} to the shards and aggregators, and start them")
 
 

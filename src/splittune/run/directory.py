@@ -3,6 +3,7 @@
 import dataclasses
 import os
 from collections.abc import Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -15,6 +16,7 @@ from splittune.files import DECODE_ERRORS, get_partial_path, replace_file, sync_
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
 from splittune.store.ledger import Ledger
+from splittune.store.relocation import StoreCopy, move_run
 
 SERVER_CONFIGURATION_FORMAT_VERSION = 1
 
@@ -151,12 +153,17 @@ class RunDirectory:
             )
         write_phone_bundle(bundle)
 
-    def replace_store_url(self, url: str) -> None:
-        """Raise, and change nothing, unless the store at `url` holds this run."""
+    def replace_store_url(self, url: str) -> str | None:
+        """Do `move_run` to the store at `url`, record the URL, and return the result of `move_run`."""
         store = dataclasses.replace(self.server_configuration.store, url=url)
-        with Ledger(self.resolve_store(store), self.bundle.run_id) as ledger:
-            ledger.read_manifest()
+        run_id = self.bundle.run_id
+        with (
+            closing(StoreCopy(self.resolve_store(self.server_configuration.store), run_id)) as source,
+            closing(StoreCopy(self.resolve_store(store), run_id)) as target,
+        ):
+            source_error = move_run(source, target)
         self.write_server_configuration(msgspec.structs.replace(self.server_configuration, store=store))
+        return source_error
 
     def open_ledger(self) -> Ledger:
         return Ledger(self.resolve_store(self.server_configuration.store), self.bundle.run_id)

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import sqlalchemy as sa
 
-from splittune.errors import LedgerRollbackError
+from splittune.errors import LedgerRollbackError, StoreUnavailableError
 from splittune.store.bulk_writes import build_bulk_write
 from splittune.store.database import Database, FetchRows
 from splittune.store.records import RunState, Stream
@@ -17,6 +17,8 @@ Record = TypeVar("Record")
 
 RUN_ID = sa.bindparam("current_run_id", type_=sa.LargeBinary)
 """For statements that are built once, because building one takes longer than executing it."""
+MOVED_STATE_PREFIX = "moved:"
+"""Precedes `runs.state` in a store from which the run has moved."""
 
 
 def select_records(table: sa.Table, record_type: type) -> sa.Select[Any]:
@@ -64,10 +66,15 @@ class RunTransaction:
         self._fetch_run = self.defer_statement(_SELECT_RUN)
         self._fetch_totals: FetchRows | None = None
 
-    def require_run(self) -> None:
+    def require_run(self, *, allows_moved: bool = False) -> None:
         if not self._fetch_run():
             raise LedgerRollbackError(
                 f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
+            )
+        if not allows_moved and self._fetch_run()[0].state.startswith(MOVED_STATE_PREFIX):
+            raise StoreUnavailableError(
+                f"run {self.run_id.hex()} has moved out of this store; use the server/ directory that "
+                "`admin set-store` wrote, or repeat that command with the new store's URL"
             )
 
     @property

@@ -1,0 +1,130 @@
+"""Moves a run to a copy of its store, so that only the copy accepts updates."""
+
+import contextlib
+import hashlib
+from collections.abc import Callable
+from typing import TypeVar
+
+import sqlalchemy as sa
+
+from splittune.config.store import StoreSettings
+from splittune.errors import ConfigurationError, LedgerRollbackError, StoreUnavailableError
+from splittune.store import schema
+from splittune.store.creation import migrate_database, open_database
+from splittune.store.database import Access
+from splittune.store.records import RunState, Stream
+from splittune.store.transaction import MOVED_STATE_PREFIX, RunTransaction
+
+MAX_ATTEMPT_COUNT = 3
+"""After a timeout on a deposed primary, the next attempt starts with another host."""
+
+Result = TypeVar("Result")
+Summary = dict[str, object]
+
+
+class StoreCopy:
+    """A run's rows in one store, also if the run is closed there."""
+
+    def __init__(self, settings: StoreSettings, run_id: bytes) -> None:
+        self._settings = settings
+        self._run_id = run_id
+        self._database = open_database(settings)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def run_transaction(self, operation: Callable[[RunTransaction], Result]) -> Result:
+        """Apply an idempotent `operation` under the run's exclusive lock, which excludes group commits."""
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            with contextlib.suppress(StoreUnavailableError):
+                return self._attempt_transaction(operation)
+        return self._attempt_transaction(operation)
+
+    def _attempt_transaction(self, operation: Callable[[RunTransaction], Result]) -> Result:
+        migrate_database(self._database, self._settings)
+        with self._database.open_transaction(Access.WRITE) as connection:
+            self._database.acquire_lock(connection, self._run_id, shared=False)
+            transaction = RunTransaction(self._database, connection, self._run_id)
+            transaction.require_run(allows_moved=True)
+            return operation(transaction)
+
+
+def move_run(source: StoreCopy, target: StoreCopy) -> str | None:
+    """Close the run in `source` and open it in `target`, unless the two differ. Safe to repeat.
+
+    If `source` is lost, return the reason why it could not be read.
+    """
+    target_summary = target.run_transaction(_read_summary)
+    try:
+        was_moved = source.run_transaction(_is_moved)
+    except (StoreUnavailableError, LedgerRollbackError) as error:
+        target.run_transaction(RunTransaction.require_run)
+        return str(error)
+
+    def close_source(transaction: RunTransaction) -> None:
+        # With another copy of the run's directory, the move may be complete and the target in use.
+        token_count = _count_tokens(transaction)
+        if was_moved and token_count <= target_token_count:
+            return
+        # A store that halted as an old backup may give way to a newer one.
+        if not (_read_state(transaction) is RunState.HALTED and token_count < target_token_count):
+            _require_equal_summaries(_read_summary(transaction), target_summary)
+        transaction.update_rows(schema.runs, state=MOVED_STATE_PREFIX + _read_state(transaction))
+
+    target_token_count = target.run_transaction(_count_tokens)
+    source.run_transaction(close_source)
+    # Both URLs may name one store, and a dump of a closed run restores as closed.
+    target.run_transaction(
+        lambda transaction: transaction.update_rows(schema.runs, state=_read_state(transaction).value)
+    )
+    return None
+
+
+def _is_moved(transaction: RunTransaction) -> bool:
+    return transaction.read_value(schema.runs, schema.runs.c.state).startswith(MOVED_STATE_PREFIX)
+
+
+def _read_state(transaction: RunTransaction) -> RunState:
+    return RunState(transaction.read_value(schema.runs, schema.runs.c.state).removeprefix(MOVED_STATE_PREFIX))
+
+
+def _count_tokens(transaction: RunTransaction) -> int:
+    phones = schema.phones
+    return int(transaction.read_value(phones, sa.func.sum(phones.c.acknowledged_token_count)) or 0)
+
+
+def _read_summary(transaction: RunTransaction) -> Summary:
+    """Return values that every acknowledged write changes, without reading the tables of updates."""
+    phones, rounds, groups = schema.phones, schema.rounds, schema.unclaimed_groups
+    rotations = transaction.read_value(schema.runs, schema.runs.c.rotations)
+    summary: Summary = {
+        "acknowledged token count": _count_tokens(transaction),
+        "phone count": transaction.read_value(phones, sa.func.count()),
+        "revocation count": transaction.read_value(schema.revocations, sa.func.count()),
+        "evaluation report count": transaction.read_value(schema.evaluation_reports, sa.func.count()),
+        "unclaimed group count": transaction.read_value(groups, sa.func.count()),
+        "rotation digest": hashlib.sha256(rotations or b"").hexdigest()[:16],
+        "next run URL": transaction.read_value(schema.runs, schema.runs.c.next_run_url),
+        "cool-down start": transaction.read_value(schema.runs, schema.runs.c.cool_down_start_token_count),
+    }
+    state = _read_state(transaction)
+    summary["final state"] = None if state in (RunState.OPEN, RunState.PAUSED) else state.value
+    for stream in Stream:
+        latest_number = sa.func.max(rounds.c.number)
+        summary[f"{stream} version"] = transaction.read_value(
+            rounds, latest_number, rounds.c.stream == stream
+        )
+    return summary
+
+
+def _require_equal_summaries(source: Summary, target: Summary) -> None:
+    differences = [
+        f"{name} is {target[name]!r}, not {value!r}"
+        for name, value in source.items()
+        if target[name] != value
+    ]
+    if differences:
+        raise ConfigurationError(
+            f"the new store is not a current copy of the run's store: {'; '.join(differences)}. Stop all "
+            "shards and aggregators, dump the current primary, and restore that dump into an empty database"
+        )
