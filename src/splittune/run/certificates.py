@@ -53,13 +53,10 @@ def issue_server_certificate(
     alternative_names = [_parse_host_name(host_name) for host_name in dict.fromkeys(host_names)]
     if not alternative_names:
         raise ConfigurationError("host_names is empty; a certificate needs a DNS name or an IP address")
-    try:
-        authority = x509.load_pem_x509_certificate(authority_certificate_pem.encode())
-        authority_key = serialization.load_pem_private_key(authority_key_pem.encode(), password=None)
-    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
-        raise ConfigurationError("the CA certificate and CA key must be unencrypted PEM") from error
-    if authority_key.public_key() != authority.public_key():
+    authority = find_authority(authority_certificate_pem, authority_key_pem)
+    if authority is None:
         raise ConfigurationError("the CA key does not match the CA certificate")
+    authority_key = serialization.load_pem_private_key(authority_key_pem.encode(), password=None)
     if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
         raise ConfigurationError(
             "the CA key is not an EC key; issue server certificates with that CA's tools"
@@ -74,6 +71,16 @@ def issue_server_certificate(
         .sign(authority_key, hashes.SHA256())
     )
     return _encode_pem(certificate, key)
+
+
+def find_authority(authorities_pem: str, key_pem: str) -> x509.Certificate | None:
+    """Return the certificate in `authorities_pem` that belongs to the private key."""
+    try:
+        authorities = x509.load_pem_x509_certificates(authorities_pem.encode())
+        public_key = serialization.load_pem_private_key(key_pem.encode(), password=None).public_key()
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise ConfigurationError("the CA certificate and CA key must be unencrypted PEM") from error
+    return next((authority for authority in authorities if authority.public_key() == public_key), None)
 
 
 def create_server_context(certificate_path: str | Path, key_path: str | Path) -> ssl.SSLContext:

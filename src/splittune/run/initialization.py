@@ -66,7 +66,7 @@ def _install_certificates(
     """Write the shards' certificate and key, and return the certificate that phones trust."""
     if supplied is None and previous is not None:
         old = previous.directory
-        if old.authority_key_path.exists():
+        if previous.uses_own_authority():
             replace_file(run.authority_key_path, old.authority_key_path.read_bytes())
             renew_certificate(run, old.bundle.authority_pem, [*host_names, *previous.list_host_names()])
             return old.bundle.authority_pem
