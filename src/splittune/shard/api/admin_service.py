@@ -17,7 +17,7 @@ async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Messa
         elif request.action == "finish":
             await store.call_ledger(ledger.finish_run)
         elif request.action == "announce-next-run":
-            if "://" in request.target:
+            if request.target:
                 require_enrolment_url(request.target)
             await store.call_ledger(ledger.announce_next_run, request.target)
         elif request.action == "drain-shard":
