@@ -136,7 +136,11 @@ class RunTracker:
     ) -> NoReturn:
         while True:
             try:
+                had_view = self.has_view
                 await self._renew_lease(build_lease())
+                if not had_view:
+                    # The store was only missing: a shard without a view holds nothing that contradicts it.
+                    self._halt_reason = None
                 on_view()
                 self._has_failed = False
             except StoreUnavailableError as error:
@@ -145,8 +149,12 @@ class RunTracker:
                 self._has_failed = True
             except LedgerRollbackError as error:
                 self._has_failed = True
-                with contextlib.suppress(RefusalError):
-                    await self.halt_run(str(error))
+                if self.has_view:
+                    with contextlib.suppress(RefusalError):
+                        await self.halt_run(str(error))
+                elif self._halt_reason is None:
+                    logger.error("ledger_rollback: %s", error)
+                    self._halt_reason = str(error)
             async with self._polled:
                 self._polled.notify_all()
             await self._wait_for_next_renewal()
