@@ -8,7 +8,13 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from splittune.config.data import SampleSettings
 from splittune.errors import ConfigurationError
-from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, group_samples, tokenize_messages
+from splittune.phone.data.batches import (
+    MAX_CHUNK_CHARACTERS,
+    encode_messages,
+    group_samples,
+    tokenize_messages,
+)
+from splittune.phone.data.dataset import apply_messages
 
 BOS, EOS, A, B = range(4)
 SPEC = SimpleNamespace(bos_token_id=BOS, eos_token_id=EOS, max_position_count=128)
@@ -16,11 +22,18 @@ TOKENIZER = Tokenizer(models.BPE({"<s>": BOS, "</s>": EOS, "a": A, "b": B}, []))
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=300)
 
 
-def test_one_message_is_one_truncated_sample():
+def test_long_message_is_divided_into_samples():
     samples = tokenize_messages(
-        ["a", "", "aba", "abab"], TOKENIZER, SPEC, SampleSettings(max_sample_tokens=4)
+        ["a", "", "aba", "abab", "ababa"], TOKENIZER, SPEC, SampleSettings(max_sample_tokens=4)
     )
-    assert samples == [[BOS, A, EOS], [BOS, A, B, A, EOS], [BOS, A, B, A, B]]
+    assert samples == [
+        [BOS, A, EOS],
+        [BOS, A, B, A, EOS],
+        [BOS, A, B, A, B],
+        [BOS, B, EOS],
+        [BOS, A, B, A, B],
+        [BOS, A, EOS],
+    ]
 
 
 @seeded
@@ -67,15 +80,10 @@ class RecordingTokenizer:
         return self._tokenizer.encode(text, **options)
 
 
-def test_only_the_start_of_a_long_message_is_tokenized():
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_long_message_is_tokenized_in_chunks_that_split_no_word(is_packed):
     tokenizer = RecordingTokenizer()
-    assert tokenize_messages([" word" * 3_000_000], tokenizer, SPEC, SampleSettings()) == [[BOS] + [B] * 128]
-    assert sum(tokenizer.lengths) <= MAX_CHUNK_CHARACTERS
-
-
-def test_long_packed_message_is_tokenized_in_chunks_that_split_no_word():
-    tokenizer = RecordingTokenizer()
-    samples = tokenize_messages([" word" * 20_000], tokenizer, SPEC, SampleSettings(pack=True))
+    samples = tokenize_messages([" word" * 20_000], tokenizer, SPEC, SampleSettings(pack=is_packed))
     assert [token for sample in samples for token in sample[1:]] == [B] * 20_000 + [EOS]
     assert max(tokenizer.lengths) <= MAX_CHUNK_CHARACTERS
 
@@ -83,3 +91,16 @@ def test_long_packed_message_is_tokenized_in_chunks_that_split_no_word():
 def test_long_message_without_spaces_loses_no_token():
     samples = tokenize_messages(["ab" * 20_000], TOKENIZER, SPEC, SampleSettings(pack=True))
     assert [token for sample in samples for token in sample[1:]] == [A, B] * 20_000 + [EOS]
+
+
+@pytest.mark.parametrize("text", ["abab", "ababa", "abbaabbbaab"])
+def test_truncated_stored_message_keeps_its_batch_and_gains_its_remainder(text):
+    sample_settings = SampleSettings(max_sample_tokens=4)
+    stored = apply_messages([], [TOKENIZER.encode(text).ids[:4]], SPEC, sample_settings).batches
+    parts = encode_messages([text], TOKENIZER, SPEC, sample_settings)
+    change = apply_messages(stored, parts, SPEC, sample_settings)
+    old_batch, new_batch = change.batches
+    assert ([old_batch], new_batch.segments, change.deleted_message_count) == (stored, parts[1:], 0)
+    assert apply_messages(change.batches, parts, SPEC, sample_settings).batches == change.batches
+    deletion = apply_messages(change.batches, [], SPEC, sample_settings)
+    assert (deletion.batches, deletion.deleted_message_count) == ([], 1)

@@ -144,4 +144,7 @@ def test_message_of_format_1_matches_although_it_is_now_encoded_differently(
     (tmp_path / "snapshot.msgpack").write_bytes(msgspec.msgpack.encode(snapshot))
     results = [train_phone(runtime, texts, tmp_path, max_bytes=0) for texts in (None, messages, messages[1:])]
     assert [result.deleted_message_count for result in results] == [0, 0, 1]
-    assert results[1].planned_step_count == results[0].planned_step_count
+    # The tokens that format 1 truncated are added, and no others.
+    remainder_count = len(encodings[0]) + 1 - len(encoded[0])
+    added_step_count = -(-remainder_count // samples.batch_token_count) * runtime.settings.training.epochs
+    assert results[1].planned_step_count == results[0].planned_step_count + added_step_count

@@ -69,6 +69,22 @@ def test_spreadsheet_variants_equal_the_clean_file(read_content, content):
     assert read_content("a.csv", content) == EXPECTED
 
 
+def test_data_row_that_holds_both_column_names_is_no_header(read_content):
+    content = "user,role,type,text\na,user,text,hello\nb,bot,reply,hi\na,user,text,text\n"
+    assert read_content("a.csv", content) == {"a": ["hello", "text"], "b": ["hi"]}
+    assert read_content("a.csv", content + "role,user,text,type\nuser,c,yes,text\n")["c"] == ["yes"]
+    with pytest.raises(DataError, match="line 5: the row has 5 fields"):
+        read_content("a.csv", content + "a,user,text,hi,you\n")
+    with pytest.raises(DataError, match="line 3: the row may be a message or a header"):
+        read_content("a.csv", "user,type,text\na,text,hi\na,text,user\nb,text,hi\n")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Two stray quotes merge TSV rows")
+def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
+    with pytest.raises(DataError, match="line 2"):
+        read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')
+
+
 def test_columns_are_selectable(read_content):
     columns = {"user_column": "author", "text_column": "body"}
     assert read_content("a.csv", "text,body,author\nx,hi,a\n", **columns) == {"a": ["hi"]}

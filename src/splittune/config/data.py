@@ -13,7 +13,7 @@ class SampleSettings:
     pack: bool = False
     """Join a user's messages into full-length samples, instead of one sample for each message."""
     max_sample_tokens: int = 128
-    """Tokens of a sample after its BOS. Without `pack`, longer messages are truncated."""
+    """Tokens of a sample after its BOS. A longer message is divided into several samples."""
     batch_token_count: int = 1024
     """Target tokens of one step. A batch has at most `batch_token_count + max_sample_tokens`.
 

@@ -41,15 +41,26 @@ def tokenize_messages(
 def encode_messages(
     texts: Iterable[str], tokenizer: "Tokenizer", spec: SequenceSpec, settings: SampleSettings
 ) -> list[list[int]]:
-    """Return the token IDs of each message that has any, then EOS. Without `pack`, they are truncated."""
+    """Return the token IDs of each message that has any, then EOS. Without `pack`, long ones are split."""
     if settings.max_sample_tokens > spec.max_position_count:
         raise ConfigurationError(
             f"max_sample_tokens is {settings.max_sample_tokens}; "
             f"it must be at most {spec.max_position_count}, the model's context length"
         )
-    max_token_count = None if settings.pack else settings.max_sample_tokens
-    encodings = (_encode_text(text, tokenizer, max_token_count) for text in texts)
-    return [[*token_ids, spec.eos_token_id][:max_token_count] for token_ids in encodings if token_ids]
+    encodings = (_encode_text(text, tokenizer) for text in texts)
+    messages = [[*token_ids, spec.eos_token_id] for token_ids in encodings if token_ids]
+    if settings.pack:
+        return messages
+    return [part for message in messages for part in _split_message(message, settings.max_sample_tokens)]
+
+
+def _split_message(token_ids: list[int], max_length: int) -> list[list[int]]:
+    """The first part is always the first `max_length` tokens, which is all that release 0.3.0 stored.
+
+    A sample needs two tokens after BOS, so a final part with only EOS starts one token earlier.
+    """
+    starts = range(0, len(token_ids), max_length)
+    return [token_ids[min(start, len(token_ids) - 2) : start + max_length] for start in starts]
 
 
 def build_samples(
@@ -61,14 +72,11 @@ def build_samples(
     return [[spec.bos_token_id, *token_ids] for token_ids in messages]
 
 
-def _encode_text(text: str, tokenizer: "Tokenizer", max_token_count: int | None) -> list[int]:
-    """Return the token IDs of `text`, or at least the first `max_token_count` of them."""
+def _encode_text(text: str, tokenizer: "Tokenizer") -> list[int]:
     token_ids: list[int] = []
     for chunk in _split_text(text):
         # encode_batch would start a thread pool, which does not survive the fork of a phone.
         token_ids += tokenizer.encode(chunk, add_special_tokens=False).ids
-        if max_token_count is not None and len(token_ids) >= max_token_count:
-            break
     return token_ids
 
 

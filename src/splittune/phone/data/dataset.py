@@ -27,7 +27,7 @@ class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
     cohort_index: int
     """Equal for the batches that one session added."""
     segments: list[list[int]]
-    """The token IDs of each message. With `pack`, a message may continue in the next batch."""
+    """The token IDs of each message, or of each part of a long one, which may continue in the next batch."""
     repetitions: Repetitions | None = None
     """None until `mark_repetitions` has counted the batch."""
 
@@ -52,12 +52,14 @@ def apply_messages(
     """Return the batches that hold exactly the encoded `messages`, whose order does not matter."""
     unmatched_counts = Counter(map(tuple, messages))
     kept_masks: list[list[bool]] = [[] for _ in batches]
-    kept_count = deleted_count = 0
+    kept_count = 0
+    deleted = []
     for parts in _iterate_messages(batches, spec, settings):
         message = tuple(itertools.chain.from_iterable(segment for _, segment in parts))
         is_kept = _take_message(unmatched_counts, message)
         kept_count += is_kept
-        deleted_count += not is_kept
+        if not is_kept:
+            deleted.append(message)
         for batch_index, _ in parts:
             kept_masks[batch_index].append(is_kept)
     added = [message for message in messages if _take_message(unmatched_counts, tuple(message))]
@@ -74,8 +76,8 @@ def apply_messages(
     return DatasetChange(
         batches=kept_batches + _create_batches(added, cohort_index, spec, settings),
         changed_batch_ids=changed_batch_ids,
-        added_message_count=len(added),
-        deleted_message_count=deleted_count,
+        added_message_count=_count_messages(added, spec),
+        deleted_message_count=_count_messages(deleted, spec),
         excluded_message_count=len(messages) - kept_count - len(added),
     )
 
@@ -158,6 +160,11 @@ def _iterate_messages(
             if not settings.pack or segment[-1] == spec.eos_token_id:
                 yield parts
                 parts = []
+
+
+def _count_messages(parts: Sequence[Sequence[int]], spec: SequenceSpec) -> int:
+    """Only a message's last part ends with EOS. A message that release 0.3.0 truncated has no such part."""
+    return sum(part[-1] == spec.eos_token_id for part in parts) or len(parts)
 
 
 def _take_message(counts: Counter[tuple[int, ...]], message: tuple[int, ...]) -> bool:

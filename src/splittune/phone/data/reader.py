@@ -261,6 +261,27 @@ class _CsvLayout:
         self._delimiter = delimiter
         self._field_count = len(header)
         self._named_field_count = max(index for index, name in enumerate(header) if name.strip()) + 1
+        self._settings = settings
+        self._names = {name.strip().casefold() for name in header}
+
+    def is_header(self, fields: list[str], line_number: int) -> bool:
+        """Return whether the row is a further header. A data row may also hold both column names."""
+        if _count_columns(fields, self._settings) < 2:
+            return False
+        indexes = (self.user_index, self.text_index)
+        has_columns = max(indexes) < len(fields)
+        if has_columns and all(fields[index].strip().casefold() in self._names for index in indexes):
+            return True
+        ignored = [field for index, field in enumerate(fields[: self._field_count]) if index not in indexes]
+        if _count_columns(ignored, self._settings) == 2:
+            return False
+        if not has_columns or len(fields) > self._field_count:
+            return True
+        raise _LineError(
+            line_number,
+            "the row may be a message or a header with other columns; "
+            "give concatenated files the same columns, or use JSON Lines",
+        )
 
     def find_ambiguity(self, fields: list[str], line: str) -> str | None:
         """Return why the row's text may not be the whole message. `line` is the row's last line."""
@@ -295,7 +316,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
     line_number = header_index + 2
     try:
         for fields in reader:
-            if _count_columns(fields, settings) == 2:
+            if layout.is_header(fields, line_number):
                 # Concatenated files repeat the header, possibly with other columns or in another order.
                 layout = _CsvLayout(fields, delimiter, settings, line_number)
             elif any(field.strip() for field in fields):

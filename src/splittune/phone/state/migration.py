@@ -98,12 +98,13 @@ def encode_as_stored(
         if (text != message or len(text) > MAX_CHUNK_CHARACTERS) and not re.search(
             r"[\ud800-\udfff]", message
         ):
-            for tokens in map(tuple, encode_messages([message], runtime.tokenizer, spec, settings)):
+            parts = encode_messages([message], runtime.tokenizer, spec, settings)
+            for tokens in map(tuple, parts[:1]):
                 if tokens not in stored and tokens[:_PREFIX_TOKEN_COUNT] in prefixes:
                     token_ids = runtime.tokenizer.encode(message, add_special_tokens=False).ids
                     tokens = (*token_ids, spec.eos_token_id)
                 if tokens in stored:
-                    former = [list(tokens)]
+                    former = [list(tokens), *parts[1:]]
         encoded_messages += former or current
     return encoded_messages
 

@@ -1,0 +1,19 @@
+# Long messages were truncated
+
+**Found by** a developer (a model), who counted that 6.8% of the forum corpus's tokens were never trained on.
+
+**Cause.** Without `pack`, `encode_messages` kept only the first `max_sample_tokens` of a message.
+
+**Fix.** A long message becomes several samples. The first equals the truncated sample, so a stored batch keeps its ID,
+and the remainder joins a new batch in the next session that passes the messages.
+
+**Rejected.** Packing moves a token into a last sample that would hold only EOS. For a message of exactly
+`max_sample_tokens`, that changes the first sample, which an upgraded phone would train on again. The last sample
+repeats one token instead.
+
+**Cost.** The added tokens cost traffic and time. Held-out perplexity now covers them too, so it is not comparable with
+earlier figures on text with long messages. In the first session after an upgrade, `deleted_message_count` omits
+truncated messages that are deleted together with others. They are erased all the same.
+
+**Tests.** `test_long_message_is_divided_into_samples` and
+`test_truncated_stored_message_keeps_its_batch_and_gains_its_remainder` in `tests/phone/test_batches.py`.
