@@ -34,6 +34,7 @@ from splittune.replication.processes import (
     write_service_file,
 )
 from splittune.replication.records import NO_TERM, Divergence, LogOrigin, Term
+from splittune.replication.wal import complete_timeline_segments
 
 logger = logging.getLogger(__name__)
 
@@ -216,7 +217,8 @@ def list_set_aside_data(directory: Path) -> list[Path]:
 
 
 def prepare_standby_start(data_path: Path) -> None:
-    """Make the server start as a standby, without the replication slots of an earlier term."""
+    """Make the server start as a standby, with all its WAL and no replication slot of an earlier term."""
+    complete_timeline_segments(data_path)
     write_service_file(data_path / "standby.signal", b"")
     # The directory's lock excludes a second server, and after a reboot the process ID may be in use.
     (data_path / "postmaster.pid").unlink(missing_ok=True)

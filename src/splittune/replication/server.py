@@ -26,7 +26,7 @@ from splittune.replication.server_configuration import (
     get_slot_name,
     write_password_file,
 )
-from splittune.replication.wal import is_incomplete_record, parse_segment_lsn
+from splittune.replication.wal import complete_timeline_segments, is_incomplete_record, parse_segment_lsn
 from splittune.replication.watchdog import StallTimer
 
 _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
@@ -236,6 +236,7 @@ class Server:
 
     def _maintain_primary(self, postmaster: Postmaster, state: MemberState) -> None:
         if not self._is_primary:
+            complete_timeline_segments(self.data.path)
             self._is_primary = True
             postmaster.run_query("SELECT pg_promote(true, 3600)")
         slot_names = [
