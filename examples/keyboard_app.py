@@ -1,7 +1,6 @@
 """The training loop of a keyboard app. It follows the operator from run to run in one directory."""
 
 import logging
-import math
 import os
 import threading
 from collections.abc import Callable, Sequence
@@ -13,9 +12,14 @@ import splittune
 
 RETRY_DELAY_SECONDS = 900.0
 DAY_SECONDS = 86_400.0
-CUTOFF_FILE_NAME = "cutoff-time"
-"""Holds the time of the newest message that an earlier run had. Training on it again would overfit."""
-NEXT_CUTOFF_FILE_NAME = "next-cutoff-time"
+USED_TIMES_FILE_NAME = "used-times"
+"""Lists the times of the messages that earlier runs had, since training on them again would overfit.
+
+The times only identify messages. A wrong clock makes their order meaningless.
+"""
+NEXT_USED_TIMES_FILE_NAME = "next-used-times"
+CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NEXT_USED_TIMES_FILE_NAME}
+"""Earlier versions of the app stored only the newest time of each list."""
 
 
 class Message(NamedTuple):
@@ -48,12 +52,19 @@ class KeyboardApp:
             # Even a revoked phone calls again, to learn that the run has closed and erase its text.
             logging.warning("no training: %s", error)
             return RETRY_DELAY_SECONDS if error.is_retryable else DAY_SECONDS
+        except OSError as error:
+            logging.warning("cannot use %s: %s", self.directory, error)
+            return RETRY_DELAY_SECONDS
         return DAY_SECONDS if result.retry_after_seconds is None else result.retry_after_seconds
 
     def withdraw_user(self) -> bool:
         """Erase the user's text. Call again later until the server has confirmed, and this returns True."""
+        state_directory = self.directory / "state"
+        if not (state_directory.exists() and any(state_directory.iterdir())):
+            # No session has stored text or enrolled.
+            return True
         runtime = splittune.load_phone_runtime(self.directory / "package")
-        return splittune.withdraw_phone(runtime, self.directory / "state")
+        return splittune.withdraw_phone(runtime, state_directory)
 
     def _download_package(self, enrolment_path: Path | str, stop_event: threading.Event) -> bool:
         return splittune.download_phone_package(
@@ -61,8 +72,9 @@ class KeyboardApp:
         ).is_complete
 
     def _run_session(self, messages: Sequence[Message], stop_event: threading.Event) -> splittune.PhoneResult:
-        cutoff_time = self._read_time(CUTOFF_FILE_NAME)
-        new_messages = [message for message in messages if message.unix_time > cutoff_time]
+        self._migrate_cutoff_files(messages)
+        used_times = self._read_times(USED_TIMES_FILE_NAME)
+        new_messages = [message for message in messages if message.unix_time not in used_times]
         result = splittune.train_phone(
             splittune.load_phone_runtime(self.directory / "package"),
             [message.text for message in new_messages],
@@ -72,18 +84,26 @@ class KeyboardApp:
             enrolment_token=self.fetch_enrolment_token(),
         )
         if result.is_run_closed:
-            self._write_time(CUTOFF_FILE_NAME, self._read_time(NEXT_CUTOFF_FILE_NAME))
+            self._write_times(USED_TIMES_FILE_NAME, self._read_times(NEXT_USED_TIMES_FILE_NAME))
         elif result.acknowledged_step_count and new_messages:
-            self._write_time(NEXT_CUTOFF_FILE_NAME, max(new_messages).unix_time)
+            self._write_times(NEXT_USED_TIMES_FILE_NAME, {message.unix_time for message in messages})
         return result
 
-    def _read_time(self, file_name: str) -> float:
-        path = self.directory / file_name
-        return float(path.read_text()) if path.exists() else -math.inf
+    def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
+        for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():
+            for cutoff_time in self._read_times(cutoff_file_name):
+                self._write_times(
+                    file_name, {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
+                )
+                (self.directory / cutoff_file_name).unlink()
 
-    def _write_time(self, file_name: str, unix_time: float) -> None:
+    def _read_times(self, file_name: str) -> set[float]:
+        path = self.directory / file_name
+        return set(map(float, path.read_text().split())) if path.exists() else set()
+
+    def _write_times(self, file_name: str, unix_times: set[float]) -> None:
         partial_path = self.directory / f"{file_name}.partial"
         with partial_path.open("w") as file:
-            print(unix_time, file=file, flush=True)
+            print(*unix_times, file=file, flush=True)
             os.fsync(file)
         partial_path.replace(self.directory / file_name)

@@ -1,0 +1,76 @@
+"""The example app with a wrong clock and with failing storage."""
+
+import errno
+import os
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+import splittune
+from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.errors import ConfigurationError
+
+
+@pytest.fixture
+def app(harness, tmp_path):
+    return KeyboardApp(directory=tmp_path, first_enrolment_path=harness.run.enrolment_path)
+
+
+def list_offered_texts(app, messages, *, is_run_closed=False):
+    """Return what the app passes to a session that has acknowledged steps."""
+    offered_texts = []
+
+    def record_session(runtime, texts, directory, **options):
+        offered_texts.extend(texts)
+        return SimpleNamespace(
+            acknowledged_step_count=1,
+            is_run_closed=is_run_closed,
+            next_run_url=None,
+            retry_after_seconds=None,
+        )
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(splittune, "train_phone", record_session)
+        app.train_when_idle(messages, threading.Event())
+    return offered_texts
+
+
+def test_next_run_gets_exactly_the_new_messages_whatever_their_times(app):
+    messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead")]
+    list_offered_texts(app, messages)
+    list_offered_texts(app, messages, is_run_closed=True)
+    messages += [Message(200, "new"), Message(1, "from a clock that was behind")]
+    assert list_offered_texts(app, messages) == ["new", "from a clock that was behind"]
+
+
+def test_cutoff_files_are_migrated(app):
+    (app.directory / "cutoff-time").write_text("100\n")
+    (app.directory / "next-cutoff-time").write_text("200\n")
+    messages = [Message(100, "previous run"), Message(200, "current run"), Message(300, "new")]
+    assert list_offered_texts(app, messages, is_run_closed=True) == ["current run", "new"]
+    assert list_offered_texts(app, messages) == ["new"]
+
+
+def test_withdrawal_before_the_first_session_is_complete(app):
+    assert app.withdraw_user()
+
+
+def test_failed_write_of_the_app_is_retried(app, monkeypatch):
+    fsync = os.fsync
+
+    def fail_for_app_file(file):
+        if not isinstance(file, int):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        fsync(file)
+
+    monkeypatch.setattr(os, "fsync", fail_for_app_file)
+    assert app.train_when_idle([Message(1, "hello")], threading.Event()) == RETRY_DELAY_SECONDS
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="withdrawal needs a complete package")
+def test_withdrawal_needs_no_package_files(app):
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    for path in (app.directory / "package" / "files").iterdir():
+        path.unlink()
+    assert app.withdraw_user()
