@@ -1,9 +1,11 @@
+import errno
 import os
 
 import pytest
 
 from splittune import withdraw_phone
 from splittune.errors import ConfigurationError, ShardUnreachableError
+from splittune.files import replace_file
 from splittune.phone.client.transport import Connection
 from splittune.phone.state.directory import PhoneState
 from tests.cluster_harness import list_files, start_harness
@@ -62,6 +64,21 @@ def test_killed_withdrawal_is_completed_with_that_of_a_later_identity(phone, pho
     phone_ids = {phone_id, phone.phone_id}
     assert call_withdrawal(phone)
     assert [phone.harness.ledger.read_phone(item).is_revoked for item in phone_ids] == [True, True]
+
+
+@pytest.mark.parametrize("blocking_name", ["progress.msgpack", "snapshot.msgpack"])
+def test_withdrawal_on_full_storage_survives_a_kill(phone, phone_id, monkeypatch, blocking_name):
+    def replace_unless_full(path, content):
+        if (phone.directory / blocking_name).exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace_file(path, content)
+
+    monkeypatch.setattr("splittune.phone.state.withdrawals.replace_file", replace_unless_full)
+    raise_in_requests(monkeypatch, SystemError(), 1)
+    with pytest.raises(SystemError):
+        call_withdrawal(phone)
+    assert call_withdrawal(phone)
+    assert phone.harness.ledger.read_phone(phone_id).is_revoked
 
 
 def test_phone_without_its_snapshot_never_claims_a_confirmation(phone, phone_id):

@@ -12,7 +12,7 @@ from splittune.files import sync_directory
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.directory import prepare_withdrawal
-from splittune.phone.state.ownership import erase_state, has_phone_state
+from splittune.phone.state.ownership import erase_run_files, erase_state, has_phone_state
 from splittune.phone.state.records import PendingWithdrawal
 from splittune.phone.state.withdrawals import (
     WITHDRAWALS_DIRECTORY_NAME,
@@ -56,9 +56,7 @@ def withdraw_phone(runtime: PhoneRuntime, directory: str | Path, *, link: Link |
             # Files without a key are what an interrupted call left, if that call recorded the key.
             if withdrawal.enrolment_key or not withdrawals:
                 withdrawals[path] = withdrawal
-                # Full storage must not prevent the erasure, which frees space for the second write below.
-                with contextlib.suppress(OSError):
-                    write_withdrawal(path, withdrawal)
+                _persist_withdrawal(directory, path, withdrawal)
             erase_state(directory)
             sync_directory(directory)
         deadline = time.monotonic() + WITHDRAWAL_TIMEOUT_SECONDS
@@ -70,6 +68,18 @@ def withdraw_phone(runtime: PhoneRuntime, directory: str | Path, *, link: Link |
                 logger.warning("no server has confirmed the withdrawal of %s: %s", directory, error)
                 write_withdrawal(path, withdrawal)
         return not read_withdrawals(directory)
+
+
+def _persist_withdrawal(directory: Path, path: Path, withdrawal: PendingWithdrawal) -> None:
+    """Write `withdrawal`. On full storage, first delete the phone's files, the snapshot with its key last."""
+    for free_space in (erase_run_files, erase_state):
+        with contextlib.suppress(OSError):
+            write_withdrawal(path, withdrawal)
+            return
+        free_space(directory)
+    # A server may still confirm. Otherwise the caller's next write reports the error.
+    with contextlib.suppress(OSError):
+        write_withdrawal(path, withdrawal)
 
 
 def _send_withdrawal(
