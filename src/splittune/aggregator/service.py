@@ -102,6 +102,7 @@ class Aggregator:
         self._idle_timer = ConditionTimer(clock)
         self._is_standby = False
         self._has_run_ended = False
+        self._may_have_detached_groups = True
         self._metrics = create_counters([*COUNTER_NAMES, *BACKLOG_METRIC_NAMES.values()])
 
     def collect_metrics(self) -> dict[str, float]:
@@ -126,6 +127,9 @@ class Aggregator:
             self._has_new_groups.clear()
             version_numbers = dict(self._version_numbers)
             try:
+                # Before the next round, so that the limit on the backlog also limits these sums.
+                while self._may_have_detached_groups and not stop.is_set():
+                    self._may_have_detached_groups = self._ledger.delete_detached_groups() > 0
                 has_committed = self.poll_ledger()
             except StoreUnavailableError as error:
                 if not has_failed:
@@ -149,6 +153,8 @@ class Aggregator:
         is_draining = backlog.run_state is RunState.DRAINING
         final_states = (RunState.SEALED, RunState.HALTED)
         if backlog.run_state in final_states or (is_draining and not any(backlog.groups.values())):
+            while self._ledger.delete_detached_groups():
+                pass
             self._has_run_ended = self._ledger.seal_run() in final_states
             return False
         is_idle = self._is_run_idle(backlog)
@@ -237,6 +243,7 @@ class Aggregator:
             self._last_round_time = self._clock()
         if self._is_standby and self._takeover_timer.has_lasted(has_due_round, self._takeover_seconds):
             self._is_standby = False
+            self._may_have_detached_groups = True
 
     def _collect_groups(self, stream: Stream, backlog: Backlog) -> OpenRound | None:
         """Add the backlog to the stream's open round. Return the round, or None if it is outdated."""
@@ -293,6 +300,7 @@ class Aggregator:
         proposal = open_round.build_proposal(
             self._optimizers[stream], self._quantize, backlog.progress, noise
         )
+        self._may_have_detached_groups |= self._ledger.is_deletion_deferred(proposal)
         if not self._ledger.commit_round(proposal):
             self._metrics["round_conflicts_total"] += 1
             return False

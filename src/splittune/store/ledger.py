@@ -43,7 +43,12 @@ from splittune.store.records import (
     UsedToken,
 )
 from splittune.store.rotations import Rotation, decode_rotations, encode_rotations
-from splittune.store.rounds import RoundConflictError, commit_round
+from splittune.store.rounds import (
+    RoundConflictError,
+    commit_round,
+    delete_detached_batch,
+    is_deletion_deferred,
+)
 from splittune.store.schema import (
     aggregator_leases,
     phones,
@@ -178,6 +183,15 @@ class Ledger(EvaluationLedger):
         except RoundConflictError:
             return False
         return True
+
+    def is_deletion_deferred(self, proposal: RoundProposal) -> bool:
+        """Return whether `commit_round` leaves the proposal's sums to `delete_detached_groups`."""
+        return is_deletion_deferred(self._database, proposal)
+
+    def delete_detached_groups(self) -> int:
+        """Delete one batch of the sums that large rounds have applied. Return 0 once none is left."""
+        with self._open_transaction(Access.WRITE) as transaction:
+            return delete_detached_batch(transaction)
 
     def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> None:
         """Save a large stream's momentum and covariances, unless `max_round_count` rounds have followed."""

@@ -8,12 +8,18 @@ import numpy as np
 import sqlalchemy as sa
 
 from splittune.store import schema
+from splittune.store.database import Database
 from splittune.store.optimizer_states import write_optimizer_state
 from splittune.store.records import RoundProposal, RunState, Stream
 from splittune.store.schema import rounds, stream_heads, unclaimed_groups, versions
 from splittune.store.sketch import compute_sketch
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import prune_versions
+
+MAX_DELETED_BYTES = 2**26
+"""Limit on the gradient sums, counted as float32, that one transaction deletes on PostgreSQL."""
+CLAIMED_RUN_ID_PREFIX = b"claimed:"
+"""A larger round detaches its groups from the run by prefixing their `run_id`. They are deleted later."""
 
 _STREAM_KEY: dict[str, Any] = {
     "run_id": RUN_ID,
@@ -25,13 +31,20 @@ _SWAP_HEAD = (
     .filter_by(version_digest=sa.bindparam("parent_digest"), **_STREAM_KEY)
     .returning(stream_heads.c.version_digest)
 )
-_CLAIM_GROUPS = (
-    unclaimed_groups.delete()
-    .filter_by(**_STREAM_KEY)
+_CLAIMED_RUN_ID = sa.bindparam("claimed_run_id", type_=sa.LargeBinary)
+# PostgreSQL deletes a sum chunk by chunk, but changes its row's key without reading it.
+_DELETE_GROUPS, _DETACH_GROUPS = (
+    statement.filter_by(**_STREAM_KEY)
     .where(unclaimed_groups.c.group_id.in_(sa.bindparam("group_ids", expanding=True)))
     # A round that has lost the swap must not lock the groups of the winner's next round.
     .where(sa.select(stream_heads).filter_by(version_digest=sa.bindparam("digest"), **_STREAM_KEY).exists())
     .returning(unclaimed_groups.c.group_id)
+    for statement in (unclaimed_groups.delete(), unclaimed_groups.update().values(run_id=_CLAIMED_RUN_ID))
+)
+_DELETE_DETACHED_GROUPS = (
+    unclaimed_groups.delete()
+    .filter_by(run_id=_CLAIMED_RUN_ID)
+    .where(unclaimed_groups.c.group_id.in_(sa.bindparam("group_ids", expanding=True)))
 )
 _SELECT_ROUND_TOTALS = sa.select(
     *rounds.c["total_update_count", "total_sample_count", "total_token_count"]
@@ -53,6 +66,31 @@ def compute_version_digest(parent_digest: bytes, content_digest: bytes) -> bytes
     return hashlib.sha256(b"splittune version 1" + content_digest + parent_digest).digest()
 
 
+def _compute_deletion_limit(value_count: int) -> int:
+    """Return the number of sums of `value_count` values that one transaction may delete."""
+    return max(MAX_DELETED_BYTES // (4 * max(value_count, 1)), 1)
+
+
+def is_deletion_deferred(database: Database, proposal: RoundProposal) -> bool:
+    """SQLite has no deadline for a running transaction, and would copy each sum to change its key."""
+    max_group_count = _compute_deletion_limit(proposal.gradient_sum.size)
+    return database.has_concurrent_writes and len(proposal.groups) > max_group_count
+
+
+def delete_detached_batch(transaction: RunTransaction) -> int:
+    """Delete up to `MAX_DELETED_BYTES` of the groups that rounds have detached. Return their number."""
+    run = transaction.run_row
+    claimed_run_id = CLAIMED_RUN_ID_PREFIX + transaction.run_id
+    query = sa.select(unclaimed_groups.c.group_id).filter_by(run_id=claimed_run_id)
+    query = query.limit(_compute_deletion_limit(max(run.shard_value_count, run.phone_value_count)))
+    group_ids = transaction.connection.scalars(query.with_for_update(skip_locked=True)).all()
+    if group_ids:
+        transaction.defer_statement(
+            _DELETE_DETACHED_GROUPS, claimed_run_id=claimed_run_id, group_ids=group_ids
+        )
+    return len(group_ids)
+
+
 def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     """Claim the proposal's groups and insert its version, or raise RoundConflictError."""
     version = proposal.head.version
@@ -69,7 +107,11 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     )
     group_ids = [group.group_id for group in proposal.groups]
     fetch_claimed = transaction.defer_statement(
-        _CLAIM_GROUPS, stream_key=version.stream, group_ids=group_ids, digest=version.digest
+        _DETACH_GROUPS if is_deletion_deferred(transaction.database, proposal) else _DELETE_GROUPS,
+        stream_key=version.stream,
+        group_ids=group_ids,
+        digest=version.digest,
+        claimed_run_id=CLAIMED_RUN_ID_PREFIX + transaction.run_id,
     )
     fetch_parent = transaction.defer_statement(
         _SELECT_ROUND_TOTALS, stream_key=version.stream, number=version.number - 1
