@@ -144,6 +144,10 @@ LEDGER_VIOLATIONS = {
     "unsent phone update": ("UPDATE phone_updates SET attempt_id = x'0000'", Check.SAVED_WAS_SENT),
     "lost phone receipt": ("DELETE FROM phone_updates WHERE step_index = 2", Check.ACKNOWLEDGED_SAVED),
     "phone update in no round": ("UPDATE phone_updates SET group_id = randomblob(16)", Check.ONE_ROUND),
+    "lost phone version": (
+        "DELETE FROM versions WHERE stream = 'phone' AND number = 0",
+        Check.VERSION_CHAIN,
+    ),
     "changed canonical form": (
         "UPDATE versions SET canonical = x'00' WHERE stream = 'phone'",
         Check.VERSION_CHAIN,

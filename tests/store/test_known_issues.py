@@ -8,46 +8,24 @@ from unittest import mock
 import pytest
 
 from splittune.aggregator.state_saver import StateSaver
-from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError, StoreUnavailableError
-from splittune.store import rounds, schema
+from splittune.errors import StoreUnavailableError
+from splittune.store import schema
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, Stream
-from splittune.store.versions import RECENT_VERSION_COUNT
 from tests.ledger_fixtures import (
     RUN_ID,
     TRAINING,
     VALUE_COUNT,
-    build_phone_update,
     build_receipt,
     build_update,
     create_aggregator,
-    open_new_run,
     propose_round,
     sqlite_ledger,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
-
-
-@pytest.mark.replicated_store
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="pruning misses an uncommitted version")
-def test_shard_version_keeps_its_phone_version_during_concurrent_phone_rounds(replicated_store):
-    with open_new_run(StoreSettings(url=replicated_store.url, timeout_seconds=600)) as ledger:
-
-        def commit_phone_round(index):
-            ledger.commit_group("s", [build_update(0, index), build_phone_update(0, (index,))])
-            assert ledger.commit_round(propose_round(ledger, stream=Stream.PHONE))
-
-        commit_phone_round(0)
-        proposal = propose_round(ledger)
-        with ledger._open_transaction(Access.WRITE) as transaction:
-            rounds.commit_round(transaction, proposal)
-            for index in range(RECENT_VERSION_COUNT):
-                commit_phone_round(index + 1)
-        assert ledger.read_adapters(1).shard_version_number == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed write waits for the next interval")

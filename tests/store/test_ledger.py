@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 import sqlalchemy as sa
 
+from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, LedgerRollbackError, RefusalCode
-from splittune.store import migrations, optimizer_states, reader, schema
+from splittune.store import migrations, optimizer_states, reader, rounds, schema
+from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, Stream
 from splittune.store.rounds import (
@@ -274,3 +276,20 @@ def test_covariances_that_are_saved_in_parts_are_read_whole(ledger, monkeypatch)
         assert stored.covariances.nbytes > 2 * part_bytes
         np.testing.assert_array_equal(stored.covariances, head.optimizer.covariances)
         np.testing.assert_array_equal(stored.momentum, head.optimizer.momentum)
+
+
+@pytest.mark.replicated_store
+def test_shard_version_keeps_its_phone_version_during_concurrent_phone_rounds(replicated_store):
+    with open_new_run(StoreSettings(url=replicated_store.url, timeout_seconds=600)) as ledger:
+
+        def commit_phone_round(index):
+            ledger.commit_group("s", [build_update(0, index), build_phone_update(0, (index,))])
+            assert ledger.commit_round(propose_round(ledger, stream=Stream.PHONE))
+
+        commit_phone_round(0)
+        proposal = propose_round(ledger)
+        with ledger._open_transaction(Access.WRITE) as transaction:
+            rounds.commit_round(transaction, proposal)
+            for index in range(RECENT_VERSION_COUNT):
+                commit_phone_round(index + 1)
+        assert ledger.read_adapters(1).shard_version_number == 1

@@ -134,6 +134,9 @@ class RoundChecker:
             add_violation(
                 Check.VERSION_CHAIN, f"the weights of the latest {self._stream} version are missing"
             )
+        if self._stream is Stream.SHARD:
+            for number in self._ledger.list_incomplete_versions():
+                add_violation(Check.VERSION_CHAIN, f"the phone version of shard version {number} is missing")
 
     def _check_weights(self, record: RoundRecord) -> None:
         is_joint = record.number < self._joint_version_count

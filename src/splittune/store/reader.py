@@ -51,6 +51,7 @@ from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import (
     find_version,
     find_version_digest,
+    list_incomplete_versions,
     list_retained_versions,
     read_average,
     read_chain_ends,
@@ -210,6 +211,10 @@ class LedgerReader:
     def list_retained_versions(self, stream: Stream) -> list[int]:
         with self._open_transaction() as transaction:
             return list_retained_versions(transaction, stream)
+
+    def list_incomplete_versions(self) -> list[int]:
+        with self._open_transaction() as transaction:
+            return list_incomplete_versions(transaction)
 
     def list_revocations(self, start_index: int = 0) -> list[Revocation]:
         index = revocations.c.entry_index

@@ -99,6 +99,15 @@ def list_retained_versions(transaction: RunTransaction, stream: Stream) -> list[
     return sorted(transaction.connection.scalars(query))
 
 
+def list_incomplete_versions(transaction: RunTransaction) -> list[int]:
+    """Return the retained shard versions whose phone version is missing."""
+    phone_numbers = list_retained_versions(transaction, Stream.PHONE)
+    conditions = (versions.c.stream == Stream.SHARD, versions.c.phone_version_number.not_in(phone_numbers))
+    return sorted(
+        transaction.connection.scalars(transaction.select_rows(versions, [versions.c.number], *conditions))
+    )
+
+
 def find_version_digest(transaction: RunTransaction, stream: Stream, number: int) -> bytes | None:
     return transaction.execute_statement(_SELECT_DIGEST, stream=stream, number=number).scalar()
 
@@ -116,7 +125,12 @@ def prune_versions(transaction: RunTransaction, stream: Stream, latest_number: i
         query = transaction.select_rows(
             versions, [versions.c.phone_version_number], versions.c.stream == Stream.SHARD
         )
-        is_unneeded = versions.c.number.not_in(query.correlate(None))
+        # A shard round that has not committed yet is invisible here. It names its parent's phone version
+        # or a later one, so those stay until the next shard version exists.
+        latest_query = query.order_by(versions.c.number.desc()).limit(1).correlate(None)
+        is_unneeded = versions.c.number.not_in(query.correlate(None)) & (
+            versions.c.number < latest_query.scalar_subquery()
+        )
     transaction.defer_statement(
         versions.delete().where(
             versions.c.run_id == RUN_ID,
