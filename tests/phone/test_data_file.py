@@ -79,10 +79,18 @@ def test_data_row_that_holds_both_column_names_is_no_header(read_content):
         read_content("a.csv", "user,type,text\na,text,hi\na,text,user\nb,text,hi\n")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Two stray quotes merge TSV rows")
 def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')
+    with pytest.raises(DataError, match="line 3: a quote that closes in line 4"):
+        read_content("a.csv", 'user,text,time\nb,hi,1\na,"hi,2\nb,it is 5",3\n')
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "text"), [(",", "hi\na, see you"), (",", "1\n2,5"), ("\t", "if x:\n\ty")]
+)
+def test_message_with_line_breaks_and_delimiters_is_one_row(read_content, delimiter, text):
+    assert read_content("a.csv", f'user{delimiter}text\na{delimiter}"{text}"\n') == {"a": [text]}
 
 
 def test_columns_are_selectable(read_content):

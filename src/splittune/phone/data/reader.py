@@ -283,6 +283,20 @@ class _CsvLayout:
             "give concatenated files the same columns, or use JSON Lines",
         )
 
+    def encloses_rows(self, fields: list[str], known_users: set[str]) -> bool:
+        """Return whether a record of several lines may be several rows between two stray quotes."""
+        lines = re.split(r"[\r\n]+", self._delimiter.join(fields))
+        rows = [line.split(self._delimiter) for line in lines if line.strip()]
+        if len(rows) < 2 or any(len(row) != self._field_count for row in rows):
+            return False
+        if self._delimiter == "\t":
+            return all(row[self.user_index].strip() for row in rows)
+        # Commas are common in messages, so those need further evidence.
+        return any(
+            row[self.user_index] in known_users and not any(field.startswith(" ") for field in row)
+            for row in rows[1:]
+        )
+
     def find_ambiguity(self, fields: list[str], line: str) -> str | None:
         """Return why the row's text may not be the whole message. `line` is the row's last line."""
         if not max(self.user_index, self.text_index) < len(fields) <= self._field_count or any(
@@ -314,6 +328,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
         f'enclose a text that contains {delimiter!r}, a quote or a line break in "", with " doubled'
     )
     line_number = header_index + 2
+    users: set[str] = set()
     try:
         for fields in reader:
             if layout.is_header(fields, line_number):
@@ -322,6 +337,14 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
             elif any(field.strip() for field in fields):
                 if cause := layout.find_ambiguity(fields, last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
+                users.add(fields[layout.user_index])
+                last_line_number = header_index + 1 + reader.line_num
+                if last_line_number > line_number and layout.encloses_rows(fields, users):
+                    raise _LineError(
+                        line_number,
+                        f"a quote that closes in line {last_line_number} encloses lines that look like rows; "
+                        f"{quoting_rule}, or use JSON Lines",
+                    )
                 yield line_number, fields[layout.user_index], fields[layout.text_index]
             line_number = header_index + 2 + reader.line_num
     except csv.Error as error:
