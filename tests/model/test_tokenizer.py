@@ -1,5 +1,6 @@
 """Training and exports use the same token IDs."""
 
+import dataclasses
 import json
 
 import pytest
@@ -11,6 +12,7 @@ from splittune.config.model import ModelSettings
 from splittune.errors import ModelError
 from splittune.model.export import export_adapter, export_merged_model
 from splittune.model.spec import inspect_model, load_tokenizer
+from splittune.phone.runtime import PhoneRuntime
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
 from tests.model.reference import create_random_adapters
@@ -109,3 +111,20 @@ def test_only_a_special_token_may_lie_beyond_the_embedding(tmp_path):
     tokenizer.save(str(tmp_path / "tokenizer.json"))
     with pytest.raises(ModelError, match=f"has {spec.vocabulary_size + 2} tokens, but vocab_size is"):
         inspect_model(ModelSettings(name=str(tmp_path)))
+
+
+@pytest.mark.parametrize("has_package", [False, True])
+def test_message_that_spells_an_unflagged_eos_token_is_plain_text(tmp_path, has_package):
+    path = create_tiny_model("gpt2", tmp_path / "model") / "tokenizer.json"
+    content = json.loads(path.read_text())
+    for token in content["added_tokens"]:
+        token["special"] = False
+    path.write_text(json.dumps(content))
+    bundle = create_run(tmp_path).bundle
+    assert bundle.has_package
+    if not has_package:
+        manifest = json.loads(bundle.manifest_json) | {"files": {}}
+        bundle = dataclasses.replace(bundle, manifest_json=json.dumps(manifest).encode())
+    runtime = PhoneRuntime(bundle)
+    [[sample]] = runtime.build_batches([f"a {END_OF_TEXT} b"])
+    assert runtime.spec.eos_token_id not in sample[1:-1]

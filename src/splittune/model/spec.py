@@ -125,9 +125,19 @@ def inspect_checkpoint(settings: ModelSettings) -> ModelSpec:
 def load_tokenizer(spec: ModelSpec) -> Tokenizer:
     path = spec.directory / "tokenizer.json"
     try:
-        return parse_tokenizer(path.read_bytes())
+        tokenizer = parse_tokenizer(path.read_bytes())
     except Exception as error:  # tokenizers raises the base class.
         raise ModelError(f"cannot read {path}: {error}") from error
+    flag_boundary_tokens(tokenizer, spec)
+    return tokenizer
+
+
+def flag_boundary_tokens(tokenizer: Tokenizer, spec: ModelSpec) -> None:
+    """Flag BOS and EOS as special, so that a message that spells one of them is encoded as plain text."""
+    for token_id, token in tokenizer.get_added_tokens_decoder().items():
+        if token_id in (spec.bos_token_id, spec.eos_token_id) and not token.special:
+            token.special = True
+            tokenizer.add_special_tokens([token])
 
 
 def parse_tokenizer(content: bytes) -> Tokenizer:

@@ -8,7 +8,7 @@ from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
 from splittune.model.parts import PhoneModel
-from splittune.model.spec import load_tokenizer
+from splittune.model.spec import flag_boundary_tokens, load_tokenizer
 from splittune.phone.client.transport import create_client_context
 from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
@@ -32,6 +32,7 @@ class PhoneRuntime:
         if bundle.has_package:
             self.spec = bundle.apply_eos_token(read_model_spec(bundle.files, self.settings.model))
             self.tokenizer = read_tokenizer(bundle.files)
+            flag_boundary_tokens(self.tokenizer, self.spec)
             directory = Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
             weights = PackageWeights(
                 bundle.files, self.spec.architecture, None if expands_weights else directory

@@ -4,12 +4,13 @@ import heapq
 import itertools
 import math
 import random
+from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
-from splittune.simulation.corpus import Corpus
+from splittune.simulation.corpus import Corpus, compute_corpus_digest
 
 MESSAGE_COUNT_SIGMA = 1.0
 """Of the logarithm of a load-test phone's message count: the busiest 10% hold 39% of the messages."""
@@ -19,6 +20,7 @@ MAX_RATIO_TO_MEAN = 20
 class _Segment(NamedTuple):
     """Consecutive messages of one user."""
 
+    user: str
     messages: Collection[str]
     indexes: range
 
@@ -29,8 +31,9 @@ class Population:
     def __init__(self, corpus: Corpus, settings: FleetSettings) -> None:
         self.phone_count = settings.phones or len(corpus)
         self._settings = settings
+        self._corpus = corpus
         if settings.mean_messages_per_phone is None:
-            self._segments = _divide_messages(list(corpus.values()), self.phone_count)
+            self._segments = _divide_messages(corpus, self.phone_count)
         else:
             self._all_messages = list(itertools.chain.from_iterable(corpus.values()))
 
@@ -46,7 +49,7 @@ class Population:
         if self._settings.mean_messages_per_phone is None:
             return [
                 text
-                for messages, indexes in self._segments[phone_index]
+                for _, messages, indexes in self._segments[phone_index]
                 for text in itertools.islice(messages, indexes.start, indexes.stop)
             ]
         messages = self._all_messages
@@ -71,14 +74,28 @@ class Population:
             next_index = end_index
         return current
 
+    def describe_assignment(self) -> dict[str, str]:
+        """Return a description for each user, which changes if one of the user's messages changes phones."""
+        if (mean_count := self._settings.mean_messages_per_phone) is not None:
+            return dict.fromkeys(self._corpus, f"phones with mean_messages_per_phone={mean_count}")
+        phones_by_user = defaultdict[str, list[str]](list)
+        for phone_index, segments in enumerate(self._segments):
+            for user, messages, indexes in segments:
+                description = f"phone {phone_index}"
+                if len(indexes) < len(messages):
+                    part = list(itertools.islice(messages, indexes.start, indexes.stop))
+                    description += f" (text digest {compute_corpus_digest({user: part})[:16]})"
+                phones_by_user[user].append(description)
+        return {user: ", ".join(phones) for user, phones in phones_by_user.items()}
+
     def select_harmful_phones(self, seed: int) -> list[int]:
         harmful_count = round(self.phone_count * self._settings.harmful_fraction)
         return random.Random(f"harm {seed}").sample(range(self.phone_count), harmful_count)
 
 
-def _divide_messages(users: list[Collection[str]], phone_count: int) -> list[list[_Segment]]:
+def _divide_messages(users: Corpus, phone_count: int) -> list[list[_Segment]]:
     """Give every message to one phone. Users share a phone, or the largest are halved, to fit the count."""
-    segments = [_Segment(messages, range(len(messages))) for messages in users]
+    segments = [_Segment(user, messages, range(len(messages))) for user, messages in users.items()]
     if phone_count <= len(users):
         return [segments[index::phone_count] for index in range(phone_count)]
     message_count = sum(len(segment.indexes) for segment in segments)
@@ -87,10 +104,10 @@ def _divide_messages(users: list[Collection[str]], phone_count: int) -> list[lis
     largest_first = sorted((-len(segment.indexes), index) for index, segment in enumerate(segments))
     while len(segments) < phone_count:
         index = heapq.heappop(largest_first)[1]
-        messages, indexes = segments[index]
+        user, messages, indexes = segments[index]
         middle = len(indexes) // 2
-        segments[index] = _Segment(messages, indexes[:middle])
-        segments.append(_Segment(messages, indexes[middle:]))
+        segments[index] = _Segment(user, messages, indexes[:middle])
+        segments.append(_Segment(user, messages, indexes[middle:]))
         for changed_index in (index, len(segments) - 1):
             heapq.heappush(largest_first, (-len(segments[changed_index].indexes), changed_index))
     return [[segment] for segment in segments]
