@@ -24,7 +24,7 @@ from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import UpdateWeigher
+from splittune.training.update_weight import UpdateWeigher, compute_repetition_weight
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +62,7 @@ class Update:
     gradient: np.ndarray
     token_count: int
     version_number: int
+    repetition_weights: list[float] = field(default_factory=list)
 
 
 @dataclass(kw_only=True)
@@ -92,7 +93,10 @@ class EmulatedStream:
 
     def add_update(self, update: Update, round_token_count: int, progress: RunProgress) -> None:
         phone_id = b"%d" % update.phone_index
-        weight = self._weigher.compute_weight(phone_id, update.gradient, update.token_count, progress)
+        repetition_weight = float(np.mean(update.repetition_weights))
+        arguments = (phone_id, update.gradient, update.token_count, progress, repetition_weight)
+        weight = self._weigher.compute_weight(*arguments)
+        self._weigher.record_update(*arguments)
         self.update_weights.append(weight)
         self._updates.append((weight, update))
         self.unclaimed_token_count += update.token_count
@@ -238,6 +242,9 @@ class EmulatedRun:
             max_summed_token_count=0 if capacity.is_synchronous else plan.max_summed_token_count,
         )
 
+    def _compute_repetition_weight(self, step: Step) -> float:
+        return compute_repetition_weight(self._phones[step.phone_index][step.batch_index].layout)
+
     def _get_link_token_count(self) -> int:
         """Return the tokens that one direction holds."""
         plan = self._plan_rounds()
@@ -276,6 +283,7 @@ class EmulatedRun:
             gradient=reply.shard_gradient,
             token_count=admitted.token_count,
             version_number=admitted.shard_version_number,
+            repetition_weights=[self._compute_repetition_weight(step)],
         )
         self.shard_stream.add_update(update, self._plan_rounds().shard_round_token_count, self._progress)
         self._downlink.append(admitted)
@@ -300,6 +308,7 @@ class EmulatedRun:
         update = self._unsent_updates.setdefault(step.phone_index, empty_update)
         update.gradient += gradient
         update.token_count += admitted.token_count
+        update.repetition_weights.append(self._compute_repetition_weight(step))
         is_stale = admitted.phone_version_number > update.version_number
         is_full = update.token_count >= self._plan_rounds().max_summed_token_count
         if step.ends_session or is_stale or is_full:

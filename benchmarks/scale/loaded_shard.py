@@ -230,6 +230,7 @@ class LoadedShard:
         """Weigh and commit the update. Like a phone, retry it after a refusal that has a hint."""
         arguments = (update.phone_id, update.gradient, update.token_count, self._tracker.view.progress)
         weight = await asyncio.to_thread(self._weighers[update.stream].compute_weight, *arguments)
+        await asyncio.to_thread(self._weighers[update.stream].record_update, *arguments)
         while True:
             try:
                 await commit(dataclasses.replace(update, weight=weight))

@@ -3,15 +3,19 @@ import pytest
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import FrameError
+from splittune.model.batch import BatchLayout
 from splittune.training.progress import RunProgress
-from splittune.training.update_weight import MAX_PHONE_SHARE, UpdateWeigher
+from splittune.training.update_weight import MAX_PHONE_SHARE, UpdateWeigher, compute_repetition_weight
 
 TOKEN_COUNT = 100
 PROGRESS = RunProgress(phone_count=1000)
 
 
 def weigh_update(weigher, phone_index, value=1.0, token_count=TOKEN_COUNT, progress=PROGRESS):
-    return weigher.compute_weight(b"%d" % phone_index, np.full(4, value, np.float32), token_count, progress)
+    arguments = b"%d" % phone_index, np.full(4, value, np.float32), token_count, progress
+    weight = weigher.compute_weight(*arguments)
+    weigher.record_update(*arguments)
+    return weight
 
 
 @pytest.fixture
@@ -77,3 +81,56 @@ def test_equal_phones_of_a_small_run_keep_their_weight(phone_count):
     weigher = UpdateWeigher(TrainingSettings())
     progress = RunProgress(phone_count=phone_count)
     assert {weigh_update(weigher, index % phone_count, progress=progress) for index in range(200)} == {1}
+
+
+def test_first_phone_with_tiny_gradients_does_not_set_the_limit():
+    weigher = UpdateWeigher(TrainingSettings())
+    for _ in range(20):
+        weigh_update(weigher, 0, 1e-3, progress=RunProgress(phone_count=1))
+    assert {weigh_update(weigher, index) for index in range(1, 50)} == {1}
+
+
+def test_limit_follows_a_loss_spike_after_two_updates(weigher):
+    weights = [weigh_update(weigher, index, 10) for index in range(50)]
+    assert set(weights[2:]) == {1}
+
+
+@pytest.mark.parametrize("harmful_count", [2, 3, 30])
+def test_harmful_minority_cannot_raise_the_limit(weigher, harmful_count):
+    assert max(100 * weigh_update(weigher, index % harmful_count, -100) for index in range(300)) < 1e-3
+
+
+def test_harmful_phone_of_a_small_run_has_no_effect():
+    weigher = UpdateWeigher(TrainingSettings())
+    progress = RunProgress(phone_count=5)
+    for _ in range(10):
+        assert {weigh_update(weigher, index, progress=progress) for index in range(4)} == {1}
+        assert 100 * weigh_update(weigher, 4, -100, progress=progress) < 1e-3
+
+
+def test_limit_follows_any_change_that_most_phones_repeat(weigher):
+    weights = [weigh_update(weigher, index % 100, 1000) for index in range(200)]
+    assert set(weights[160:]) == {1}
+
+
+def test_repetitive_phones_take_short_steps_and_do_not_set_the_limit():
+    weigher = UpdateWeigher(TrainingSettings())
+    layout = BatchLayout((TOKEN_COUNT - 1,), tuple((row, 4) for row in range(1, TOKEN_COUNT)))
+    for index in range(50):
+        gradient = np.full(4, 1e-3, np.float32)
+        arguments = b"%d" % index, gradient, TOKEN_COUNT, PROGRESS, compute_repetition_weight(layout)
+        assert weigher.compute_weight(*arguments) == pytest.approx(4 / TOKEN_COUNT)
+        weigher.record_update(*arguments)
+    assert {weigh_update(weigher, index) for index in range(50, 100)} == {1}
+
+
+def test_unsaved_requests_have_no_effect(weigher):
+    for index in range(600):
+        weigher.compute_weight(b"%d" % index, np.full(4, 1e-15, np.float32), 2, PROGRESS)
+    assert weigh_update(weigher, 1) == 1
+
+
+def test_tiny_steps_of_one_phone_put_no_other_above_its_share(weigher):
+    for _ in range(600):
+        weigh_update(weigher, 0, 1e-15, token_count=2)
+    assert {weigh_update(weigher, index) for index in range(1, 30)} == {1}

@@ -14,6 +14,8 @@ from benchmarks.promises.record import STREAMS, Comparisons, Record
 
 GROUP_ID_DIGITS = 32
 SKETCH_TOLERANCE = 1e-5
+MIN_MEAN_WEIGHT = 0.5
+"""Of a stream's tokens. No phone of the fleet is harmful."""
 
 
 def list_group_ids(row: Row) -> list[str]:
@@ -102,7 +104,14 @@ def check_round_counts(record: Record) -> Comparisons:
         holds &= all(
             0 <= update["weight"] <= 1 and update["version_number"] < row["number"] for update in updates
         )
+        total["weighted_token_count"] += round(weighted_token_count)
         yield holds, (row["stream"], row["number"])
+    for stream, total in totals.items():
+        if total:
+            yield (
+                total["weighted_token_count"] >= MIN_MEAN_WEIGHT * total["token_count"],
+                (stream, dict(total)),
+            )
 
 
 def check_round_sketches(record: Record) -> Comparisons:

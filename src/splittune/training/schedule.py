@@ -14,6 +14,8 @@ FULL_RATE_ROUND_TOKEN_COUNT = 4096
 MIN_FULL_RATE_ROUND_COUNT = 35
 """A short run moves the adapters at least as far as this many rounds at the full rate."""
 WARM_UP_ROUND_COUNT = 6
+MIN_WARM_UP_WEIGHT = 0.05
+"""A round with a lower mean weight barely moves the adapters, so it does not count."""
 MIN_DECAY_FACTOR = 0.05
 MAX_UNDAMPED_STALENESS = 3.0
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
@@ -115,7 +117,7 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
         decay = (old_decay * old_token_count + new_token_count) / remaining_token_count
         decay_token_count = remaining_token_count / decay
     return ScheduleState(
-        round_count=state.round_count + 1,
+        round_count=state.round_count + (counts.mean_weight >= MIN_WARM_UP_WEIGHT),
         averaged_token_count=state.averaged_token_count + counts.token_count * counts.mean_weight**2,
         reported_token_count=progress.reported_token_count,
         peak_remaining_token_count=max(

@@ -10,13 +10,23 @@ import numpy as np
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import FrameError
+from splittune.model.batch import BatchLayout
 from splittune.training.progress import RunProgress
 
 MAX_RATIO_TO_MEDIAN = 2.5
 OUTLIER_EXPONENT = 5
 """Past the limit, the weight falls with this power of the norm, so a far outlier has no effect at all."""
-MIN_NORM_COUNT = 8
-NORM_WINDOW_LENGTH = 256
+MIN_NORM_COUNT = 4
+"""With fewer other phones, only the absolute limit applies."""
+NORM_WINDOW_LENGTH = 128
+"""Phones, each with one norm."""
+SHARED_CHANGE_PHONE_COUNT = 2
+"""A norm that this many of the latest other phones all reach is typical, as after a loss spike."""
+MAX_SHARED_CHANGE_RATIO = 30
+"""A larger change counts only once most phones have shown it, and a known phone must show it twice."""
+FULL_WEIGHT_NEW_ROW_FRACTION = 0.25
+"""Of a step's rows, those that repeat no phrase. Below it, the weight falls in proportion."""
+MIN_REPETITION_WEIGHT = 0.005
 SHARE_WINDOW_LENGTH = 64
 MAX_PHONE_SHARE = 0.1
 """Of the run's tokens during the shard's last `SHARE_WINDOW_LENGTH` updates."""
@@ -29,6 +39,19 @@ class _RecentUpdate(NamedTuple):
     token_count: int
     acknowledged_token_count: int
     """Of the run, when the update arrived."""
+
+
+class _PhoneNorm(NamedTuple):
+    latest_norm: float
+    confirmed_norm: float
+    """`latest_norm`, or its predecessor after a jump above `MAX_SHARED_CHANGE_RATIO`."""
+    token_count: int
+
+
+def compute_repetition_weight(layout: BatchLayout) -> float:
+    """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
+    new_row_fraction = 1 - len(layout.repetitions) / layout.row_count
+    return min(max(new_row_fraction / FULL_WEIGHT_NEW_ROW_FRACTION, MIN_REPETITION_WEIGHT), 1.0)
 
 
 def compute_norm(vector: np.ndarray) -> float:
@@ -45,43 +68,79 @@ class UpdateWeigher:
         self.clipped_count = 0
         """Updates that were weighted down for their norm."""
         self._max_norm_per_token = settings.max_update_norm
-        self._recent_norms: deque[tuple[float, int]] = deque(maxlen=NORM_WINDOW_LENGTH)
+        self._recent_norms: dict[bytes, _PhoneNorm] = {}
         self._recent_updates: deque[_RecentUpdate] = deque(maxlen=SHARE_WINDOW_LENGTH)
         self._lock = threading.Lock()
 
     def compute_weight(
-        self, phone_id: bytes, gradient: np.ndarray, token_count: int, progress: RunProgress
+        self,
+        phone_id: bytes,
+        gradient: np.ndarray,
+        token_count: int,
+        progress: RunProgress,
+        repetition_weight: float = 1.0,
     ) -> float:
         """Return a weight from 0 to 1 for `gradient`, which is a sum over `token_count` tokens."""
         norm = compute_norm(gradient)
         if not math.isfinite(norm):
             raise FrameError("the adapter gradient is not finite")
         with self._lock:
-            share_weight = self._weigh_share(phone_id, token_count, progress)
-            max_norm = self._compute_max_norm(token_count)
-            # A phone above its share could otherwise move the median, and make every other phone an outlier.
-            if norm > 0 and share_weight == 1:
-                self._recent_norms.append((min(norm, max_norm) / math.sqrt(token_count), token_count))
+            weight = repetition_weight * self._weigh_share(phone_id, token_count, progress)
+            max_norm = self._compute_max_norm(phone_id, token_count)
             if norm <= max_norm:
-                return share_weight
+                return weight
             self.clipped_count += 1
-            return share_weight * (max_norm / norm) ** OUTLIER_EXPONENT
+            return weight * (max_norm / norm) ** OUTLIER_EXPONENT
 
-    def _compute_max_norm(self, token_count: int) -> float:
+    def record_update(
+        self,
+        phone_id: bytes,
+        gradient: np.ndarray,
+        token_count: int,
+        progress: RunProgress,
+        repetition_weight: float = 1.0,
+    ) -> None:
+        """Add an update that the ledger has saved to the statistics."""
+        norm = compute_norm(gradient) / math.sqrt(token_count)
+        with self._lock:
+            self._recent_updates.append(
+                _RecentUpdate(phone_id, token_count, progress.acknowledged_token_count)
+            )
+            if norm == 0 or repetition_weight < 1:
+                return
+            previous = self._recent_norms.pop(phone_id, None)
+            is_jump = previous is not None and norm > MAX_SHARED_CHANGE_RATIO * previous.latest_norm
+            confirmed_norm = previous.latest_norm if previous and is_jump else norm
+            self._recent_norms[phone_id] = _PhoneNorm(norm, confirmed_norm, token_count)
+            if len(self._recent_norms) > NORM_WINDOW_LENGTH:
+                del self._recent_norms[next(iter(self._recent_norms))]
+
+    def _compute_max_norm(self, phone_id: bytes, token_count: int) -> float:
         max_norm = self._max_norm_per_token * token_count
-        if len(self._recent_norms) < MIN_NORM_COUNT:
+        others = [norm for other_id, norm in self._recent_norms.items() if other_id != phone_id]
+        if len(others) < MIN_NORM_COUNT:
             return max_norm
-        norms, token_counts = np.array(self._recent_norms).T
-        median_norm = float(np.quantile(norms, 0.5, weights=token_counts, method="inverted_cdf"))
-        return min(max_norm, MAX_RATIO_TO_MEDIAN * median_norm * math.sqrt(token_count))
+        latest_norms, norms, token_counts = zip(*others, strict=True)
+        # Neither one phone with large steps nor many phones with tiny ones can lower both medians.
+        typical_norm = max(
+            statistics.median_high(norms),
+            float(np.quantile(norms, 0.5, weights=token_counts, method="inverted_cdf")),
+        )
+        shared_norm = min(latest_norms[-SHARED_CHANGE_PHONE_COUNT:])
+        if typical_norm < shared_norm <= MAX_SHARED_CHANGE_RATIO * typical_norm:
+            typical_norm = shared_norm
+        return min(max_norm, MAX_RATIO_TO_MEDIAN * typical_norm * math.sqrt(token_count))
 
     def _weigh_share(self, phone_id: bytes, token_count: int, progress: RunProgress) -> float:
-        updates = self._recent_updates
+        updates = self._recent_updates.copy()
         updates.append(_RecentUpdate(phone_id, token_count, progress.acknowledged_token_count))
+        latest_token_counts = {update.phone_id: update.token_count for update in updates}
         # The run's count covers all shards, but it lags.
         window_token_count = max(
             progress.acknowledged_token_count - updates[0].acknowledged_token_count,
             SHARE_WINDOW_LENGTH * statistics.fmean(update.token_count for update in updates),
+            # One phone's many tiny steps must not put every other phone above its share.
+            SHARE_WINDOW_LENGTH * statistics.fmean(latest_token_counts.values()),
         )
         phone_token_count = sum(update.token_count for update in updates if update.phone_id == phone_id)
         max_share = max(MAX_PHONE_SHARE, MAX_RATIO_TO_EQUAL_SHARE / max(progress.phone_count, 1))

@@ -1,0 +1,19 @@
+"""A phone that repeats one message neither takes full steps nor lowers the weights of other phones."""
+
+import statistics
+
+from tests.cluster_harness import create_messages, start_harness
+
+
+def test_repetitive_first_phone_has_little_effect_in_both_streams(tmp_path):
+    with start_harness(tmp_path) as harness:
+        harness.train_phone(0, [" ".join(create_messages(12))] * 100)
+        (first_phone_id,) = {update.phone_id for update in harness.ledger.iterate_updates()}
+        for index in range(1, 7):
+            harness.train_phone(index, create_messages(30, index))
+        for updates in (harness.ledger.iterate_updates(), harness.ledger.iterate_phone_updates()):
+            weights = {True: [], False: []}
+            for update in updates:
+                weights[update.phone_id == first_phone_id].append(update.weight)
+            assert statistics.median(weights[True]) < 0.25
+            assert statistics.median(weights[False]) == 1
