@@ -5,6 +5,8 @@ import sys
 import tomllib
 from pathlib import Path
 
+from packaging.requirements import Requirement
+
 ROOT = Path(__file__).parents[1]
 PHONE_PROGRAM = """
 import sys
@@ -42,3 +44,9 @@ def test_without_server_libraries_the_phone_api_imports_and_the_rest_names_the_f
     )
     assert "splittune-phone runs only phones" in result.stdout, result.stderr
     assert result.stderr.startswith("splittune: error: the module sqlalchemy is not installed")
+
+
+def test_requirements_exclude_releases_of_psycopg_whose_large_writes_stall():
+    requirements = map(Requirement, read_project("pyproject.toml")["dependencies"])
+    (specifier,) = (item.specifier for item in requirements if item.name == "psycopg")
+    assert not list(specifier.filter(["3.2.13", "3.3.0"]))
