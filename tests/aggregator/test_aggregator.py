@@ -1,5 +1,7 @@
+import contextlib
 import dataclasses
 import threading
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from splittune.aggregator import open_round
 from splittune.aggregator import service as aggregator_module
 from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, Aggregator
+from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSaver
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
 from splittune.store import schema
@@ -26,6 +29,7 @@ from tests.ledger_fixtures import (
     create_aggregator,
     ledger,  # noqa: F401
     open_new_run,
+    propose_round,
     quantize,
     sqlite_ledger,  # noqa: F401
     store_settings,  # noqa: F401
@@ -289,3 +293,65 @@ def test_paused_run_and_run_without_planned_tokens_finish_without_a_cool_down(sq
             other_ledger.report_plan(phone_id, 0)
         other_ledger.finish_run()
         assert other_ledger.read_status().state is RunState.DRAINING
+
+
+def test_failed_write_of_the_optimizer_state_is_retried(sqlite_ledger, monkeypatch):
+    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
+    saver = StateSaver(sqlite_ledger, lambda: 0.0)
+    outage = mock.patch.object(Ledger, "save_optimizer_state", side_effect=StoreUnavailableError("no reply"))
+    for index, context in enumerate([outage, contextlib.nullcontext()]):
+        sqlite_ledger.commit_group("s", [build_update(0, index)])
+        proposal = propose_round(sqlite_ledger)
+        sqlite_ledger.commit_round(proposal)
+        with context:
+            saver.save_when_due(proposal.head)
+            saver.finish_writes()
+    assert sqlite_ledger.peek_head(Stream.SHARD).optimizer.momentum.size
+
+
+def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
+    clock = mock.Mock(return_value=0.0)
+    stop = threading.Event()
+
+    def fail_after_outage():
+        clock.return_value += 2 * TRAINING.round_timeout_seconds
+        stop.set()
+        raise StoreUnavailableError("no reply")
+
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    sqlite_ledger.commit_group("s", [build_update()])
+    sqlite_ledger.finish_run()
+    aggregator.poll_ledger()
+    states = [sqlite_ledger.read_status().state]
+    with mock.patch.object(sqlite_ledger, "peek_backlog", fail_after_outage):
+        aggregator.run(stop)
+    aggregator.poll_ledger()
+    assert [*states, sqlite_ledger.read_status().state] == [RunState.OPEN] * 2
+
+
+def test_skipped_write_of_an_outdated_optimizer_state_is_retried(sqlite_ledger, monkeypatch):
+    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
+    heads = []
+    for index in range(MIN_INTERVAL_ROUND_COUNT + 1):
+        sqlite_ledger.commit_group("s", [build_update(0, index)])
+        proposal = propose_round(sqlite_ledger)
+        sqlite_ledger.commit_round(proposal)
+        heads.append(proposal.head)
+    saver = StateSaver(sqlite_ledger, lambda: 0.0)
+    for head in (heads[0], heads[-1]):
+        saver.save_when_due(head)
+        saver.finish_writes()
+    momentum = sqlite_ledger.peek_head(Stream.SHARD).optimizer.momentum
+    np.testing.assert_array_equal(momentum, heads[-1].optimizer.momentum)
+
+
+def test_pause_does_not_end_the_cool_down(sqlite_ledger):
+    clock = ManualClock()
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    commit_steps(sqlite_ledger, [0])
+    sqlite_ledger.finish_run()
+    for state in (RunState.OPEN, RunState.PAUSED, RunState.PAUSED, RunState.OPEN):
+        sqlite_ledger.set_run_state(state)
+        clock.seconds += 2 * TRAINING.round_timeout_seconds * (state is RunState.PAUSED)
+        aggregator.poll_ledger()
+        assert sqlite_ledger.read_status().state is state

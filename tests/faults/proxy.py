@@ -1,8 +1,10 @@
 """A loopback TCP proxy that can partition its clients from its target."""
 
 import contextlib
+import math
 import socket
 import threading
+import time
 
 from splittune.simulation.local_cluster import LOOPBACK_HOST
 
@@ -10,7 +12,8 @@ from splittune.simulation.local_cluster import LOOPBACK_HOST
 class TcpProxy:
     """During a partition, connections stay open and bytes are held back, to arrive late when it heals."""
 
-    def __init__(self, target_port):
+    def __init__(self, target_port, bytes_per_second=math.inf):
+        self._bytes_per_second = bytes_per_second
         self._target_port = target_port
         self._listener = socket.create_server((LOOPBACK_HOST, 0))
         self.port = self._listener.getsockname()[1]
@@ -60,6 +63,7 @@ class TcpProxy:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(65536):
                 self._is_healed.wait()
+                time.sleep(len(data) / self._bytes_per_second)
                 destination.sendall(data)
         self._is_healed.wait()
         _shut_down(source)

@@ -34,7 +34,8 @@ MAX_TAKEOVER_SECONDS = 4.0
 TAKEOVER_ROUND_COUNT = 4
 """A takeover reads the optimizer's state, so a needless one slows a loaded store and causes the next."""
 RETRY_SECONDS = 0.25
-MAX_FETCH_BYTES = 16 * 2**20
+MAX_FETCH_BYTES = 2**20
+"""Limit on the sums that one transaction reads. It reads at least one, which a transaction has written."""
 MAX_LOCAL_SUM_COUNT = 32
 PREFETCH_INTERVAL_SECONDS = 0.1
 BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
@@ -138,6 +139,8 @@ class Aggregator:
                 self._metrics["store_errors_total"] += 1
                 # Counted as the duration of a round, an outage would delay the takeover that follows it.
                 self._last_round_time = self._clock()
+                # No step can be acknowledged during an outage, so it must not count as idle time.
+                self._idle_timer.reset()
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
             has_failed = False
@@ -188,8 +191,10 @@ class Aggregator:
         return has_committed
 
     def _is_run_idle(self, backlog: Backlog) -> bool:
-        """Return whether no step was acknowledged for `round_timeout_seconds`."""
-        if backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
+        """Return whether no step was acknowledged for `round_timeout_seconds` outside a paused cool-down."""
+        is_cooling_down = backlog.progress.cool_down_start_token_count is not None
+        is_suspended = is_cooling_down and backlog.run_state is RunState.PAUSED
+        if is_suspended or backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
             self._acknowledged_token_count = backlog.progress.acknowledged_token_count
             self._idle_timer.reset()
         return self._idle_timer.has_lasted(True, self._settings.round_timeout_seconds)
@@ -253,7 +258,7 @@ class Aggregator:
         if open_round.parent.version.number != backlog.version_numbers[stream]:
             return None
         selected = open_round.select_groups(backlog.groups[stream])
-        fetch_count = max(MAX_FETCH_BYTES // open_round.parent.version.weights.nbytes, 1)
+        fetch_count = _compute_fetch_count(open_round)
         for start in range(0, len(selected), fetch_count):
             groups = selected[start : start + fetch_count]
             gradient_sums = self._fetch_sums({group.group_id for group in groups})
@@ -275,6 +280,7 @@ class Aggregator:
     def _close_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
         """Do `_commit_round`, and meanwhile fetch the sums of the next round."""
         self._prefetched_sums.clear()
+        fetch_count = _compute_fetch_count(open_round)
         commit = self._round_executor.submit(self._commit_round, open_round, backlog)
         with contextlib.suppress(SplittuneError):
             while not wait([commit], PREFETCH_INTERVAL_SECONDS).done:
@@ -282,8 +288,9 @@ class Aggregator:
                     self._ledger.peek_backlog().groups[open_round.parent.version.stream]
                 )
                 if len(groups) <= MAX_LOCAL_SUM_COUNT:
-                    group_ids = {group.group_id for group in groups} - self._prefetched_sums.keys()
-                    self._prefetched_sums |= self._fetch_sums(group_ids)
+                    group_ids = list({group.group_id for group in groups} - self._prefetched_sums.keys())
+                    for start in range(0, len(group_ids), fetch_count):
+                        self._prefetched_sums |= self._fetch_sums(set(group_ids[start : start + fetch_count]))
         return commit.result()
 
     def _commit_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
@@ -312,3 +319,7 @@ class Aggregator:
             self._feeds[stream].add_committed_round(proposal)
         self.state_saver.save_when_due(proposal.head)
         return True
+
+
+def _compute_fetch_count(open_round: OpenRound) -> int:
+    return max(MAX_FETCH_BYTES // open_round.parent.version.weights.nbytes, 1)

@@ -1,6 +1,5 @@
 """Saves the momentum and covariances of large streams, which are 9 times their weights, beside the rounds."""
 
-import dataclasses
 import logging
 import math
 from collections.abc import Callable
@@ -13,8 +12,6 @@ from splittune.store.records import Stream, StreamHead
 
 MIN_INTERVAL_ROUND_COUNT = 16
 MIN_INTERVAL_SECONDS = 30.0
-TIMEOUT_RATIO = 4
-"""The write may take this multiple of the store's `timeout_seconds`, since no request waits for it."""
 
 logger = logging.getLogger(__name__)
 
@@ -34,23 +31,24 @@ class StateSaver:
         """`head` is committed. The round transaction of a small stream has saved its state."""
         version = head.version
         stream = version.stream
-        is_due = version.number >= self._due_numbers[stream] and self._clock() >= self._due_times[stream]
+        # Read first, since a write that succeeds postpones the next one.
         is_idle = self._write is None or self._write.done()
+        is_due = version.number >= self._due_numbers[stream] and self._clock() >= self._due_times[stream]
         if is_due and is_idle and version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT:
             self.finish_writes()
-            self._due_numbers[stream] = version.number + MIN_INTERVAL_ROUND_COUNT
-            self._due_times[stream] = self._clock() + MIN_INTERVAL_SECONDS
-            self._write = self._executor.submit(self._write_state, head)
+            self._write = self._executor.submit(self._write_state, head, self._clock())
 
     def finish_writes(self) -> None:
         if self._write is not None:
             self._write.result()
 
-    def _write_state(self, head: StreamHead) -> None:
-        timeout_seconds = min(TIMEOUT_RATIO * self._ledger.settings.timeout_seconds, 3600)
-        settings = dataclasses.replace(self._ledger.settings, timeout_seconds=timeout_seconds)
+    def _write_state(self, head: StreamHead, start_time: float) -> None:
+        """Unless the state is saved, that of the next round is due."""
+        version = head.version
         try:
-            with Ledger(settings, self._ledger.run_id) as ledger:
-                ledger.save_optimizer_state(head, MIN_INTERVAL_ROUND_COUNT)
+            with Ledger(self._ledger.settings, self._ledger.run_id) as ledger:
+                if ledger.save_optimizer_state(head, MIN_INTERVAL_ROUND_COUNT):
+                    self._due_numbers[version.stream] = version.number + MIN_INTERVAL_ROUND_COUNT
+                    self._due_times[version.stream] = start_time + MIN_INTERVAL_SECONDS
         except SplittuneError as error:
-            logger.warning("the optimizer's state of round %d is not saved: %s", head.version.number, error)
+            logger.warning("the optimizer's state of round %d is not saved: %s", version.number, error)

@@ -12,6 +12,8 @@ from splittune.errors import LedgerRollbackError, StoreUnavailableError
 
 POOL_SIZE = 7
 """An aggregator has seven threads that use the store. A shard opens at most four connections."""
+BULK_TIMEOUT_RATIO = 16
+"""A round writes up to 2 vectors of a stream's size, and an aggregator reads about 14 when it starts."""
 
 FetchRows = Callable[[], Sequence[Any]]
 """Returns the rows of a deferred statement.
@@ -42,10 +44,14 @@ class Database(abc.ABC):
     has_concurrent_writes = False
 
     @contextlib.contextmanager
-    def open_transaction(self, access: Access) -> Iterator[sa.Connection]:
-        """Commit at the end of the block. Raises StoreUnavailableError if the outcome is unknown."""
+    def open_transaction(self, access: Access, *, is_bulk: bool = False) -> Iterator[sa.Connection]:
+        """Commit at the end of the block. Raises StoreUnavailableError if the outcome is unknown.
+
+        `is_bulk` is for a transfer that can be larger than a round's. It may take `BULK_TIMEOUT_RATIO` times
+        `timeout_seconds`, as long as some bytes move in each such interval.
+        """
         try:
-            with self._open_transaction(access) as connection:
+            with self._open_transaction(access, is_bulk) as connection:
                 yield connection
         except sa.exc.DBAPIError as error:
             if self._is_missing_table(error.orig):
@@ -72,6 +78,9 @@ class Database(abc.ABC):
         """Return the IP address from which this machine reaches the store."""
         return "127.0.0.1"
 
+    def terminate_expired_transactions(self) -> None:  # noqa: B027
+        """Roll back the transactions of paused clients that are past their deadlines. Call it regularly."""
+
     def close(self) -> None:
         self.engine.dispose()
 
@@ -89,7 +98,9 @@ class Database(abc.ABC):
         """Return an INSERT that has `on_conflict_do_nothing` and `on_conflict_do_update`."""
 
     @abc.abstractmethod
-    def _open_transaction(self, access: Access) -> contextlib.AbstractContextManager[sa.Connection]: ...
+    def _open_transaction(
+        self, access: Access, is_bulk: bool
+    ) -> contextlib.AbstractContextManager[sa.Connection]: ...
 
     @abc.abstractmethod
     def _is_missing_table(self, error: BaseException | None) -> bool: ...

@@ -72,7 +72,7 @@ class EvaluationLedger(LedgerReader):
 
     def list_evaluation_reports(self, phone_id: bytes | None = None) -> list[EvaluationReport]:
         conditions = [] if phone_id is None else [reports.c.phone_id == phone_id]
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=phone_id is None) as transaction:
             return transaction.read_records(reports, EvaluationReport, *conditions)
 
     def _insert_row(self, table: sa.Table, **values: object) -> None:

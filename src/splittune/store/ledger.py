@@ -109,7 +109,7 @@ class Ledger(EvaluationLedger):
         return record
 
     def list_used_tokens(self) -> list[UsedToken]:
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             has_token = phones.c.token_id.is_not(None)
             return transaction.read_records(phones, UsedToken, has_token, order_by=[phones.c.token_id])
 
@@ -193,12 +193,14 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE) as transaction:
             return delete_detached_batch(transaction)
 
-    def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> None:
-        """Save a large stream's momentum and covariances, unless `max_round_count` rounds have followed."""
-        max_pause_seconds = self.settings.timeout_seconds / 4 if self._database.has_concurrent_writes else 0.0
-        with self._open_transaction(Access.WRITE) as transaction:
-            if transaction.version_numbers[head.version.stream] < head.version.number + max_round_count:
-                write_optimizer_state(transaction, head.version.stream, head.optimizer, max_pause_seconds)
+    def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> bool:
+        """Save the momentum and covariances. Return False if `max_round_count` rounds followed."""
+        max_pause_seconds = self.settings.timeout_seconds if self._database.has_concurrent_writes else 0.0
+        with self._open_transaction(Access.WRITE, is_bulk=True) as transaction:
+            if transaction.version_numbers[head.version.stream] >= head.version.number + max_round_count:
+                return False
+            write_optimizer_state(transaction, head.version.stream, head.optimizer, max_pause_seconds)
+        return True
 
     def seal_run(self) -> RunState:
         """Seal the run if it is draining and nothing is unclaimed. Return the resulting state."""
@@ -252,7 +254,7 @@ class Ledger(EvaluationLedger):
             activity.write_traffic(transaction, process_id, byte_counts)
 
     def read_traffic(self) -> list[activity.PhoneTraffic]:
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             return activity.read_traffic(transaction)
 
     def read_activity(self) -> activity.RunActivity:
@@ -279,6 +281,7 @@ class Ledger(EvaluationLedger):
             fetch_revocation_count = transaction.defer_statement(_COUNT_REVOCATIONS)
             fetch_aggregators = request_aggregator_leases(transaction)
             fetch_leases = request_leases(transaction)
+        self._database.terminate_expired_transactions()
         return RunView(
             run_state=transaction.run_state,
             progress=transaction.progress,
@@ -296,6 +299,7 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
             write_aggregator_lease(transaction, lease)
             fetch_leases = request_aggregator_leases(transaction)
+        self._database.terminate_expired_transactions()
         return transaction.version_numbers, len(self._expire_leases(aggregator_leases, fetch_leases()))
 
     def release_aggregator_lease(self, lease: AggregatorLease) -> None:

@@ -6,6 +6,7 @@ import ipaddress
 import os
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -15,11 +16,20 @@ from sqlalchemy.dialects import postgresql
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.sockets import read_socket_bytes
 from splittune.store import pipeline
-from splittune.store.database import POOL_SIZE, Access, Database, FetchRows, WriteConflictError
+from splittune.store.database import (
+    BULK_TIMEOUT_RATIO,
+    POOL_SIZE,
+    Access,
+    Database,
+    FetchRows,
+    WriteConflictError,
+)
 
 CONNECT_TIMEOUT_SECONDS = 2
 """Per host. libpq allows no less."""
+LOCK_TIMEOUT_FRACTION = 0.75
 
 _BEGIN_STATEMENTS = {
     is_write: sa.text(f"BEGIN ISOLATION LEVEL {'READ COMMITTED' if is_write else 'REPEATABLE READ'}")
@@ -34,13 +44,19 @@ _SELECT_DURABILITY = sa.text(
     "SELECT current_setting('synchronous_standby_names') AS standby_names, current_setting('fsync') AS fsync"
 )
 
+_TIMEOUT_LOCK_CLASS = int.from_bytes(b"sptn")
+"""Each transaction holds a shared advisory lock of this class, whose key is its timeout in milliseconds."""
+
 # No timeout of PostgreSQL before version 17 ends a transaction whose client stopped inside a statement.
 _TERMINATE_STATEMENT = sa.text(
     "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
     "WHERE usename = current_user AND datname = current_database() "
     "AND application_name = current_setting('application_name') "
     "AND wait_event IN ('ClientRead', 'ClientWrite') "
-    "AND xact_start < clock_timestamp() - current_setting('lock_timeout')::interval"
+    "AND xact_start < clock_timestamp() - CAST(:timeout_fraction AS float8) * coalesce("
+    "(SELECT max(objid::bigint) * interval '1 ms' FROM pg_locks WHERE pg_locks.pid = pg_stat_activity.pid "
+    f"AND locktype = 'advisory' AND classid = {_TIMEOUT_LOCK_CLASS} AND objsubid = 2), "
+    "current_setting('statement_timeout')::interval)"
 )
 
 # A backend that waits for a standby does not notice that its client has timed out, and keeps its connection.
@@ -61,26 +77,35 @@ class _BinaryCursor(psycopg.Cursor[Any]):
 
 
 class _SocketDeadline(contextlib.ExitStack):
-    """Shuts a connection's socket down after a timeout.
+    """Shuts a connection's socket down after `interval_count` timeouts, or after one without traffic.
 
     A paused server enforces none of its own timeouts, and its kernel still acknowledges TCP segments.
     """
 
-    def __init__(self, timeout_seconds: float) -> None:
+    def __init__(self, timeout_seconds: float, interval_count: int) -> None:
         super().__init__()
+        self._interval_count = interval_count
+        self.has_stalled = False
         self._timeout_seconds = timeout_seconds
         self.has_expired = False
 
     def watch_connection(self, connection: Any) -> None:
         self.close()
         duplicate = self.enter_context(socket.socket(fileno=os.dup(connection.fileno())))
-        timer = threading.Timer(self._timeout_seconds, self._shut_down_socket, [duplicate])
-        timer.daemon = True
-        timer.start()
-        self.callback(timer.join)
-        self.callback(timer.cancel)
+        is_closed = threading.Event()
+        watcher = threading.Thread(target=self._watch_socket, args=[duplicate, is_closed], daemon=True)
+        watcher.start()
+        self.callback(watcher.join)
+        self.callback(is_closed.set)
 
-    def _shut_down_socket(self, duplicate: socket.socket) -> None:
+    def _watch_socket(self, duplicate: socket.socket, is_closed: threading.Event) -> None:
+        for _ in range(self._interval_count):
+            byte_counts = read_socket_bytes(duplicate) if self._interval_count > 1 else None
+            if is_closed.wait(self._timeout_seconds):
+                return
+            if byte_counts is not None and byte_counts == read_socket_bytes(duplicate):
+                self.has_stalled = True
+                break
         self.has_expired = True
         with contextlib.suppress(OSError):
             duplicate.shutdown(socket.SHUT_RDWR)
@@ -144,10 +169,11 @@ def _build_setup_statement(timeout_milliseconds: int) -> str:
         "statement_timeout": timeout_milliseconds,
         # A paused client loses its locks before the transactions that wait for them time out.
         "idle_in_transaction_session_timeout": timeout_milliseconds // 2,
-        "lock_timeout": timeout_milliseconds * 3 // 4,
+        "lock_timeout": int(timeout_milliseconds * LOCK_TIMEOUT_FRACTION),
         "tcp_user_timeout": timeout_milliseconds,
     }
     calls = [f"set_config('{name}', '{value}', true)" for name, value in settings.items()]
+    calls.append(f"pg_advisory_xact_lock_shared({_TIMEOUT_LOCK_CLASS}, {timeout_milliseconds})")
     return f"SELECT {', '.join(calls)}, set_config('tcp_keepalives_idle', '30', false)"
 
 
@@ -163,7 +189,11 @@ class PostgresqlDatabase(Database):
         self._has_confirmed = False
         self._thread_state = threading.local()
         timeout_milliseconds = int(settings.timeout_seconds * 1000)
-        self._setup_statement = sa.text(_build_setup_statement(timeout_milliseconds))
+        self._setup_statements = {
+            count: sa.text(_build_setup_statement(count * timeout_milliseconds))
+            for count in (1, BULK_TIMEOUT_RATIO)
+        }
+        self._termination_time = time.monotonic()
         self._parameters: dict[str, Any] = {
             "application_name": "splittune",
             "connect_timeout": CONNECT_TIMEOUT_SECONDS,
@@ -208,8 +238,9 @@ class PostgresqlDatabase(Database):
         return connection
 
     @contextlib.contextmanager
-    def _open_transaction(self, access: Access) -> Iterator[sa.Connection]:
-        deadline = self._thread_state.deadline = _SocketDeadline(self._timeout_seconds)
+    def _open_transaction(self, access: Access, is_bulk: bool) -> Iterator[sa.Connection]:
+        interval_count = BULK_TIMEOUT_RATIO if is_bulk else 1
+        deadline = self._thread_state.deadline = _SocketDeadline(self._timeout_seconds, interval_count)
         try:
             with deadline, self.engine.connect() as connection:
                 try:
@@ -218,7 +249,7 @@ class PostgresqlDatabase(Database):
                     self._thread_state.server = (driver_connection.info.host, driver_connection.info.port)
                     with connection.begin():
                         self.defer_statement(connection, _BEGIN_STATEMENTS[access is Access.WRITE])
-                        self.defer_statement(connection, self._setup_statement)
+                        self.defer_statement(connection, self._setup_statements[interval_count])
                         if access is Access.UNCONFIRMED_READ:
                             yield connection
                             self.defer_statement(connection, _COMMIT_STATEMENT)
@@ -235,26 +266,34 @@ class PostgresqlDatabase(Database):
                     "the store rolled a transaction back after an invalid cast"
                 ) from None
             if isinstance(error.orig, psycopg.errors.LockNotAvailable):
-                self._terminate_stalled_transactions()
+                self._terminate_stalled_transactions(LOCK_TIMEOUT_FRACTION)
             if not deadline.has_expired:
                 raise
             # A deposed primary, or one whose disk hangs, may still accept connections.
             host, port = self._thread_state.server
             self._parameters = move_host(self._parameters, host, port, to_front=False)
+            symptom = f"did not confirm a transaction within{f' {interval_count} times' if is_bulk else ''}"
             raise StoreUnavailableError(
-                f"the store did not confirm a transaction within timeout_seconds={self._timeout_seconds:g}; "
+                f"the store {'exchanged no byte for' if deadline.has_stalled else symptom} "
+                f"timeout_seconds={self._timeout_seconds:g}; "
                 f"the primary {host}:{port} is unresponsive, or waits for a synchronous standby"
             ) from None
         finally:
             self._thread_state.deadline = None
 
-    def _terminate_stalled_transactions(self) -> None:
-        """Roll back the transactions of paused clients, so that a retry gets their locks."""
+    def terminate_expired_transactions(self) -> None:
+        # Even without a lock that others need, an open transaction keeps vacuum from removing any later row.
+        if time.monotonic() >= self._termination_time + self._timeout_seconds:
+            self._termination_time = time.monotonic()
+            self._terminate_stalled_transactions(1.0)
+
+    def _terminate_stalled_transactions(self, timeout_fraction: float) -> None:
+        """Roll back transactions that wait for their clients after `timeout_fraction` of their timeouts."""
         with (
             contextlib.suppress(StoreUnavailableError),
             self.open_transaction(Access.UNCONFIRMED_READ) as connection,
         ):
-            connection.execute(_TERMINATE_STATEMENT)
+            connection.execute(_TERMINATE_STATEMENT, {"timeout_fraction": timeout_fraction})
 
     def _commit_replicated(self, connection: sa.Connection, fetch_durability: FetchRows) -> None:
         """Send COMMIT with the deferred statements. `fetch_durability` is from the transaction's start."""

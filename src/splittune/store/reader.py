@@ -95,7 +95,12 @@ class LedgerReader:
 
     @contextlib.contextmanager
     def _open_transaction(
-        self, access: Access = Access.READ, *, shared_lock: bool | None = None, defers_reads: bool = False
+        self,
+        access: Access = Access.READ,
+        *,
+        shared_lock: bool | None = None,
+        defers_reads: bool = False,
+        is_bulk: bool = False,
     ) -> Iterator[RunTransaction]:
         """`shared_lock` selects the mode of the run's lock, which is taken before the state is read.
 
@@ -104,7 +109,7 @@ class LedgerReader:
         if not self._is_migrated:
             migrate_database(self._database, self.settings)
             self._is_migrated = True
-        with self._database.open_transaction(access) as connection:
+        with self._database.open_transaction(access, is_bulk=is_bulk) as connection:
             if shared_lock is not None:
                 self._database.defer_lock(connection, self.run_id, shared=shared_lock)
             transaction = RunTransaction(self._database, connection, self.run_id)
@@ -194,12 +199,12 @@ class LedgerReader:
 
     def read_adapters(self, number: int | None = None) -> FullAdapters:
         """Return both streams' running averages, or shard version `number` with its phone version."""
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             return read_full_adapters(transaction, number)
 
     def find_adapters(self, number: int) -> FullAdapters | None:
         """Like `read_adapters`, but return None if the shard version is not retained."""
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             is_retained = number in list_retained_versions(transaction, Stream.SHARD)
             return read_full_adapters(transaction, number) if is_retained else None
 
@@ -218,7 +223,7 @@ class LedgerReader:
 
     def list_revocations(self, start_index: int = 0) -> list[Revocation]:
         index = revocations.c.entry_index
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             return transaction.read_records(revocations, Revocation, index >= start_index, order_by=[index])
 
     def read_status(self) -> RunStatus:
@@ -228,7 +233,7 @@ class LedgerReader:
     def iterate_rounds(self, stream: Stream, start_number: int = 0) -> Iterator[RoundRecord]:
         """Yield rounds in order, one transaction for each page."""
         while True:
-            with self._open_transaction() as transaction:
+            with self._open_transaction(is_bulk=True) as transaction:
                 page = transaction.read_records(
                     rounds,
                     RoundRecord,
@@ -292,7 +297,7 @@ class LedgerReader:
         return {row.group_id: row.gradient_sum for row in fetch_rows()}
 
     def peek_head(self, stream: Stream) -> StreamHead:
-        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+        with self._open_transaction(Access.UNCONFIRMED_READ, is_bulk=True) as transaction:
             momentum, covariances = read_optimizer_vectors(transaction, stream)
             columns = stream_heads.c["scalars", "noise_seed", "pending_average_weights"]
             query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)

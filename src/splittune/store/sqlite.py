@@ -71,7 +71,7 @@ class SqliteDatabase(Database):
         return connection
 
     @contextlib.contextmanager
-    def _open_transaction(self, access: Access) -> Iterator[sa.Connection]:
+    def _open_transaction(self, access: Access, is_bulk: bool) -> Iterator[sa.Connection]:
         is_write = access is Access.WRITE
         with (
             self.engine.connect() as connection,

@@ -14,7 +14,8 @@ from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
 from splittune.shard.api.acceptor import accept_connections
-from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, read_socket_bytes
+from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
+from splittune.sockets import read_socket_bytes
 
 KEEP_ALIVE_SECONDS = 3600.0
 BACKLOG_CONNECTION_COUNT = 4096

@@ -1,0 +1,12 @@
+# An outage during the cool-down sealed the run
+
+**Found by** an independent tester (a model) as a lead, and reproduced in a test. After an outage of the store that exceeded
+`round_timeout_seconds`, the aggregator drained the run at first contact, before its learning rate had fallen. A pause did the same.
+
+**Cause.** Time in which no step could be acknowledged counted as time in which no phone had sent one.
+
+**Fix.** A store error restarts the idle timer, and so does a pause during the cool-down. The same timer closes short private rounds.
+
+**Not changed.** With a working store and no shard, the run still drains after the timeout: an operator may have stopped them for good.
+
+**Tests.** `test_store_outage_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.
