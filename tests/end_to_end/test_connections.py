@@ -9,14 +9,20 @@ import time
 import psutil
 import pytest
 
+from splittune.codec.frames import get_max_frame_bytes
+from splittune.processes import raise_open_file_limit
+from splittune.protocol.messages import MAX_SMALL_MESSAGE_BYTES, PATH_PREFIX
 from splittune.protocol.shard_url import parse_shard_url
-from tests.cluster_harness import create_messages, start_harness
+from splittune.shard.api.request_reader import MESSAGE_BUDGET_BYTES
+from tests.cluster_harness import create_messages, run_command, start_harness
+from tests.end_to_end.manual_phone import ManualPhone
 from tests.polling import wait_until
 
 
 @pytest.fixture
-def harness(tmp_path):
-    with start_harness(tmp_path, {"codec.name": "none", "training.epochs": 1}) as harness:
+def harness(tmp_path, request):
+    values = {"codec.name": "none", "training.epochs": 1} | getattr(request, "param", {})
+    with start_harness(tmp_path, values) as harness:
         yield harness
 
 
@@ -65,3 +71,28 @@ def test_shard_raises_its_soft_limit_on_open_files(harness):
 
     process_id = harness.cluster.processes["shard-0"].pid
     assert resource.prlimit(process_id, resource.RLIMIT_NOFILE) == (limits[1], limits[1])
+
+
+@pytest.mark.parametrize("harness", [{"samples.batch_token_count": 8192}], indirect=True)
+def test_stalled_uploads_of_one_phone_block_neither_others_nor_the_operator(harness):
+    address = parse_shard_url(harness.shard_urls[0])[:2]
+    body_bytes = MAX_SMALL_MESSAGE_BYTES + get_max_frame_bytes(
+        harness.settings.samples.max_batch_token_count, harness.runtime.spec.hidden_size
+    )
+    sizes = [body_bytes] * (MESSAGE_BUDGET_BYTES // body_bytes) + [
+        body_bytes >> shift for shift in range(20)
+    ] * 2
+    raise_open_file_limit()
+    with ManualPhone(harness) as phone, contextlib.ExitStack() as stack:
+        for size in sizes:
+            connection = harness.runtime.ssl_context.wrap_socket(
+                socket.create_connection(address), server_hostname=address[0]
+            )
+            head = f"POST {PATH_PREFIX}/evaluation/forward HTTP/1.1\r\nHost: a\r\nContent-Length: {size}\r\n"
+            stack.enter_context(connection).sendall(
+                f"{head}Authorization: Bearer {phone.token}\r\n\r\n".encode()
+            )
+        with ManualPhone(harness) as other:
+            assert other.join().shards
+        result = run_command("admin", harness.run.path, "revoke-phone", phone.phone_id.hex())
+        assert result.returncode == 0, result.stderr

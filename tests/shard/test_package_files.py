@@ -2,7 +2,7 @@ import asyncio
 import contextlib
 
 import pytest
-from aiohttp import ClientPayloadError, test_utils, web
+from aiohttp import ClientPayloadError, ClientSession, TCPConnector, test_utils, web
 
 from splittune.codec.weights.package_files import write_package_files
 from splittune.shard.api import package_files
@@ -83,3 +83,21 @@ def test_client_that_reads_nothing_is_disconnected(tmp_path, monkeypatch):
                 await response.read()
 
     asyncio.run(check_reply())
+
+
+def test_one_address_cannot_hold_all_download_slots(tmp_path, monkeypatch):
+    monkeypatch.setattr(package_files, "MAX_DOWNLOAD_COUNT", 2)
+    content = bytes(64 << 20)
+
+    async def check_replies():
+        async with (
+            serve_file(tmp_path, content) as (client, path, _),
+            ClientSession(connector=TCPConnector(local_addr=("127.0.0.2", 0))) as other,
+        ):
+            stalled = [await client.get(path) for _ in range(3)]
+            assert [response.status for response in stalled] == [200, 200, 503]
+            response = await other.get(client.make_url(path))
+            assert response.status == 200 and (await client.get(path)).status == 503
+            assert await response.read() == content
+
+    asyncio.run(check_replies())

@@ -36,7 +36,10 @@ def send_admin_request(
                 decode_reply(status, body, Message)
                 return
             except (ShardUnreachableError, RefusalError) as error:
-                if isinstance(error, RefusalError) and error.code is not RefusalCode.STORE_UNAVAILABLE:
+                if isinstance(error, RefusalError) and error.code not in (
+                    RefusalCode.STORE_UNAVAILABLE,
+                    RefusalCode.OVERLOADED,
+                ):
                     raise
                 failures.append(f"{url}: {error}")
     raise ShardUnreachableError(

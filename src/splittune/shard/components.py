@@ -220,6 +220,7 @@ class ShardComponents:
             samples=self._settings.samples,
             url_path=parse_shard_url(self._options.url).path,
             authenticator=authenticator,
+            admin_store=StoreClient(self._store.ledger),
             reader=RequestReader(),
             writer=ResponseWriter(self.drain, self._gate),
             steps=self.steps,

@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -40,11 +41,12 @@ class PackageFileService:
         self._authorize = authorize
         self._pacing_lock = asyncio.Lock()
         self._next_chunk_time = 0.0
-        self._download_count = 0
+        self._downloads: list[web.Request] = []
+        """Oldest first."""
         self._sent_bytes = 0
 
     def collect_metrics(self) -> dict[str, float]:
-        return {"package_downloads": self._download_count, "package_sent_bytes_total": self._sent_bytes}
+        return {"package_downloads": len(self._downloads), "package_sent_bytes_total": self._sent_bytes}
 
     async def serve_file(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -56,7 +58,7 @@ class PackageFileService:
             raise web.HTTPNotFound()
         byte_count = self._byte_counts[digest]
         offsets = _parse_range(request, byte_count)
-        if self._download_count >= self._max_download_count:
+        if len(self._downloads) >= self._max_download_count and not self._preempt_download(request):
             if request.transport is not None:
                 # An orderly close holds the connection's TLS buffers until a slow phone has confirmed it.
                 asyncio.get_running_loop().call_later(_REFUSED_CONNECTION_SECONDS, request.transport.abort)
@@ -72,7 +74,7 @@ class PackageFileService:
         if "Range" in request.headers:
             response.set_status(HTTPStatus.PARTIAL_CONTENT)
             response.headers["Content-Range"] = f"bytes {offsets.start}-{offsets.stop - 1}/{byte_count}"
-        self._download_count += 1
+        self._downloads.append(request)
         try:
             await response.prepare(request)
             with (self._directory / digest).open("rb") as file:
@@ -87,8 +89,22 @@ class PackageFileService:
             if request.transport is not None:
                 request.transport.abort()
         finally:
-            self._download_count -= 1
+            self._remove_download(request)
         return response
+
+    def _preempt_download(self, request: web.Request) -> bool:
+        """Abort a download of the address with the most, if it has two more than that of `request`."""
+        counts = Counter(download.remote for download in self._downloads)
+        oldest = max(self._downloads, key=lambda download: counts[download.remote], default=None)
+        if oldest is None or counts[oldest.remote] < counts[request.remote] + 2:
+            return False
+        self._remove_download(oldest)
+        if oldest.transport is not None:
+            oldest.transport.abort()
+        return True
+
+    def _remove_download(self, request: web.Request) -> None:
+        self._downloads = [download for download in self._downloads if download is not request]
 
     async def _read_chunk(self, descriptor: int, offset: int, byte_count: int) -> bytes:
         """The lock lets an iteration of the event loop encrypt at most one chunk."""

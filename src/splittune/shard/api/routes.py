@@ -37,12 +37,14 @@ from splittune.shard.api.request_reader import (
     RequestReader,
     get_body_size,
     read_body,
+    read_message,
     watch_connection,
 )
 from splittune.shard.api.response_writer import Handler, ResponseWriter, remove_optional_headers
 from splittune.shard.api.succession import SuccessionService
 from splittune.shard.step.attempts import RequestName
 from splittune.shard.step.service import StepService
+from splittune.shard.store_client import StoreClient
 from splittune.store.rotations import SecretKind
 
 ATTEMPT_PATTERN = "{attempt_id:[0-9a-f]{16}}"
@@ -66,6 +68,8 @@ class HttpApi:
     url_path: str
     """Of the shard's URL. A proxy may pass it on or remove it."""
     authenticator: Authenticator
+    admin_store: StoreClient
+    """Phones' requests cannot fill its queue."""
     reader: RequestReader
     writer: ResponseWriter
     steps: StepService
@@ -127,7 +131,11 @@ class HttpApi:
 
     async def _handle_join(self, request: web.Request) -> Message:
         phone_id = await self.authenticator.authenticate_join(request)
-        async with self.reader.receive_message(request, JoinRequest) as message:
+        async with (
+            self.reader.receive_anonymous_message(request, JoinRequest)
+            if phone_id is None
+            else self.reader.receive_message(request, phone_id, JoinRequest)
+        ) as message:
             if phone_id is not None and message.enrolment_key is None:
                 return await self.membership.join_run(phone_id, message, None)
             if phone_id is not None or message.enrolment_key is None:
@@ -140,12 +148,14 @@ class HttpApi:
                 self.authenticator.require_not_revoked(phone_id)
                 return await self.membership.join_run(phone_id, message, get_token(request))
             except RefusalError as refusal:
+                # Any key yields an ID, so only an enrolled one gets a phone's allowance of connections.
+                mark_authenticated(request)
                 return self.succession.report_closure_or_raise(refusal, message.manifest_digest)
 
     async def _handle_withdraw(self, request: web.Request) -> Message:
         if await self.authenticator.authenticate_join(request) is not None:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the token of `withdraw` is the enrolment secret")
-        async with self.reader.receive_message(request, WithdrawRequest) as message:
+        async with self.reader.receive_anonymous_message(request, WithdrawRequest) as message:
             self.succession.require_known_run(message.run_id)
             await self.membership.withdraw_phone(derive_phone_id(message.enrolment_key))
         return Message()
@@ -159,7 +169,7 @@ class HttpApi:
         phone_id = self.authenticator.authenticate_phone(request)
         is_connected = watch_connection(request, is_proxied=bool(self.url_path))
         payload_bytes = self._max_row_count_list_bytes
-        async with self.reader.receive_message(request, AdmitRequest, payload_bytes) as message:
+        async with self.reader.receive_message(request, phone_id, AdmitRequest, payload_bytes) as message:
             reply = await self.steps.grants.admit_steps(phone_id, message, is_connected, may_wait=True)
         return reply.refusal if reply.refusal and not reply.grants else reply
 
@@ -182,10 +192,11 @@ class HttpApi:
 
     async def _handle_phone_route(self, route: PhoneRoute, request: web.Request) -> Message:
         phone_id = self.authenticator.authenticate_phone(request)
-        async with self.reader.receive_message(request, route.request_type, route.payload_bytes) as message:
+        async with self.reader.receive_message(
+            request, phone_id, route.request_type, route.payload_bytes
+        ) as message:
             return await route.handler(phone_id, message)
 
     async def _handle_admin(self, request: web.Request) -> Message:
         self.authenticator.require_secret(request, SecretKind.ADMIN_SECRET)
-        async with self.reader.receive_message(request, AdminRequest) as message:
-            return await apply_admin_action(self.membership.store, message)
+        return await apply_admin_action(self.admin_store, await read_message(request, AdminRequest))
