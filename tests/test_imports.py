@@ -8,7 +8,7 @@ from pathlib import Path
 import splittune
 
 LAYERS = (
-    {"errors", "event_loop", "futures", "processes", "example", "kernels"},
+    {"errors", "event_loop", "futures", "sockets", "processes", "example", "kernels"},
     {"files", "forking", "monitoring"},
     {"config"},
     {"model", "replication"},
