@@ -9,6 +9,7 @@ import uvloop
 from aiohttp import web
 
 from splittune.phone.client.transport import create_client_context
+from splittune.protocol.evaluation import EvaluationOutput
 from splittune.protocol.messages import Message
 from splittune.run.certificates import create_authority, create_server_context, issue_server_certificate
 from splittune.run.credentials import Signer
@@ -64,7 +65,7 @@ class Server(contextlib.AsyncExitStack):
     async def _handle_request(self, request):
         if request.path != "/ping":
             self._authenticator.authenticate_phone(request)
-        return Message()
+        return EvaluationOutput(bytes(100_000), 0.0) if request.path == "/large" else Message()
 
 
 async def send_request(client, path, token="", extra_headers=""):
@@ -233,3 +234,27 @@ def test_heap_is_trimmed_only_after_a_burst_of_connections(
     with pytest.raises(asyncio.CancelledError):
         uvloop.run(listener.enforce_connection_limits(SimpleNamespace(server=server)))
     assert counts_at_trim == expected_counts_at_trim
+
+
+@pytest.mark.parametrize(
+    ("path", "limits"),
+    [
+        ("admit", {"RESERVED_CONNECTIONS_PER_PHONE": 1, "MAX_SHARED_CONNECTIONS": 1}),
+        ("large", {"MAX_LARGE_REPLIES_PER_PHONE": 2}),
+    ],
+)
+def test_one_phone_loses_its_oldest_connections_past_its_limit(tmp_path, monkeypatch, path, limits):
+    for name, value in limits.items():
+        monkeypatch.setattr(listener, name, value, raising=False)
+
+    async def check_connections():
+        async with Server(tmp_path) as server:
+            for token in (SIGNER.issue_credential(b"a" * 16), *[CREDENTIAL] * 4):
+                assert await send_request(await server.open_client(), path, token) == 200
+            transports = [connection.transport for connection in server.runner.server.connections]
+
+            server.close_excess_connections(0)
+
+            assert [transport.is_closing() for transport in transports] == [False, True, True, False, False]
+
+    uvloop.run(check_connections())

@@ -98,3 +98,10 @@ def test_next_run_inherits_a_revocation_before_or_after_a_withdrawal(ledger):
     assert {phone.phone_id for phone in ledger.read_enrolment_policy().revoked_phones} == set(PHONE_IDS[:2])
     activity = ledger.read_activity()
     assert (activity.phone_count, activity.revoked_phone_count, activity.withdrawn_phone_count) == (3, 2, 1)
+
+
+def test_repeated_leave_requests_add_one_deletion_for_each_shard(ledger):
+    ledger.enrol_phone(b"leaver")
+    for shard_id in "ababab":
+        ledger.delete_phone_references(b"leaver", shard_id)
+    assert [entry.shard_id for entry in ledger.list_revocations()] == ["a", "b"]

@@ -372,8 +372,19 @@ class Ledger(EvaluationLedger):
                 self._append_revocation(transaction, phone_id, None)
 
     def delete_phone_references(self, phone_id: bytes, shard_id: str | None = None) -> None:
-        """Order one shard, or by default all, to delete the phone's references."""
+        """Order one shard, or by default all, to delete the phone's references.
+
+        A phone may order this of one shard once, and once more for each saved step, which bounds its rows.
+        """
         with self._open_transaction(Access.WRITE) as transaction:
+            if shard_id is not None:
+                record = request_phones(transaction, [phone_id], locks_rows=True)().get(phone_id)
+                is_same = (revocations.c.phone_id == phone_id, revocations.c.shard_id == shard_id)
+                if (
+                    record
+                    and transaction.read_value(revocations, sa.func.count(), *is_same) > record.step_count
+                ):
+                    return
             self._append_revocation(transaction, phone_id, shard_id)
 
     def _append_revocation(self, transaction: RunTransaction, phone_id: bytes, shard_id: str | None) -> None:

@@ -14,6 +14,7 @@ from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
 from splittune.shard.api.acceptor import accept_connections
+from splittune.shard.api.fair_share import rank_by_client, select_excess_items
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.sockets import read_socket_bytes
 
@@ -22,6 +23,12 @@ BACKLOG_CONNECTION_COUNT = 4096
 UNAUTHENTICATED_TIMEOUT_SECONDS = 60.0
 MAX_UNAUTHENTICATED_CONNECTIONS = 1024
 MAX_UNAUTHENTICATED_BYTES = 65_536
+RESERVED_CONNECTIONS_PER_PHONE = 16
+MAX_SHARED_CONNECTIONS = 2048
+"""Of phones' further connections, and of those with a secret that names no phone."""
+MAX_LARGE_REPLIES_PER_PHONE = 16
+"""Connections with a reply above `LARGE_REPLY_BYTES`, which stays in memory until the phone reads it."""
+LARGE_REPLY_BYTES = 65_536
 SWEEP_INTERVAL_SECONDS = 0.5
 MIN_TRIM_CONNECTION_COUNT = 64
 """The heap is trimmed once the connection count is this far below its peak, and at most half of it."""
@@ -48,6 +55,9 @@ class _Connection(web.RequestHandler):
     is_authenticated = False
     phone_id: bytes | None = None
     """Of the latest request with a token. A proxy may use one connection for many phones."""
+    remote: str | None = None
+    large_reply_phone_id: bytes | None = None
+    """Of the latest large reply. It outlasts later requests, since those do not prove that it was read."""
     _unanswered_bytes = 0
     _metered_bytes = (0, 0)
 
@@ -70,6 +80,8 @@ class _Connection(web.RequestHandler):
         ):
             self.abort_transport()
         self._unanswered_bytes = 0
+        if (resp.content_length or 0) > LARGE_REPLY_BYTES and self.phone_id is not None:
+            self.large_reply_phone_id = self.phone_id
         result = await super().finish_response(request, resp, start_time)
         if self.is_authenticated and self.transport is not None:
             previous = self._metered_bytes
@@ -91,10 +103,11 @@ def mark_authenticated(request: web.Request, phone_id: bytes | None = None) -> N
     assert isinstance(request.protocol, _Connection)
     request.protocol.is_authenticated = True
     request.protocol.phone_id = phone_id
+    request.protocol.remote = request.remote
 
 
 def close_excess_connections(runner: web.AppRunner, now: float) -> None:
-    """Limit the age and the number of unauthenticated connections.
+    """Limit the age and the number of unauthenticated connections, and each client's share of the others.
 
     aiohttp's only limit on an idle connection, or on a slow request head, is the keep-alive timeout.
     """
@@ -104,6 +117,20 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
     for index, connection in enumerate(newest_first):
         age_seconds = now - connection.start_time
         if index >= MAX_UNAUTHENTICATED_CONNECTIONS or age_seconds >= UNAUTHENTICATED_TIMEOUT_SECONDS:
+            connection.abort_transport()
+    authenticated = [connection for connection in connections if connection.is_authenticated]
+    shared = [
+        connection
+        for rank, connection in rank_by_client(authenticated, lambda connection: connection.phone_id)
+        if connection.phone_id is None or rank >= RESERVED_CONNECTIONS_PER_PHONE
+    ]
+    for connection in select_excess_items(
+        shared, lambda connection: connection.phone_id or connection.remote, MAX_SHARED_CONNECTIONS
+    ):
+        connection.abort_transport()
+    replied = [connection for connection in authenticated if connection.large_reply_phone_id]
+    for rank, connection in rank_by_client(replied, lambda connection: connection.large_reply_phone_id):
+        if rank >= MAX_LARGE_REPLIES_PER_PHONE:
             connection.abort_transport()
 
 
