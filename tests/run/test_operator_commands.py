@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import subprocess
 
 import pytest
 
@@ -19,7 +20,9 @@ from splittune.run.directory import RunDirectory
 from splittune.run.initialization import OperatorCertificates, initialize_run
 from splittune.shard.api.admin_service import apply_admin_action
 from splittune.shard.store_client import StoreClient
+from splittune.simulation.local_cluster import reserve_shard_urls
 from splittune.store.records import RunState
+from tests.cluster_harness import build_command
 from tests.faults.test_store_rollback import copy_database
 from tests.ledger_fixtures import PHONE_IDS, sqlite_ledger  # noqa: F401
 from tests.model.test_tokenizer import create_run
@@ -134,8 +137,24 @@ def test_next_run_is_refused_if_the_store_lacks_a_rotation(run):
         initialize_next_run(run, previous=_read_previous_run(run.path))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the stored manifest is not compared")
 def test_edited_manifest_is_refused(run):
     run.manifest_path.write_text(run.manifest_path.read_text().replace('"epochs": ', '"epochs": 1'))
     with pytest.raises(ConfigurationError), RunDirectory(run.path).open_ledger() as ledger:
         ledger.read_status()
+
+
+@pytest.mark.parametrize("command", ["aggregator", "shard"])
+def test_server_with_an_edited_manifest_exits(run, command):
+    run.manifest_path.write_text(run.manifest_path.read_text().replace('"epochs": ', '"epochs": 1'))
+    with reserve_shard_urls(1) as (url,):
+        options = [
+            "--url",
+            url.replace("127.0.0.1", "localhost"),
+            "--listen",
+            "127.0.0.1",
+            "--state-dir",
+            run.path / "shard",
+        ]
+        arguments = build_command(command, run.path, *(options if command == "shard" else ()))
+        result = subprocess.run(arguments, capture_output=True, text=True, timeout=120, check=False)
+    assert result.returncode == 2 and "manifest.json differs" in result.stderr, result.stderr

@@ -166,4 +166,6 @@ class RunDirectory:
         return source_error
 
     def open_ledger(self) -> Ledger:
-        return Ledger(self.resolve_store(self.server_configuration.store), self.bundle.run_id)
+        return Ledger(
+            self.resolve_store(self.server_configuration.store), self.bundle.run_id, self.bundle.manifest_json
+        )

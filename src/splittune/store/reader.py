@@ -8,7 +8,7 @@ import numpy as np
 import sqlalchemy as sa
 
 from splittune.config.store import StoreSettings
-from splittune.errors import LedgerRollbackError
+from splittune.errors import ConfigurationError, LedgerRollbackError
 from splittune.store.creation import migrate_database, open_database
 from splittune.store.database import Access
 from splittune.store.optimizer_states import read_optimizer_vectors
@@ -78,11 +78,13 @@ class LedgerReader:
     does not hold the run. The constructor does not connect.
     """
 
-    def __init__(self, settings: StoreSettings, run_id: bytes) -> None:
+    def __init__(self, settings: StoreSettings, run_id: bytes, manifest: bytes | None = None) -> None:
+        """With `manifest`, every transaction raises ConfigurationError unless the run has that one."""
         self.settings = settings
         self.run_id = run_id
         self._database = open_database(settings)
         self._is_migrated = False
+        self._unverified_manifest = manifest
 
     def close(self) -> None:
         self._database.close()
@@ -113,9 +115,23 @@ class LedgerReader:
             if shared_lock is not None:
                 self._database.defer_lock(connection, self.run_id, shared=shared_lock)
             transaction = RunTransaction(self._database, connection, self.run_id)
+            if self._unverified_manifest is not None:
+                self._verify_manifest(transaction, self._unverified_manifest)
             if not defers_reads:
                 transaction.require_run()
             yield transaction
+
+    def _verify_manifest(self, transaction: RunTransaction, manifest: bytes) -> None:
+        stored = transaction.read_value(runs, runs.c.manifest)
+        # The transaction reports a missing run.
+        if stored is None:
+            return
+        if stored != manifest:
+            raise ConfigurationError(
+                f"phone/manifest.json differs from the manifest of run {self.run_id.hex()} in the store; "
+                "a run's settings cannot change, so restore the file that `init` wrote"
+            )
+        self._unverified_manifest = None
 
     def find_local_address(self) -> str:
         return self._database.find_local_address()
