@@ -1,6 +1,7 @@
 """The federated evaluation, with real shard and aggregator processes."""
 
 import dataclasses
+import functools
 import json
 import math
 
@@ -29,6 +30,7 @@ from splittune.protocol.messages import PATH_PREFIX, Message, encode_message
 from splittune.protocol.replies import decode_reply
 from splittune.run.directory import RunDirectory
 from splittune.shard.evaluation.service import MAX_GRANT_COUNT
+from splittune.simulation.local_cluster import LocalCluster
 from tests.cluster_harness import (
     SMALL_SETTINGS,
     create_messages,
@@ -144,6 +146,52 @@ def test_evaluating_phone_keeps_its_role_and_finishes_after_the_run(harness):
 
     latest = read_federated_results(harness.ledger, harness.settings.evaluation).latest
     assert (latest.candidate.is_final, latest.phone_count) == (True, 2)
+
+
+def test_unevaluated_adapters_get_no_federated_figures_and_no_default_export(harness, tmp_path):
+    for index in (1, 2):
+        evaluate_phone(harness, index)
+    harness.train_phone(0, create_messages(40))
+    harness.seal_run()
+    path = harness.run.path
+    export = ("export", path, "--output-dir", tmp_path / "adapter")
+
+    assert run_command("report", path).returncode == 0
+    summary = json.loads((path / "summary.json").read_text())
+    assert summary["federated_results"]
+    assert (summary["evaluation_source"], summary["perplexity"]) == (None, None)
+    for arguments in (export, ("init", tmp_path / "next", "--after", path)):
+        result = run_command(*arguments)
+        assert (result.returncode, "have not evaluated the last version" in result.stderr) == (2, True)
+    assert run_command(*export, "--version", "latest").returncode == 0
+
+    for index in (1, 2):
+        evaluate_phone(harness, index, PhoneSettings(max_wait_seconds=math.inf))
+    result = run_command(*export)
+    assert (result.returncode, "not evaluated" in result.stderr) == (0, False)
+
+
+def test_resumed_simulation_completes_the_final_evaluation(tmp_path, monkeypatch):
+    values = {"model.name": str(create_tiny_model("llama", tmp_path / "model")), "codec.name": "none"}
+    values |= {"cluster.evaluating_phones": 5, "cluster.aggregators": 1, "cluster.shards": 1}
+    simulate = functools.partial(
+        splittune.simulate,
+        write_data_file(tmp_path / "train.jsonl", [10]),
+        tmp_path / "run",
+        splittune.build_settings(SMALL_SETTINGS | values),
+        evaluation_data=write_data_file(tmp_path / "held_out.jsonl", [2] * 5, seed=100),
+    )
+    start_process = LocalCluster.start_process
+
+    def start_without_evaluating_phones(cluster, name, arguments):
+        start_process(cluster, name, arguments[:-2] if "--eval-data" in arguments else arguments)
+
+    # This leaves the state of an interruption between the sealing and the final evaluation.
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalCluster, "start_process", start_without_evaluating_phones)
+        assert not simulate().federated_results
+
+    assert simulate().federated_results[-1].candidate.is_final
 
 
 def send_request(harness, index, name, message, reply_type=Message):

@@ -12,9 +12,12 @@ from splittune.config.data import DataFileSettings
 from splittune.errors import ConfigurationError
 from splittune.example import TRAIN_PATH
 from splittune.files import lock_directory
+from splittune.model.export import export_adapter
+from splittune.model.spec import inspect_model
 from splittune.phone.data.reader import read_messages
 from splittune.simulation.corpus import compute_corpus_digest, read_corpus
 from tests.cluster_harness import SMALL_SETTINGS, build_command, run_command, write_data_file
+from tests.model.reference import create_random_adapters
 from tests.tiny_models import create_tiny_model
 
 
@@ -90,3 +93,31 @@ def test_full_disk_ends_the_simulation_with_its_cause(tmp_path, monkeypatch):
 def test_simulation_without_progress_has_a_deadline(tmp_path):
     with pytest.raises(splittune.SplittuneError, match=r"(?s)stall_timeout_seconds=1.*shard-0\.log"):
         simulate_tiny_run(tmp_path, {"cluster.stall_timeout_seconds": 1, "fleet.start_time": 2.0**32})
+
+
+def test_finished_simulation_is_not_reported_for_other_inputs(tmp_path, caplog):
+    model_directory = create_tiny_model("llama", tmp_path / "model")
+    spec = inspect_model(
+        splittune.build_settings(SMALL_SETTINGS | {"model.name": str(model_directory)}).model
+    )
+    weights = create_random_adapters(spec)
+    export_adapter(spec, weights, tmp_path / "initial")
+    data_path = write_data_file(tmp_path / "train.jsonl", [5, 5])
+    prior_path = write_data_file(tmp_path / "prior.jsonl", [50], seed=7)
+    values = {"model.name": str(model_directory), "codec.name": "none", "package.prior_file": str(prior_path)}
+
+    def simulate(link="wifi"):
+        settings = splittune.build_settings(SMALL_SETTINGS | values | {"fleet.link": link})
+        return splittune.simulate(data_path, tmp_path / "run", settings, initial_adapter=tmp_path / "initial")
+
+    assert simulate().training_seconds == simulate().training_seconds
+    assert "already finished" not in caplog.text
+    simulate("3g")
+    assert "its figures are for fleet.link='wifi', not '3g'" in caplog.text
+    assert 'link = "wifi"' in (tmp_path / "run" / "settings.toml").read_text()
+    export_adapter(spec, 2 * weights, tmp_path / "initial")
+    with pytest.raises(ConfigurationError, match=r"initial adapter .* has changed"):
+        simulate()
+    write_data_file(prior_path, [50], seed=8)
+    with pytest.raises(ConfigurationError, match="prior_file"):
+        simulate()

@@ -46,7 +46,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     version_number = selection.adapters.shard_version_number
     if arguments.json:
         header = {"format_version": EVALUATION_FORMAT_VERSION, "version_number": version_number}
-        print_json(header | dataclasses.asdict(quality))
+        print_json(header | {"is_average": selection.adapters.is_average} | dataclasses.asdict(quality))
     else:
         token_count = sum(batch.layout.token_count for batch in batches)
         rows = [
@@ -63,7 +63,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         for label, result in (
             ("Base model", quality.base),
             ("Initial adapter", initial),
-            (f"Version {version_number}", quality.tuned),
+            (selection.label, quality.tuned),
         ):
             if result is not None:
                 shares = (

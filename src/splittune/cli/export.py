@@ -35,13 +35,14 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.model.export import check_export_directory, export_adapter, export_merged_model
     from splittune.model.export_metadata import restore_base_tokenizer
     from splittune.report.comparison import read_reported_warnings
-    from splittune.report.version_selection import select_version
+    from splittune.report.version_selection import PENDING_EVALUATION_WARNING, select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.privacy_guarantee import export_privacy_guarantee
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
         selection = select_version(ledger, run.bundle.manifest.settings.evaluation, arguments.version)
+    selection.require_final_evaluation("pass --version latest to export it unevaluated")
     spec = run.bundle.inspect_model(arguments.model)
     if arguments.output_dir.resolve() == spec.directory.resolve():
         raise ConfigurationError(
@@ -55,4 +56,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     print(f"Exported {selection.describe_version()} to {arguments.output_dir}")
     if guarantee := export_privacy_guarantee(run, arguments.output_dir):
         print(f"Differential privacy: {guarantee}")
-    print_warnings(selection.list_warnings() or read_reported_warnings(run.path))
+    reported = read_reported_warnings(run.path, selection.adapters.shard_version_number)
+    print_warnings(
+        selection.list_warnings() or [text for text in reported if text != PENDING_EVALUATION_WARNING]
+    )

@@ -46,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    previous = _read_previous_run(arguments.after) if arguments.after else None
+    previous = _read_previous_run(arguments.after, arguments.initial_adapter) if arguments.after else None
     settings = options.read_settings(arguments, previous.settings if previous else None)
     if previous is not None:
         arguments.shard_url = arguments.shard_url or previous.directory.bundle.shard_urls
@@ -78,7 +78,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         print_warnings(["Epsilon covers this run alone. The earlier runs' privacy loss adds to it."])
 
 
-def _read_previous_run(path: Path) -> "PreviousRun":
+def _read_previous_run(path: Path, initial_adapter: Path | None) -> "PreviousRun":
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.previous_run import PreviousRun
@@ -92,6 +92,10 @@ def _read_previous_run(path: Path) -> "PreviousRun":
                 f"--after {path} is {state}; use `admin finish`, and wait until it is sealed"
             )
         selection = select_version(ledger, run.bundle.manifest.settings.evaluation)
+        if initial_adapter is None:
+            selection.require_final_evaluation(
+                "pass the result of `export --version latest` as --initial-adapter"
+            )
         print_warnings(selection.list_warnings())
         return PreviousRun(
             directory=run,

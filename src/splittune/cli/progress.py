@@ -124,7 +124,7 @@ def open_progress_display() -> Iterator[ProgressObserver]:
 def describe_summary(summary: Summary) -> dict[str, str]:
     rows = {}
     if summary.initial_perplexity is None or summary.perplexity is None:
-        rows["Evaluation"] = "too few evaluating phones have reported; wait for them, or pass --eval-data"
+        rows["Evaluation"] = "too few evaluating phones have scored these adapters; wait, or pass --eval-data"
     else:
         label = PERPLEXITY_LABELS[summary.evaluation_source]
         rows[label] = (

@@ -32,7 +32,14 @@ def run_command(arguments: argparse.Namespace) -> None:
     [tuned] = evaluator.suggest_words(torch.tensor(selection.adapters.weights), [text])
     version_number = selection.adapters.shard_version_number
     if arguments.json:
-        print_json({"version_number": version_number, "base": base, "tuned": tuned})
+        print_json(
+            {
+                "version_number": version_number,
+                "is_average": selection.adapters.is_average,
+                "base": base,
+                "tuned": tuned,
+            }
+        )
     else:
-        print_table([["Base model", *base], [f"Version {version_number}", *tuned]])
+        print_table([["Base model", *base], [selection.label, *tuned]])
     print_warnings(selection.list_warnings())

@@ -54,6 +54,11 @@ class FederatedResults:
         return self.latest is not self.best
 
     @property
+    def lacks_final_result(self) -> bool:
+        """Whether phones evaluate the run, but too few of them have evaluated its final candidate."""
+        return self.latest is not None and not self.latest.candidate.is_final
+
+    @property
     def is_worse_than_start(self) -> bool:
         return self.latest is not None and self.latest.is_worse_than_start
 
@@ -61,14 +66,19 @@ class FederatedResults:
         latest = self.latest
         if latest is None or not latest.is_worse_than_start:
             return []
-        version_number = latest.candidate.shard_version_number
+        label = format_version_label(latest.candidate.shard_version_number, is_average=True)
         source = f"{latest.phone_count:,} evaluating phones"
-        return [describe_regression(version_number, latest.start_evaluation, latest.evaluation, source)]
+        return [describe_regression(label, latest.start_evaluation, latest.evaluation, source)]
 
 
-def describe_regression(version_number: int, start: Evaluation, evaluation: Evaluation, source: str) -> str:
+def format_version_label(version_number: int, *, is_average: bool) -> str:
+    """`--version N` selects version N itself, which differs from the average up to it."""
+    return f"Average up to version {version_number}" if is_average else f"Version {version_number}"
+
+
+def describe_regression(label: str, start: Evaluation, evaluation: Evaluation, source: str) -> str:
     return (
-        f"Version {version_number} is WORSE than the run's start: on {source}, perplexity rose from "
+        f"{label} is WORSE than the run's start: on {source}, perplexity rose from "
         f"{start.perplexity:.4g} to {evaluation.perplexity:.4g}. "
         "Try a lower --learning-rate or fewer --epochs."
     )

@@ -33,6 +33,7 @@ class _CollectionFields(msgspec.Struct):
 
     settings: dict[str, Any] = {}
     warnings: list[str] = []
+    evaluation_text_digest: str | None = None
 
 
 def read_run_result(directory: Path) -> dict[str, Any]:
@@ -49,10 +50,12 @@ def read_run_result(directory: Path) -> dict[str, Any]:
     return {"run": str(directory), **summary, "settings": flatten_table(settings)}
 
 
-def read_reported_warnings(directory: Path) -> list[str]:
-    """Return the warnings of the run's last report, if it has one."""
+def read_reported_warnings(directory: Path, version_number: int) -> list[str]:
+    """Return the warnings of the run's last report, if that evaluated `version_number`."""
     path = directory / SUMMARY_FILE_NAME
-    return _read_json_object(path).get("warnings", []) if path.is_file() else []
+    summary = _read_json_object(path) if path.is_file() else {}
+    is_current = summary.get("exported_version_number", version_number) == version_number
+    return summary.get("warnings", []) if is_current else []
 
 
 def build_comparison(results: Sequence[dict[str, Any]]) -> list[list[str]]:
@@ -76,14 +79,15 @@ def list_comparison_warnings(results: Sequence[dict[str, Any]]) -> list[str]:
     warnings = [
         f"{result['run']}: {warning}" for result in results for warning in result.get("warnings") or ()
     ]
-    if (
-        len({(result.get("evaluation_source"), result.get("evaluation_token_count")) for result in results})
-        > 1
-    ):
+    advice = "Run `splittune report` on each with the same --eval-data."
+    sources = {(result.get("evaluation_source"), result.get("evaluation_token_count")) for result in results}
+    digests = {result.get("evaluation_text_digest") for result in results}
+    if len(sources) > 1 or len(digests - {None}) > 1:
         warnings.append(
-            "The runs were evaluated on different tokens, so their accuracy is not comparable. "
-            "Run `splittune report` on each with the same --eval-data."
+            f"The runs were evaluated on different tokens, so their accuracy is not comparable. {advice}"
         )
+    elif None in digests and len(results) > 1 and results[0].get("evaluation_source"):
+        warnings.append(f"The summaries do not identify their evaluation text, which may differ. {advice}")
     return warnings
 
 

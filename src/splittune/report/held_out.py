@@ -1,5 +1,6 @@
 """What the report measures on held-out text: accuracy by version, and suggested words."""
 
+import hashlib
 import itertools
 import random
 from collections import Counter, defaultdict
@@ -44,6 +45,10 @@ class HeldOutText:
     messages: Messages
     training_overlap: float | None
     """The result of `measure_overlap`, or None if the training text is unknown."""
+
+    def compute_digest(self) -> str:
+        """Return a SHA-256 of the messages, in which their order and their users do not matter."""
+        return hashlib.sha256(msgspec.json.encode(sorted(iterate_texts(self.messages)))).hexdigest()
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -48,8 +48,7 @@ def measure_held_out_quality(
     overlap_warnings = list_overlap_warnings(training_overlap)
     warnings = selection.list_warnings() + overlap_warnings
     if is_worse:
-        version_number = selection.adapters.shard_version_number
-        warnings.insert(0, describe_regression(version_number, initial, tuned, "the evaluation text"))
+        warnings.insert(0, describe_regression(selection.label, initial, tuned, "the evaluation text"))
     return Quality(
         source="training_text" if overlap_warnings else "held_out",
         base=base,
@@ -61,15 +60,17 @@ def measure_held_out_quality(
 
 
 def get_federated_quality(selection: VersionSelection, has_initial_adapter: bool) -> Quality:
-    best = selection.federated.best
-    if best is None:
-        return Quality()
+    """There are no figures unless the phones have evaluated the selected adapters themselves."""
+    result = selection.find_federated_result()
+    is_worse = selection.federated.is_worse_than_start
+    if result is None:
+        return Quality(is_worse_than_start=is_worse, warnings=selection.list_warnings())
     return Quality(
         source="federated",
-        base=None if has_initial_adapter else best.start_evaluation,
-        initial=best.start_evaluation,
-        tuned=best.evaluation,
-        is_worse_than_start=selection.federated.is_worse_than_start,
+        base=None if has_initial_adapter else result.start_evaluation,
+        initial=result.start_evaluation,
+        tuned=result.evaluation,
+        is_worse_than_start=is_worse,
         warnings=selection.list_warnings(),
     )
 

@@ -97,6 +97,8 @@ def write_report(
     summary = build_summary(
         run.bundle, spec, status, traffic, rounds, selection, quality, read_privacy_guarantee(run)
     )
+    if held_out is not None:
+        summary = dataclasses.replace(summary, evaluation_text_digest=held_out.compute_digest())
     summary_json = json.dumps(dataclasses.asdict(summary), indent=2) + "\n"
     replace_file(output_directory / SUMMARY_FILE_NAME, summary_json.encode())
     data = ReportData(

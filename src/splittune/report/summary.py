@@ -80,6 +80,8 @@ class Summary:
     evaluation_source: EvaluationSource | None
     """What the figures below were measured on. Without a source they are None."""
     evaluation_token_count: int
+    evaluation_text_digest: str | None = None
+    """Of the operator's evaluation text. The evaluating phones' text has none."""
     base_perplexity: float | None
     """Of the base model. `initial_` figures are of the run's start, which differs with an initial adapter."""
     initial_perplexity: float | None

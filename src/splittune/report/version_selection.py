@@ -1,14 +1,22 @@
 """Which adapters `export`, `evaluate`, `suggest` and the report use."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from splittune.config.evaluation import EvaluationSettings
-from splittune.evaluation.results import FederatedResults, read_federated_results
+from splittune.errors import ConfigurationError
+from splittune.evaluation.results import (
+    CandidateResult,
+    FederatedResults,
+    format_version_label,
+    read_federated_results,
+)
 from splittune.store.ledger import Ledger
-from splittune.store.records import FullAdapters
+from splittune.store.records import FullAdapters, RunState
 
 VersionRequest = int | Literal["best", "latest"]
+_PENDING_EVALUATION = "the evaluating phones have not evaluated the last version, which they may still reject"
+PENDING_EVALUATION_WARNING = f"Not final: {_PENDING_EVALUATION}."
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,13 +25,42 @@ class VersionSelection:
     federated: FederatedResults
     is_earlier_candidate: bool = False
     """The best candidate was selected in place of the latest adapters."""
+    awaits_evaluation: bool = False
+    """The run is sealed, and the evaluating phones have yet to judge the selected adapters."""
+    is_halted: bool = False
+
+    @property
+    def label(self) -> str:
+        return format_version_label(self.adapters.shard_version_number, is_average=self.adapters.is_average)
+
+    def find_federated_result(self) -> CandidateResult | None:
+        """Return the result of the candidate that holds the selected adapters, if one was evaluated."""
+        adapters = self.adapters
+        numbers = (adapters.shard_version_number, adapters.phone_version_number)
+        if not adapters.is_average and any(numbers):
+            return None
+        for result in reversed(self.federated.results):
+            if (result.candidate.shard_version_number, result.candidate.phone_version_number) == numbers:
+                return result
+        return None
+
+    def require_final_evaluation(self, alternative: str) -> None:
+        if self.awaits_evaluation:
+            raise ConfigurationError(
+                f"{_PENDING_EVALUATION}; keep a shard running until `status` shows it as evaluated, "
+                f"or {alternative}"
+            )
 
     def list_warnings(self) -> list[str]:
         warnings = self.federated.list_warnings()
+        if self.is_halted:
+            warnings.append("The run is halted, so these adapters may lack acknowledged steps. See `status`.")
+        if self.awaits_evaluation:
+            warnings.append(PENDING_EVALUATION_WARNING)
         if self.is_earlier_candidate:
             warnings.append(
-                f"Version {self.adapters.shard_version_number} is used, because the later ones evaluated "
-                "worse. `--version latest` overrides that."
+                f"{self.label} is used, because the later ones evaluated worse. "
+                "`--version latest` overrides that."
             )
         return warnings
 
@@ -36,9 +73,19 @@ class VersionSelection:
 def select_version(
     ledger: Ledger, settings: EvaluationSettings, request: VersionRequest = "best"
 ) -> VersionSelection:
+    state = ledger.read_status().state
     federated = read_federated_results(ledger, settings)
-    if request == "best" and federated.has_regressed:
+    is_earlier_candidate = request == "best" and federated.has_regressed
+    if is_earlier_candidate:
         adapters = ledger.read_candidate_adapters(federated.best_candidate_index)
-        return VersionSelection(adapters=adapters, federated=federated, is_earlier_candidate=True)
-    adapters = ledger.read_adapters(request if isinstance(request, int) else None)
-    return VersionSelection(adapters=adapters, federated=federated)
+    else:
+        adapters = ledger.read_adapters(request if isinstance(request, int) else None)
+    selection = VersionSelection(
+        adapters=adapters,
+        federated=federated,
+        is_earlier_candidate=is_earlier_candidate,
+        is_halted=state is RunState.HALTED,
+    )
+    if request == "best" and state is RunState.SEALED and federated.lacks_final_result:
+        return replace(selection, awaits_evaluation=selection.find_federated_result() is None)
+    return selection

@@ -1,13 +1,18 @@
 """A simulation's output directory: its entries, and the run that it creates or resumes there."""
 
+import hashlib
 import json
+import logging
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
-from splittune.config.loading import Settings, build_settings, flatten_settings
+import numpy as np
+
+from splittune.config.loading import Settings, build_settings, flatten_settings, load_settings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import replace_file, require_separate_paths
+from splittune.model.export import load_adapter
 from splittune.report.comparison import SUMMARY_FILE_NAME
 from splittune.report.held_out import HELD_OUT_FILE_NAME, TRAINING_TEXT_PATH
 from splittune.report.results import REPORT_FILE_NAME
@@ -28,11 +33,14 @@ _ENTRY_NAMES = (
 )
 """Those that a simulation overwrites. It only appends to logs."""
 _DIGEST_KEY = "the training data's digest"
+_PRIOR_DIGEST_KEY = "the digest of package.prior_file"
 _DERIVED_SETTING_NAMES = (
     "training.planned_token_count",
     "training.pace_phones",
     "training.active_phone_limit",
 )
+
+logger = logging.getLogger(__name__)
 
 
 def check_output_directory(directory: Path, input_paths: Iterable[Path | None]) -> None:
@@ -85,6 +93,9 @@ def open_run(
         "fleet.mean_messages_per_phone": settings.fleet.mean_messages_per_phone,
         "the initial adapter": initial_adapter and str(initial_adapter.resolve()),
     }
+    prior_path = Path(settings.package.prior_file or "")
+    if prior_path.is_file():
+        identity[_PRIOR_DIGEST_KEY] = hashlib.sha256(prior_path.read_bytes()).hexdigest()
     if not run.is_initialized:
         content = json.dumps({"format_version": SIMULATION_FORMAT_VERSION} | identity, indent=2)
         replace_file(directory / IDENTITY_FILE_NAME, content.encode())
@@ -98,7 +109,8 @@ def open_run(
         )
     stored = (_read_identity(directory) or {}) | flatten_settings(run.bundle.manifest.settings)
     for name, value in (identity | flatten_settings(settings.get_run_settings())).items():
-        if stored[name] != value:
+        # Earlier releases stored no digest of the prior file.
+        if stored.get(name, value) != value:
             raise ConfigurationError(
                 f"{name} is {value!r}, but the run in {directory} was created with {stored[name]!r}; "
                 "repeat the original command to resume it, or choose another output directory"
@@ -107,8 +119,33 @@ def open_run(
         raise ConfigurationError(
             f"the run in {directory} was created with another store; repeat the original --store"
         )
-    run.bundle.inspect_model()
+    spec = run.bundle.inspect_model()
+    if initial_adapter is not None and initial_adapter.exists():
+        with run.open_ledger() as ledger:
+            initial_weights = ledger.read_adapters(0).weights
+        if not np.array_equal(load_adapter(spec, initial_adapter).numpy(), initial_weights):
+            raise ConfigurationError(
+                f"the initial adapter in {initial_adapter} has changed since the run in {directory} was "
+                "created; restore it to resume, or choose another output directory"
+            )
     return run.replace_shard_urls(shard_urls)
+
+
+def warn_about_unused_settings(directory: Path, settings: Settings) -> None:
+    """Log the `settings` of processes and links that the sealed run in `directory` did not train with."""
+    used = flatten_settings(load_settings(directory / SETTINGS_FILE_NAME))
+    differences = [
+        f"{name}={used[name]!r}, not {value!r}"
+        for name, value in flatten_settings(settings).items()
+        if name.startswith(("fleet.", "phone.", "shard.", "cluster.")) and value != used[name]
+    ]
+    if differences:
+        logger.warning(
+            "the run in %s has already finished training, so its figures are for %s; "
+            "choose another output directory to train again",
+            directory,
+            "; ".join(differences),
+        )
 
 
 def _read_identity(directory: Path) -> dict[str, object] | None:

@@ -44,6 +44,7 @@ from splittune.simulation.output_directory import (
     adopt_stored_settings,
     check_output_directory,
     open_run,
+    warn_about_unused_settings,
 )
 from splittune.simulation.population import Population
 from splittune.simulation.preparation import (
@@ -55,6 +56,7 @@ from splittune.simulation.preparation import (
 )
 from splittune.simulation.progress import ProgressTracker
 from splittune.simulation.supervision import FLEET_PROCESS_NAME, Supervisor
+from splittune.store.ledger import Ledger
 from splittune.store.records import RunState
 
 EVALUATING_TEXT_PATH = TRAINING_TEXT_PATH.with_name("evaluating.jsonl")
@@ -132,9 +134,15 @@ def run_simulation(
                 on_progress=on_progress,
             )
         evaluating = select_evaluating_users(held_out, settings, epoch)
+        with run.open_ledger() as ledger:
+            is_sealed = ledger.read_status().state is RunState.SEALED
+            is_finished = is_sealed and _count_final_evaluations(ledger) >= len(evaluating)
+        if is_sealed and (directory / SETTINGS_FILE_NAME).exists():
+            warn_about_unused_settings(directory, settings)
+        else:
+            _write_settings(directory, settings)
         _write_inputs(
             directory,
-            settings,
             ObservedCorpus(corpus, "Copying the data", observer.report_task),
             held_out,
             evaluating,
@@ -154,7 +162,8 @@ def run_simulation(
             planned_token_count=epoch.token_count * settings.training.epochs,
         )
         try:
-            _train_until_sealed(cluster, run, settings, shard_urls, tracker=tracker, observer=observer)
+            if not is_finished:
+                _train_until_sealed(cluster, run, settings, shard_urls, tracker=tracker, observer=observer)
         finally:
             cluster.stop_processes()
         with run.open_ledger() as ledger:
@@ -172,14 +181,22 @@ def run_simulation(
         )
 
 
-def _write_inputs(
-    directory: Path, settings: Settings, corpus: Corpus, held_out: Corpus, evaluating: Corpus
-) -> None:
-    """Write the files that the child processes and later commands read."""
+def _count_final_evaluations(ledger: Ledger) -> int:
+    """Return the number of phones that have evaluated the final candidate."""
+    indexes = {candidate.candidate_index for candidate in ledger.list_candidates() if candidate.is_final}
+    reports = ledger.list_evaluation_reports()
+    return len({report.phone_id for report in reports if report.candidate_index in indexes})
+
+
+def _write_settings(directory: Path, settings: Settings) -> None:
     overrides = {"data.user_column": "user", "data.text_column": "text"}
     replace_file(
         directory / SETTINGS_FILE_NAME, format_settings(build_settings(overrides, settings)).encode()
     )
+
+
+def _write_inputs(directory: Path, corpus: Corpus, held_out: Corpus, evaluating: Corpus) -> None:
+    """Write the files that the child processes and later commands read."""
     write_messages(directory / HELD_OUT_FILE_NAME, held_out)
     training_path = directory / TRAINING_TEXT_PATH
     training_path.parent.mkdir(exist_ok=True)
@@ -199,25 +216,22 @@ def _train_until_sealed(
     observer: ProgressObserver,
 ) -> None:
     fleet_directory = run.path / FLEET_DIRECTORY_NAME
-    with run.open_ledger() as ledger:
-        if ledger.read_status().state is RunState.SEALED:
-            return
-        with contextlib.ExitStack() as held_slots:
-            # The fleet loads its model while the shards do. A phone first needs a compute slot.
-            held_slots.enter_context(ComputeSlots(fleet_directory, settings.fleet).hold_all_slots())
-            write_fleet_status(fleet_directory, FleetStatus())
-            _start_processes(cluster, run, settings, shard_urls)
-            Supervisor(
-                cluster=cluster,
-                ledger=ledger,
-                fleet_directory=fleet_directory,
-                shard_urls=shard_urls,
-                release_phones=held_slots.close,
-                tracker=tracker,
-                observer=observer,
-                evaluation=settings.evaluation,
-                stall_timeout_seconds=settings.cluster.stall_timeout_seconds,
-            ).wait_for_end()
+    with run.open_ledger() as ledger, contextlib.ExitStack() as held_slots:
+        # The fleet loads its model while the shards do. A phone first needs a compute slot.
+        held_slots.enter_context(ComputeSlots(fleet_directory, settings.fleet).hold_all_slots())
+        write_fleet_status(fleet_directory, FleetStatus())
+        _start_processes(cluster, run, settings, shard_urls)
+        Supervisor(
+            cluster=cluster,
+            ledger=ledger,
+            fleet_directory=fleet_directory,
+            shard_urls=shard_urls,
+            release_phones=held_slots.close,
+            tracker=tracker,
+            observer=observer,
+            evaluation=settings.evaluation,
+            stall_timeout_seconds=settings.cluster.stall_timeout_seconds,
+        ).wait_for_end()
 
 
 def _start_processes(
