@@ -9,7 +9,7 @@ from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.verification import verify_run
 from splittune.config.loading import build_settings
 from splittune.errors import StoreUnavailableError
-from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, ReceiptEvent, read_history
+from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, ReceiptEvent, StepEndEvent, read_history
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LOOPBACK_HOST
 from splittune.store.records import RunState, Stream
@@ -234,6 +234,10 @@ class FaultCluster(contextlib.ExitStack):
         assert findings.covered_phone_count == len(self.phones)
         sample_count = len(self.phones) * MESSAGE_COUNT * self.settings.training.epochs
         assert self.ledger.read_status().sample_count == sample_count
+        # Steps need no phone update once the schedule of the phone's adapters is complete.
+        step_ends = [event for index in self.phones for event in self.read_events(index, StepEndEvent)]
+        if all(event.cut_gradient_bytes for event in step_ends):
+            assert not self.list_steps_without_phone_update()
         assert self.check_decoded_tensors() > 0, "no residual frame was decoded"
         recording.check_final_weights(
             self._recording_directory,

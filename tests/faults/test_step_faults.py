@@ -19,6 +19,11 @@ ONE_STEP_AT_A_TIME = {"phone.pipeline_depth": 1}
 LATER_EPOCH_STEP_INDEX = 5
 
 
+def assert_one_replay(events):
+    """Only the step whose reply was lost has a second attempt."""
+    assert [event.step_index for event in events] == sorted([*range(len(events) - 1), LATER_EPOCH_STEP_INDEX])
+
+
 def test_shard_killed_at_every_stage(tmp_path):
     with FaultCluster(tmp_path) as cluster:
         cluster.running_phone_count = 3
@@ -38,7 +43,7 @@ def test_only_shard_killed_after_commit_keeps_its_references(tmp_path):
         cluster.start_shard(0)
         cluster.finish_and_check()
         grants = cluster.read_events(0, GrantEvent)
-        assert [grant.step_index for grant in grants] == list(range(len(grants)))
+        assert_one_replay(grants)
         assert all(grant.shard_reference_version for grant in grants[LATER_EPOCH_STEP_INDEX:])
 
 
@@ -113,17 +118,19 @@ def test_phone_killed_at_every_stage(tmp_path):
         cluster.finish_and_check()
 
 
-def test_phone_killed_between_the_two_updates_of_a_step_does_not_repeat_the_first(tmp_path):
+def test_phone_killed_between_the_two_updates_of_a_step_saves_each_once(tmp_path):
     with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
         phone = cluster.start_phone(0, breakpoint_at=(StepStage.COMMITTED, LATER_EPOCH_STEP_INDEX))
         cluster.wait_until(phone.is_held)
+        uncovered_indexes = [step.step_index for step in cluster.list_steps_without_phone_update()]
+        assert max(uncovered_indexes) == LATER_EPOCH_STEP_INDEX
         cluster.start_phone(0)
         cluster.finish_and_check()
 
-        commits = cluster.read_events(0, CommitEvent)
-        assert [commit.step_index for commit in commits] == list(range(len(commits)))
-        uncovered_indexes = [step.step_index for step in cluster.list_steps_without_phone_update()]
-        assert max(uncovered_indexes) == LATER_EPOCH_STEP_INDEX
+        saved_indexes = [step.step_index for step in cluster.ledger.iterate_updates()]
+        commit_indexes = [commit.step_index for commit in cluster.read_events(0, CommitEvent)]
+        assert sorted(commit_indexes) == sorted(saved_indexes + uncovered_indexes)
+        assert not cluster.list_steps_without_phone_update()
 
 
 @pytest.mark.parametrize("stage", [StepStage.BEFORE_PHONE_UPDATE, StepStage.PHONE_UPDATE_COMMITTED])
@@ -155,9 +162,9 @@ def test_lost_acknowledgement_is_recovered_and_the_reference_prefix_matches(tmp_
         cluster.finish_and_check()
         assert {"forward", "backward"} & {failure.request for failure in cluster.read_events(0, FailureEvent)}
         commits = cluster.read_events(0, CommitEvent)
-        assert [commit.step_index for commit in commits] == list(range(len(commits)))
+        assert_one_replay(commits)
         lost = commits[LATER_EPOCH_STEP_INDEX]
-        next_visit = next(item for item in commits[lost.step_index + 1 :] if item.batch_id == lost.batch_id)
+        next_visit = next(item for item in commits[lost.step_index + 2 :] if item.batch_id == lost.batch_id)
         assert next_visit.reference_digest == lost.reference_digest
         assert next_visit.reference_version > 0
 

@@ -13,7 +13,6 @@ from splittune.protocol.messages import StepStage
 from tests.phone.harness_phone import SimulatedCrashError, create_crash_hooks
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pending gradients are held only in memory")
 def test_step_acknowledged_before_a_crash_gets_its_phone_update(phone):
     with pytest.raises(SimulatedCrashError):
         phone.train(["hello"], hooks=create_crash_hooks(StepStage.REFERENCE_STORED))

@@ -124,6 +124,8 @@ class ListedStep(Message, frozen=True):
     batch_id: Bytes16
     epoch_index: Count
     has_phone_update: bool
+    token_count: Count = 0
+    """What a phone update must count for the step."""
 
 
 class JoinReply(Message, frozen=True):

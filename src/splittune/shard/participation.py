@@ -14,6 +14,7 @@ async def require_participation(
     settings: DifferentialPrivacySettings,
     tracker: RunTracker,
     phone_id: bytes,
+    step_index: int,
     token_count: int,
     has_step_in_flight: bool,
 ) -> None:
@@ -27,6 +28,10 @@ async def require_participation(
     if not has_step_in_flight:
         participation = await store.call_ledger(store.ledger.read_participation, phone_id)
         if participation.token_count + token_count > settings.max_phone_token_count:
+            steps = await store.call_ledger(store.ledger.list_saved_steps, phone_id, step_index, 1)
+            if steps and steps[0].step_index == step_index:
+                # The replay of a saved step adds no tokens.
+                return
             await store.call_ledger(store.ledger.report_plan, phone_id, 0)
             detail = f"the step would exceed max_phone_token_count={settings.max_phone_token_count}"
             raise RefusalError(RefusalCode.RUN_CLOSED, detail)

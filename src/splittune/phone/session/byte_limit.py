@@ -29,7 +29,7 @@ def require_step_budget(context: SessionContext, samples: Sequence[Sample]) -> I
         min_bytes = max(min_bytes, len(TensorKind) * tensor_bytes)
     if budget_bytes < min_bytes:
         raise ByteLimitError(f"the next step needs at least {min_bytes} bytes")
-    saved_step_count = progress.saved_step_count
+    receipt_count = progress.saved_step_count + progress.replayed_step_count
     had_adapters = progress.highest_phone_version is not None
     try:
         yield
@@ -40,5 +40,5 @@ def require_step_budget(context: SessionContext, samples: Sequence[Sample]) -> I
             progress.exceeded_budget = (budget_bytes + HANDSHAKE_BYTES, row_count)
         raise
     finally:
-        if progress.saved_step_count > saved_step_count:
+        if progress.saved_step_count + progress.replayed_step_count > receipt_count:
             progress.exceeded_budget = None

@@ -67,7 +67,7 @@ class MembershipClient:
     async def join_run(self, planned_token_count: int) -> list[ListedStep]:
         """Select a shard, and return the saved steps that the phone may not know of."""
         saved_steps: list[ListedStep] = []
-        first_step_index = self._progress.first_unconfirmed_index
+        first_step_index = min([self._progress.first_unconfirmed_index, *self._progress.uncovered_steps])
         while True:
             reply = await self._ask_shards(planned_token_count, first_step_index)
             self._progress.enrolment = reply.enrolment or self._progress.enrolment

@@ -135,7 +135,7 @@ def train_phone(
         if session.is_finished:
             context.references.delete_all_references()
         context.workers.close()
-        context.history.record_event(ExitEvent(is_finished=not plan.remaining_token_count))
+        context.history.record_event(ExitEvent(is_finished=not plan.remaining_step_count))
         return PhoneResult(
             acknowledged_step_count=progress.saved_step_count,
             planned_step_count=0

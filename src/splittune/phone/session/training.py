@@ -64,21 +64,29 @@ class TrainingSession:
         self._max_epochs = max_epochs
         self._report_progress = report_progress
         self._has_evaluated_all = False
+        self._has_refused_replay = False
         self._last_receipt_time = time.monotonic()
         self._retries = RetryPolicy(context.settings, random.Random())
         self._membership = MembershipClient(context)
-        self._outbox = UpdateOutbox(context)
+        self._outbox = UpdateOutbox(context, plan)
         self._receipts = ReceiptRecorder(context, plan, self._handle_receipt)
         window = StepWindow(self._compute_max_depth())
         self._scheduler = StepScheduler(context, plan, window, self._receipts, self._outbox)
 
     @property
     def is_finished(self) -> bool:
+        progress = self._progress
+        return self._has_run_all_steps and (progress.is_run_closed or not progress.uncovered_steps)
+
+    @property
+    def _has_run_all_steps(self) -> bool:
         if self._progress.is_membership_ended or self._context.state.snapshot.is_run_closed:
             return True
         if self._progress.is_evaluating:
             return self._has_evaluated_all
-        return self._progress.is_run_closed or not self._plan.remaining_token_count
+        return self._progress.is_run_closed or not (
+            self._plan.remaining_token_count or self._plan.replay_indexes
+        )
 
     async def run_until_stopped(self, stop_request: asyncio.Future[None]) -> None:
         training = asyncio.create_task(self._train_with_retries())
@@ -112,8 +120,11 @@ class TrainingSession:
                 await self._outbox.close_sum()
                 if self._outbox.unsent_update_count and self._membership.accepts_updates:
                     await self._leave_run()
-                    return
-                break
+                    if not self._outbox.has_discarded_update:
+                        return
+                if not self._outbox.has_discarded_update:
+                    break
+                self._membership.is_joined = False
             except ByteLimitError as error:
                 if not (self._has_made_progress or self.is_finished):
                     self.byte_limit_error = error
@@ -171,8 +182,7 @@ class TrainingSession:
             self._retries.record_invalid_attempt(error)
             self._context.client.close_connections()
         elif error.code is RefusalCode.RUN_CLOSED:
-            # At the participation limit, the run takes no more steps, but still takes their updates.
-            self._progress.is_run_closed = True
+            self._handle_closure_refusal()
         else:
             may_wait = self._retries.record_refusal(error, time.monotonic())
             if was_joined and requires_join(error) and self._retries.take_immediate_retry():
@@ -181,6 +191,17 @@ class TrainingSession:
                 await self._sleep(error.retry_after_seconds)
             else:
                 self.retry_after_seconds = error.retry_after_seconds
+
+    def _handle_closure_refusal(self) -> None:
+        """In a private run, `run_closed` can also mean the participation limit. The next `join` tells."""
+        if not self._context.runtime.settings.training.differential_privacy.is_enabled:
+            self._progress.is_run_closed = True
+        elif self._plan.remaining_token_count:
+            self._plan.cancel_unsaved_steps()
+        elif self._has_refused_replay:
+            self.retry_after_seconds = MAX_CHECK_INTERVAL_SECONDS
+        else:
+            self._has_refused_replay = True
 
     async def _sleep_and_rejoin(self, seconds: float) -> None:
         await self._sleep(seconds)
@@ -214,6 +235,7 @@ class TrainingSession:
         context = self._context
         plan = self._plan
         saved_steps = await self._membership.join_run(plan.planned_token_count)
+        self._outbox.has_discarded_update = False
         if self._progress.is_membership_ended:
             return
         for step in saved_steps:
@@ -253,7 +275,7 @@ class TrainingSession:
             return
         while outbox.unsent_update_count > 1:
             await outbox.send_update()
-        reason = LeaveReason.FINISHED if self.is_finished else LeaveReason.SESSION_ENDED
+        reason = LeaveReason.FINISHED if self._has_run_all_steps else LeaveReason.SESSION_ENDED
         with outbox.take_update() as update:
             reply = await self._membership.leave_run(reason, update)
         if update and (refusal := outbox.accept_reply(update, reply)):

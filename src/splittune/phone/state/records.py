@@ -36,6 +36,15 @@ class Snapshot(msgspec.Struct, kw_only=True):
         return hmac.digest(self.secret, purpose, "sha256")
 
 
+class UncoveredStep(msgspec.Struct, frozen=True, kw_only=True):
+    """A saved step that has no acknowledged phone update."""
+
+    batch_id: bytes
+    epoch_index: int
+    token_count: int
+    """As the ledger has it. The batch may have lost messages since."""
+
+
 class Progress(msgspec.Struct, kw_only=True):
     """A phone can resume without it, so it is written without fsync."""
 
@@ -49,6 +58,9 @@ class Progress(msgspec.Struct, kw_only=True):
     """Above the index of every step that the phone knows to be saved."""
     first_unconfirmed_index: int = 0
     """Steps from this index on may be saved without the phone's knowledge."""
+    uncovered_steps: dict[int, UncoveredStep] = msgspec.field(default_factory=dict)
+    """By step index. A step whose gradient was lost is replayed, which saves no second shard update."""
+    replayed_step_count: int = 0
     last_receipt: Receipt | None = None
     last_update_receipt: Receipt | None = None
     highest_phone_version: VersionStamp | None = None

@@ -3,12 +3,14 @@
 import functools
 import heapq
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from splittune.phone.data.batches import Sample
 from splittune.phone.data.dataset import StoredBatch
-from splittune.phone.state.records import Progress
+from splittune.phone.state.records import Progress, UncoveredStep
+
+_REPLAY_PRIORITY = -1
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,16 +28,23 @@ class Step:
     index: int
     epoch_index: int
     batch: PlannedBatch
+    is_replay: bool = False
+    """The step is saved, and runs again only to compute the gradient for its phone update."""
 
     @property
     def batch_id(self) -> bytes:
         return self.batch.stored.batch_id
 
+    def build_record(self) -> UncoveredStep:
+        return UncoveredStep(
+            batch_id=self.batch_id, epoch_index=self.epoch_index, token_count=self.batch.token_count
+        )
+
 
 class StepPlan:
     """Hands out each batch's next epoch, lowest epochs first, and never two steps of one batch at once.
 
-    It maintains the step and token counts in `progress`.
+    Replays precede all other steps. It maintains the step and token counts in `progress`.
     """
 
     def __init__(
@@ -51,7 +60,14 @@ class StepPlan:
         }
         self._step_indexes: dict[bytes, int] = {}
         """Of the steps that were handed out and are not saved. A retry keeps its index."""
+        self._summed_indexes: set[int] = set()
+        """Of the uncovered steps whose gradients the session holds."""
+        self._replayed_indexes: set[int] = set()
         self._queue: list[tuple[int, float, bytes]] = []
+        """An epoch index and a sort key, or `_REPLAY_PRIORITY` and a step index; then the batch ID."""
+        self.drop_uncovered_steps(
+            [index for index, step in progress.uncovered_steps.items() if step.batch_id not in self.batches]
+        )
         self.remaining_token_count = sum(
             batch.token_count * self._count_remaining_epochs(batch_id)
             for batch_id, batch in self.batches.items()
@@ -77,6 +93,11 @@ class StepPlan:
         return bool(self._queue)
 
     @property
+    def replay_indexes(self) -> list[int]:
+        """Of the uncovered steps whose gradients were lost."""
+        return sorted(self._progress.uncovered_steps.keys() - self._summed_indexes)
+
+    @property
     def next_samples(self) -> list[Sample]:
         """Those of the step that `take_steps` returns first, if any."""
         return self.batches[self._queue[0][-1]].samples if self._queue else []
@@ -91,17 +112,26 @@ class StepPlan:
             end_epoch = cohort_epochs[batch.stored.cohort_index] + max_epochs
             self._epoch_limits[batch_id] = min(end_epoch, self._epoch_count)
 
+    def cancel_unsaved_steps(self) -> None:
+        """Hand out only replays from now on."""
+        self._epoch_limits = dict.fromkeys(self.batches, 0)
+        self.remaining_token_count = 0
+
     def rebuild_queue(self) -> None:
         """Call while no step is handed out, after `limit_epochs` or `record_saved_step`."""
         self._queue.clear()
+        replay_indexes = self._index_replays()
         for batch_id in self.batches:
-            self._enqueue_batch(batch_id)
+            self._enqueue_batch(batch_id, replay_indexes.get(batch_id))
 
     def take_steps(self, max_count: int) -> list[Step]:
         """Each step must be passed to `release_step` when it ends, whether it is saved or not."""
         steps: list[Step] = []
         while self._queue and len(steps) < max_count:
-            epoch_index, _, batch_id = heapq.heappop(self._queue)
+            epoch_index, sort_key, batch_id = heapq.heappop(self._queue)
+            if epoch_index == _REPLAY_PRIORITY:
+                steps += self._take_replay(int(sort_key), batch_id)
+                continue
             unused_index = max(
                 self._progress.next_step_index, max(self._step_indexes.values(), default=-1) + 1
             )
@@ -110,7 +140,30 @@ class StepPlan:
         return steps
 
     def release_step(self, step: Step) -> None:
-        self._enqueue_batch(step.batch_id)
+        self._enqueue_batch(step.batch_id, self._index_replays().get(step.batch_id))
+
+    def record_uncovered_step(self, step_index: int, step: UncoveredStep) -> None:
+        if step.batch_id in self.batches:
+            self._progress.uncovered_steps[step_index] = step
+
+    def record_summed_step(self, step: Step) -> int:
+        """Call once the session holds the gradient of `step`. Return the step's token count in the ledger."""
+        self._summed_indexes.add(step.index)
+        if step.is_replay:
+            self._replayed_indexes.add(step.index)
+        return self._progress.uncovered_steps.setdefault(step.index, step.build_record()).token_count
+
+    def record_discarded_gradients(self, step_indexes: Iterable[int]) -> None:
+        """Make the steps of a refused update due again. A session replays a step at most once."""
+        indexes = set(step_indexes)
+        self._summed_indexes -= indexes
+        self.drop_uncovered_steps(indexes & self._replayed_indexes)
+
+    def drop_uncovered_steps(self, step_indexes: Iterable[int]) -> None:
+        """Call for steps that have their phone update, or that need none."""
+        for index in step_indexes:
+            self._progress.uncovered_steps.pop(index, None)
+            self._summed_indexes.discard(index)
 
     def record_saved_step(self, step_index: int, batch_id: bytes, epoch_index: int) -> None:
         """Idempotent. The batch may be one that the phone has deleted."""
@@ -121,7 +174,8 @@ class StepPlan:
             self._step_indexes.pop(batch_id, None)
             if batch := self.batches.get(batch_id):
                 progress.saved_token_count += new_epoch_count * batch.token_count
-                self.remaining_token_count -= new_epoch_count * batch.token_count
+                remaining_token_count = self.remaining_token_count - new_epoch_count * batch.token_count
+                self.remaining_token_count = max(remaining_token_count, 0)
         # An attempt from before a restart may have taken an index that this session gave to another batch.
         self._step_indexes = {key: index for key, index in self._step_indexes.items() if index != step_index}
         progress.next_step_index = max(progress.next_step_index, step_index + 1)
@@ -133,8 +187,24 @@ class StepPlan:
     def _count_remaining_epochs(self, batch_id: bytes) -> int:
         return self._epoch_count - self._get_next_epoch(batch_id)
 
-    def _enqueue_batch(self, batch_id: bytes) -> None:
+    def _index_replays(self) -> dict[bytes, int]:
+        """Return the step index of each batch's first replay."""
+        uncovered_steps = self._progress.uncovered_steps
+        return {uncovered_steps[index].batch_id: index for index in reversed(self.replay_indexes)}
+
+    def _take_replay(self, step_index: int, batch_id: bytes) -> list[Step]:
+        """Return no step if the replay was dropped while it was queued."""
+        uncovered = self._progress.uncovered_steps.get(step_index)
+        if uncovered is None:
+            self._enqueue_batch(batch_id, self._index_replays().get(batch_id))
+            return []
+        batch = self.batches[batch_id]
+        return [Step(index=step_index, epoch_index=uncovered.epoch_index, batch=batch, is_replay=True)]
+
+    def _enqueue_batch(self, batch_id: bytes, replay_index: int | None) -> None:
         epoch_index = self._get_next_epoch(batch_id)
-        if epoch_index < self._epoch_limits[batch_id]:
+        if replay_index is not None:
+            heapq.heappush(self._queue, (_REPLAY_PRIORITY, replay_index, batch_id))
+        elif epoch_index < self._epoch_limits[batch_id]:
             sort_key = random.Random(f"{self._order_seeds[batch_id]} {epoch_index}").random()
             heapq.heappush(self._queue, (epoch_index, sort_key, batch_id))

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from splittune.phone.context import SessionContext
 from splittune.phone.history import ReceiptEvent
+from splittune.phone.state.records import UncoveredStep
 from splittune.phone.step.plan import Step, StepPlan
 from splittune.protocol.messages import ListedStep, Receipt, VersionStamp
 
@@ -18,7 +19,8 @@ class ReceiptRecorder:
         """Of each unsaved step's first attempt, by batch ID and epoch index."""
 
     def start_timer(self, step: Step, start_time: float) -> None:
-        self._start_times.setdefault((step.batch_id, step.epoch_index), start_time)
+        if not step.is_replay:
+            self._start_times.setdefault((step.batch_id, step.epoch_index), start_time)
 
     def cancel_timer(self, step: Step) -> None:
         self._start_times.pop((step.batch_id, step.epoch_index), None)
@@ -28,7 +30,12 @@ class ReceiptRecorder:
         highest = progress.highest_shard_version
         if shard_version is not None and (highest is None or shard_version.number > highest.number):
             progress.highest_shard_version = shard_version
+        if step.is_replay:
+            progress.replayed_step_count += 1
+            self._on_receipt()
+            return
         progress.last_receipt = receipt
+        self._plan.record_uncovered_step(step.index, step.build_record())
         # The step is still unconfirmed in this write, so `join` lists it if a kill precedes its event.
         self._context.state.write_progress()
         self._record_step(receipt, step.batch_id, step.epoch_index, shard_version)
@@ -36,8 +43,19 @@ class ReceiptRecorder:
     def record_listed_step(self, step: ListedStep) -> None:
         """Record a step that `join` listed. The caller writes the progress."""
         progress = self._context.state.progress
-        if step.epoch_index >= progress.saved_epoch_counts.get(step.batch_id, 0):
+        index = step.receipt.step_index
+        is_new = step.epoch_index >= progress.saved_epoch_counts.get(step.batch_id, 0)
+        if is_new:
             progress.last_receipt = step.receipt
+        if step.has_phone_update:
+            self._plan.drop_uncovered_steps([index])
+        elif step.token_count and (is_new or index in progress.uncovered_steps):
+            self._plan.record_uncovered_step(
+                index,
+                UncoveredStep(
+                    batch_id=step.batch_id, epoch_index=step.epoch_index, token_count=step.token_count
+                ),
+            )
         self._record_step(step.receipt, step.batch_id, step.epoch_index, None)
 
     def _record_step(

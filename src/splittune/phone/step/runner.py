@@ -33,8 +33,8 @@ async def run_attempt(
     attempt: AdmittedStep,
     send_request: SendStepRequest,
     record_receipt: Callable[[Receipt, VersionStamp | None], None],
-) -> AttemptResult | None:
-    """Return None if an earlier attempt of the step was saved, which may have had other samples."""
+) -> AttemptResult:
+    """If an earlier attempt of the step was saved, the batch's reference stays unchanged."""
     step = attempt.step
     hooks = context.hooks
     compute = context.workers.run_computation
@@ -66,16 +66,16 @@ async def run_attempt(
         raise FrameError(f"the last reply of step {step.index} does not carry its receipt")
     hooks.observe_stage(StepStage.COMMITTED)
     record_receipt(reply.receipt, reply.shard_version)
-    if reply.receipt.attempt_id != attempt.attempt_id:
-        return None
 
+    is_saved_attempt = reply.receipt.attempt_id == attempt.attempt_id
     has_next_epoch = step.epoch_index + 1 < context.runtime.settings.training.epochs
-    result = await compute(functools.partial(computation.run_backward, reply.frame, has_next_epoch))
-    if result.link is None:
-        context.references.delete_references([step.batch_id])
-    else:
+    builds_link = is_saved_attempt and has_next_epoch
+    result = await compute(functools.partial(computation.run_backward, reply.frame, builds_link))
+    if result.link is not None:
         reference = extend_reference(attempt.coder_context.reference, *result.link)
         context.references.store_reference(step.batch.stored, reference)
+    elif is_saved_attempt:
+        context.references.delete_references([step.batch_id])
     context.history.record_event(
         StepEndEvent(
             attempt_id=commit.attempt_id,

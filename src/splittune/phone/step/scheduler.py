@@ -148,12 +148,15 @@ class StepScheduler:
         if not steps:
             return None
         self._is_admitting = True
-        unsaved_batches = [step.attempt.step.batch for step in self._steps.values() if not step.is_saved]
+        in_flight_steps = [step.attempt.step for step in self._steps.values() if not step.is_saved]
+        unsaved_batches = [step.batch for step in in_flight_steps if not step.is_replay]
+        replayed_batches = [step.batch for step in steps if step.is_replay]
         in_flight_token_count = sum(batch.token_count for batch in unsaved_batches)
+        replayed_token_count = sum(batch.token_count for batch in replayed_batches)
         return self.admissions.build_admission(
             steps,
-            self._plan.remaining_token_count - in_flight_token_count,
-            self._plan.remaining_step_count - len(unsaved_batches),
+            self._plan.remaining_token_count - in_flight_token_count + replayed_token_count,
+            self._plan.remaining_step_count - len(unsaved_batches) + len(replayed_batches),
             len(unsaved_batches),
         )
 
@@ -229,9 +232,8 @@ class StepScheduler:
             if get_refusal_kind(error) in (None, RefusalKind.INVALID):
                 self._context.references.delete_references([attempt.step.batch_id])
             raise
-        if result is not None:
-            self._window.record_step(result.compute_seconds, step.wire_bytes)
-            await self._outbox.add_gradient(attempt, result.adapter_gradient)
+        self._window.record_step(result.compute_seconds, step.wire_bytes)
+        await self._outbox.add_gradient(attempt, result.adapter_gradient)
 
     async def _send_step_request(
         self, step: _RunningStep, request_name: str, request: StepRequest, *, is_last: bool

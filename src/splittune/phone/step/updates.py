@@ -1,6 +1,6 @@
 """The phone's updates: adapter gradients summed over saved steps, until a shard acknowledges them.
 
-They are held in memory only. A crash loses them, which is safe, since none was acknowledged.
+They are held in memory only. If a session ends without sending them, the next one replays their steps.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import PhoneReceiptEvent, PhoneUpdateEvent, build_refusal_event
 from splittune.phone.step.admission import AdmittedStep
+from splittune.phone.step.plan import StepPlan
 from splittune.protocol.messages import (
     ATTEMPT_ID_BYTES,
     MAX_LIST_LENGTH,
@@ -43,8 +44,11 @@ class _GradientSum:
 
 
 class UpdateOutbox:
-    def __init__(self, context: SessionContext) -> None:
+    def __init__(self, context: SessionContext, plan: StepPlan) -> None:
         self._context = context
+        self._plan = plan
+        self.has_discarded_update = False
+        """Set by a refusal without a hint. Only `join` tells which of the steps still need an update."""
         self._open_sum: _GradientSum | None = None
         self._closed_sums: deque[_GradientSum] = deque()
         self._unsent_updates: deque[UpdateRequest] = deque()
@@ -60,9 +64,13 @@ class UpdateOutbox:
     async def add_gradient(self, attempt: AdmittedStep, gradient: torch.Tensor | None) -> None:
         """Add a saved step's gradient to the open sum.
 
-        The sum closes when it is full or spans two versions, and at a step without a gradient.
+        The sum closes when it is full or spans two versions, and at a step without a gradient. It also closes
+        at a replay, so that sessions that are too short to fill a sum do not replay the same steps for ever.
         """
+        step = attempt.step
         if gradient is None:
+            # The schedule of the phone's adapters is complete.
+            self._plan.drop_uncovered_steps([step.index, *self._plan.replay_indexes])
             await self.close_sum()
             return
         total = self._open_sum
@@ -71,13 +79,13 @@ class UpdateOutbox:
         else:
             total.gradient += gradient
         total.version_number = min(total.version_number, attempt.version_number)
-        total.step_indexes.append(attempt.step.index)
-        total.token_count += attempt.batch.layout.token_count
-        total.epoch_index = attempt.step.epoch_index
+        total.step_indexes.append(step.index)
+        total.token_count += self._plan.record_summed_step(step)
+        total.epoch_index = step.epoch_index
         total.noise_factor = attempt.coder_context.gradient_noise_factor
         is_full = total.token_count >= attempt.max_update_token_count
         is_stale = attempt.version_number > total.version_number
-        if is_full or is_stale or len(total.step_indexes) == MAX_LIST_LENGTH:
+        if is_full or is_stale or step.is_replay or len(total.step_indexes) == MAX_LIST_LENGTH:
             await self.close_sum()
 
     async def close_sum(self) -> None:
@@ -119,11 +127,12 @@ class UpdateOutbox:
             raise
 
     def accept_reply(self, update: UpdateRequest, reply: UpdateReply) -> RefusalError | None:
-        """Return the refusal if the update must be sent again. After any other refusal it is dropped."""
+        """Return the refusal if the update must be sent again. After any other, its steps are replayed."""
         context = self._context
         if reply.receipt is not None:
             context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
             context.state.progress.last_update_receipt = reply.receipt
+            self._plan.drop_uncovered_steps(update.step_indexes)
             context.state.write_progress()
             context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         elif reply.refusal is not None:
@@ -132,6 +141,8 @@ class UpdateOutbox:
             if REFUSAL_RULES[refusal.code].is_temporary:
                 self._unsent_updates.appendleft(update)
                 return refusal
+            self._plan.record_discarded_gradients(update.step_indexes)
+            self.has_discarded_update = True
         return None
 
     async def send_update(self) -> None:

@@ -141,6 +141,7 @@ class MembershipService:
                 batch_id=step.batch_id,
                 epoch_index=step.epoch_index,
                 has_phone_update=step.phone_update_index is not None,
+                token_count=step.token_count,
             )
             for step in steps
         )

@@ -166,6 +166,7 @@ class GrantService:
                     self.settings.training.differential_privacy,
                     self.gate.tracker,
                     attempt.phone_id,
+                    attempt.offer.step_index,
                     attempt.slot.token_count,
                     self.attempts.has_other_step(attempt),
                 )

@@ -1,0 +1,119 @@
+"""Every saved step gets its phone update, however its session ended."""
+
+import threading
+
+import pytest
+
+from splittune.errors import ShardUnreachableError
+from splittune.phone.client.shard_client import ShardClient
+from splittune.phone.history import CommitEvent
+from splittune.phone.hooks import PhoneHooks
+from splittune.phone.state.directory import PROGRESS_FILE_NAME
+from splittune.phone.step.updates import UpdateOutbox
+from splittune.protocol.messages import StepReply, StepStage
+from tests.cluster_harness import create_messages, start_harness
+from tests.phone.harness_phone import (
+    EPOCH_COUNT,
+    HarnessPhone,
+    SimulatedCrashError,
+    assert_run_verifies,
+    create_crash_hooks,
+)
+
+
+def crash_session(phone, messages, stage=StepStage.REFERENCE_STORED, count=1):
+    with pytest.raises(SimulatedCrashError):
+        phone.train(messages, {"pipeline_depth": 1}, hooks=create_crash_hooks(stage, count))
+
+
+def assert_all_steps_covered(phone):
+    step_indexes = [step.step_index for step in phone.list_saved_steps()]
+    assert step_indexes and phone.list_covered_step_indexes() == step_indexes
+
+
+@pytest.mark.parametrize("stage", [StepStage.COMMITTED, StepStage.REFERENCE_STORED])
+@pytest.mark.parametrize("count", [2, EPOCH_COUNT])
+@pytest.mark.parametrize("loses_progress", [False, True])
+def test_steps_of_a_crashed_session_are_replayed(phone, stage, count, loses_progress):
+    crash_session(phone, ["hello there"], stage, count)
+    if loses_progress:
+        (phone.directory / PROGRESS_FILE_NAME).unlink()
+    assert not phone.train(None, max_bytes=0).is_finished
+    result = phone.train(None)
+    assert result.is_finished and result.acknowledged_step_count == EPOCH_COUNT
+    assert_all_steps_covered(phone)
+
+
+def test_step_whose_reply_is_lost_is_replayed_in_the_same_session(phone, monkeypatch):
+    send_request = ShardClient.send_request
+    errors = [ShardUnreachableError("the reply was lost") for _ in range(3)]
+
+    async def lose_receipts(*arguments, **options):
+        reply = await send_request(*arguments, **options)
+        if isinstance(reply, StepReply) and reply.receipt and errors:
+            raise errors.pop()
+        return reply
+
+    monkeypatch.setattr(ShardClient, "send_request", lose_receipts)
+    assert phone.train(create_messages(60)).is_finished
+    assert_all_steps_covered(phone)
+    assert_run_verifies(phone.harness)
+
+
+def test_sessions_that_are_stopped_after_one_step_finish(phone):
+    for _ in range(100):
+        stop_event = threading.Event()
+        hooks = PhoneHooks(
+            observe_stage=lambda stage, event=stop_event: stage is StepStage.COMMITTED and event.set()
+        )
+        if phone.train(create_messages(40), stop_event=stop_event, hooks=hooks).is_finished:
+            break
+    assert phone.train(None, max_bytes=0).is_finished
+    assert_all_steps_covered(phone)
+
+
+@pytest.mark.parametrize("stage", [StepStage.COMMITTED, StepStage.REFERENCE_STORED])
+def test_replay_leaves_out_a_deleted_message(phone, stage):
+    crash_session(phone, ["keep this", "delete that one"], stage)
+    samples = []
+    assert phone.train(["keep this"], hooks=PhoneHooks(observe_samples=samples.extend)).is_finished
+    assert [sample[1:-1] for sample in samples] == [phone.encode_text("keep this")] * EPOCH_COUNT
+    assert_all_steps_covered(phone)
+
+
+def test_deleted_batch_is_not_replayed(phone):
+    crash_session(phone, ["delete that one"])
+    assert phone.train([]).is_finished
+    assert len(phone.read_events(CommitEvent)) == 1
+
+
+@pytest.mark.parametrize("refusal_count", [1, 1000])
+def test_steps_of_a_refused_update_are_replayed_once(phone, monkeypatch, refusal_count):
+    create_update = UpdateOutbox._create_update
+    frames = [b"malformed"] * refusal_count
+    monkeypatch.setattr(
+        UpdateOutbox,
+        "_create_update",
+        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
+    )
+    assert phone.train(["hello there"]).is_finished
+    assert EPOCH_COUNT < len(phone.read_events(CommitEvent)) <= 2 * EPOCH_COUNT
+    assert len(phone.list_covered_step_indexes()) == (0 if frames else EPOCH_COUNT)
+
+
+def test_phone_at_its_privacy_limit_replays_and_awaits_the_end_of_the_run(tmp_path):
+    values = {
+        "training.differential_privacy.epsilon": 4,
+        "training.differential_privacy.max_phone_token_count": 400,
+        "training.round_timeout_seconds": 0.5,
+    }
+    with start_harness(tmp_path, values) as harness:
+        phone = HarnessPhone(harness)
+        crash_session(phone, create_messages(100))
+        assert 2 * phone.list_saved_steps()[0].token_count > 400
+        for _ in range(2):
+            result = phone.train(None)
+            assert result.is_finished and not result.is_run_closed
+        assert_all_steps_covered(phone)
+        harness.seal_run()
+        assert phone.train(None).is_run_closed
