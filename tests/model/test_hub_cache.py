@@ -5,7 +5,7 @@ import http.server
 import json
 import threading
 
-import huggingface_hub
+import huggingface_hub.constants
 import pytest
 
 from splittune.config.model import ModelSettings
@@ -48,7 +48,7 @@ def describe_file(path):
 
 
 @pytest.fixture
-def spec(tmp_path, monkeypatch):
+def spec(tmp_path, monkeypatch, request):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), HubHandler) as server:
         server.directory = create_tiny_model("gpt2", tmp_path / "published")
         (server.directory / "chat_template.jinja").write_text(TEMPLATE)
@@ -61,11 +61,17 @@ def spec(tmp_path, monkeypatch):
             "HF_HUB_OFFLINE": False,
         }.items():
             monkeypatch.setattr(huggingface_hub.constants, name, value)
-        huggingface_hub.snapshot_download(NAME, ignore_patterns="*.jinja")
+        if getattr(request, "param", "listed") == "listed":
+            huggingface_hub.snapshot_download(NAME, ignore_patterns="*.jinja")
+        else:
+            for path in server.directory.iterdir():
+                if path.suffix != ".jinja":
+                    huggingface_hub.hf_hub_download(NAME, path.name)
         yield inspect_model(ModelSettings(name=NAME))
         server.shutdown()
 
 
+@pytest.mark.parametrize("spec", ["listed", "unlisted"], indirect=True)
 def test_export_downloads_the_missing_chat_template(spec, tmp_path):
     export_adapter(spec, initialize_adapters(spec, 0), tmp_path / "adapter")
     assert (tmp_path / "adapter" / "chat_template.jinja").read_text() == TEMPLATE

@@ -126,11 +126,18 @@ def test_cuda_matches_the_cpu(tmp_path, family, precision, tolerance):
         assert compute_relative_error(gradient, expected_gradient) < tolerance
 
 
-def test_large_key_bias_keeps_bfloat16_accurate(tmp_path):
+@pytest.mark.parametrize("is_norm_bias", [False, True])
+def test_large_key_bias_keeps_bfloat16_accurate(tmp_path, is_norm_bias):
     path = create_tiny_model("gpt2", tmp_path / "model", hidden_size=WIDE_HIDDEN_SIZE) / "model.safetensors"
     tensors = {name: tensor.clone() for name, tensor in load_file(path).items()}
     for index in range(4):
-        tensors[f"transformer.h.{index}.attn.c_attn.bias"][WIDE_HIDDEN_SIZE : 2 * WIDE_HIDDEN_SIZE] = 60
+        prefix, keys = f"transformer.h.{index}", slice(WIDE_HIDDEN_SIZE, 2 * WIDE_HIDDEN_SIZE)
+        if is_norm_bias:
+            tensors[f"{prefix}.ln_1.weight"][0] = 0
+            tensors[f"{prefix}.ln_1.bias"][0] = 1
+            tensors[f"{prefix}.attn.c_attn.weight"][0, keys] = 60
+        else:
+            tensors[f"{prefix}.attn.c_attn.bias"][keys] = 60
     save_file(tensors, path)
     spec = inspect_model(ModelSettings(name=str(path.parent)))
     gradients = []

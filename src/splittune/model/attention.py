@@ -8,13 +8,14 @@ import torch
 from splittune.model.architecture import Architecture
 from splittune.model.attention_plan import AttentionPlan
 from splittune.model.backend import Backend
-from splittune.model.layers import Backward, FrozenNorm
+from splittune.model.layers import Backward, FrozenNorm, load_optional_norm
 from splittune.model.lora import PassAdapters, order_projection_outputs
 from splittune.model.weights import Weights
 
-_MAX_BFLOAT16_BIAS = 16
-"""Larger query and key biases (up to 66 in the small Pythia models) give scores of 10^5, whose differences
+_MAX_BFLOAT16_MAGNITUDE = 16
+"""Larger queries and keys (up to 233 in the small Pythia models) give scores of 10^5, whose differences
 bfloat16 cannot resolve. Such a block's attention runs in float32. See journal/model-precision.md."""
+_PROBE_ROW_COUNT = 16
 
 
 class LoraAttention:
@@ -24,22 +25,37 @@ class LoraAttention:
         names = weights.architecture.names
         block_prefix = f"{names.blocks}.{block_index}."
         input_modules = [block_prefix + name for name in names.attention_inputs]
-        bias = weights.read_stacked_bias(input_modules)
-        has_large_bias = bias is not None and bias.abs().max() > _MAX_BFLOAT16_BIAS
-        # The float32 products of attention and LoRA go to MKL, which compiles nothing for a new shape.
-        if has_large_bias or self._architecture.is_narrow:
-            backend = dataclasses.replace(backend, matrix_dtype=torch.float32, uses_int8=False)
-        self.dtype = backend.matrix_dtype
         output_order = order_projection_outputs(self._architecture)
-        self._input = weights.load_linear(input_modules, backend, output_order)
-        self._output_module = block_prefix + names.attention_output
-        self._output = weights.load_linear([self._output_module], backend)
         # Every head of the queries and the keys has the same order, so the first values give each norm's.
         norm_sizes = self._architecture.norm_sizes
         self._query_key_norms = [
             FrozenNorm(weights, block_prefix + name, backend, output_order[: norm_sizes[name]])
             for name in names.query_key_norms
         ]
+        # The float32 products of attention and LoRA go to MKL, which compiles nothing for a new shape.
+        exact_backend = dataclasses.replace(backend, matrix_dtype=torch.float32, uses_int8=False)
+        if self._architecture.is_narrow:
+            backend = exact_backend
+        self._input = weights.load_linear(input_modules, backend, output_order)
+        if backend.matrix_dtype != torch.float32 and self._has_large_projections(
+            weights, block_prefix, backend
+        ):
+            backend = exact_backend
+            self._input = weights.load_linear(input_modules, backend, output_order)
+        self.dtype = backend.matrix_dtype
+        self._output_module = block_prefix + names.attention_output
+        self._output = weights.load_linear([self._output_module], backend)
+
+    def _has_large_projections(self, weights: Weights, block_prefix: str, backend: Backend) -> bool:
+        """Probe with random rows, since biases, weights and norms can each make the projections large."""
+        architecture = self._architecture
+        rows = torch.randn(
+            _PROBE_ROW_COUNT, architecture.hidden_size, generator=torch.Generator().manual_seed(0)
+        )
+        normalize = load_optional_norm(weights, block_prefix, architecture.names.attention_norm, backend)
+        projected = self._input.forward(normalize(rows.to(backend.device))[0].to(backend.matrix_dtype))
+        self._normalize_heads(projected)
+        return bool(projected.abs().mean(0).max() > _MAX_BFLOAT16_MAGNITUDE)
 
     def forward(
         self, inputs: torch.Tensor, plan: AttentionPlan, lora: torch.Tensor, adapters: PassAdapters

@@ -65,21 +65,23 @@ def locate_checkpoint(name: str, revision: str | None = None) -> Path:
 def download_missing_tokenizer_files(name: str, commit: str) -> None:
     """Complete a cached snapshot, which `locate_checkpoint` accepts without its chat templates.
 
-    The Hub is contacted only if the cache's own listing of the commit names a missing file.
+    The Hub is contacted only if the cache has no listing of the commit, or if that names a missing file.
     """
-    from huggingface_hub import snapshot_download
+    import huggingface_hub
 
     download = functools.partial(
-        snapshot_download, name, revision=commit, allow_patterns=list(TOKENIZER_FILE_PATTERNS)
+        huggingface_hub.snapshot_download, name, revision=commit, allow_patterns=list(TOKENIZER_FILE_PATTERNS)
     )
     try:
         download(local_files_only=True)
-    except FileNotFoundError:
+        # Without a listing, which older releases of the client neither write nor read, that proves nothing.
+        huggingface_hub.get_cached_repo_tree(name, revision=commit)
+    except Exception:  # The error for a missing listing, like its function, exists only in newer releases.
         try:
             download()
         except Exception as error:
             logger.warning(
-                "the export may lack the chat template: the cached copy of %s lacks tokenizer files, "
+                "the export may lack the chat template: the cached copy of %s may lack tokenizer files, "
                 "and their download failed (%s); export again with access to the Hugging Face Hub",
                 name,
                 _describe_error(error),

@@ -207,12 +207,17 @@ class AggregatorClient:
         self, peer: _Peer, path: str, body: bytes, silence_seconds: float | None = SILENCE_SECONDS
     ) -> bytes:
         """Return the reply's body. After a failure, the aggregator is unavailable until a probe succeeds."""
+        if not peer.lease.url.startswith("https://"):
+            # aiohttp would ignore the fingerprint, and send the token and the sums unencrypted.
+            self._start_probe(peer)
+            raise _AggregatorError(f"the lease's url is {peer.lease.url!r}; it must start with https://")
         try:
             async with self._session.post(
                 peer.lease.url + path,
                 data=io.BytesIO(body),
                 headers={"Authorization": aggregation.build_authorization(self._signing_key, peer.lease)},
                 ssl=peer.fingerprint,
+                allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(connect=SILENCE_SECONDS, sock_read=silence_seconds),
             ) as response:
                 reply = await response.read()
