@@ -1,4 +1,5 @@
 import random
+import unicodedata
 from types import SimpleNamespace
 
 import numpy as np
@@ -98,3 +99,48 @@ def test_batch_rows_are_scored_in_the_order_of_their_samples(keyboard, tokenizer
     assert (sums.word_count, sums.top1_word_count, sums.top1_end_count) == (6, 4, 3)
     assert sums.keystroke_count == len("going so soon you see you ")
     assert sums.loss_sum == pytest.approx(40, abs=0.01)
+
+
+@pytest.fixture(scope="module", params=["byte_level", "byte_fallback"])
+def byte_tokenizer(request):
+    """Every token but EOS is one byte."""
+    if request.param == "byte_level":
+        pieces = ["</s>", *sorted(pre_tokenizers.ByteLevel.alphabet())]
+    else:
+        pieces = ["</s>", *(chr(value) if value < 128 else f"<0x{value:02X}>" for value in range(256))]
+    vocabulary = {piece: index for index, piece in enumerate(pieces)}
+    tokenizer = Tokenizer(models.BPE(vocabulary, [], byte_fallback=True))
+    tokenizer.decoder = decoders.ByteFallback()
+    if request.param == "byte_level":
+        tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+        tokenizer.decoder = decoders.ByteLevel()
+    return tokenizer
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("hello\U0001f382", ["hello"]),
+        ("\u201chello\u201d \u2764\ufe0f", ["hello"]),
+        ("don\u2019t 'go' j'ai", ["don\u2019t", "go", "j'ai"]),
+        ("मुझे पानी चाहिए।", ["मुझे", "पानी", "चाहिए"]),
+        ("你好\uff0c世界", ["你好", "世界"]),
+    ],
+)
+def test_words_are_letters_digits_and_marks(byte_tokenizer, text, words):
+    keyboard = Keyboard(byte_tokenizer, 257, eos_token_id=0)
+    token_ids = [*byte_tokenizer.encode(text).ids, 0]
+    sums = keyboard.score_sample(keyboard.score_tokens(np.eye(257)[token_ids], token_ids))
+    assert (sums.word_count, sums.keystroke_count) == (len(words), len(" ".join(words)) + 1)
+
+
+def test_suggestions_hold_no_symbols_or_partial_characters(byte_tokenizer):
+    keyboard = Keyboard(byte_tokenizer, 257, eos_token_id=0)
+
+    def compute_logits(sequences):
+        generators = (np.random.default_rng([len(token_ids), *token_ids]) for token_ids in sequences)
+        return np.array([generator.standard_normal(257) for generator in generators])
+
+    for words in keyboard.suggest_words([str(index) for index in range(30)], compute_logits):
+        assert len(words) == 3
+        assert all(unicodedata.category(item)[0] in "LMN" or item == "'" for item in "".join(words))
