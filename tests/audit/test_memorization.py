@@ -71,7 +71,9 @@ def is_proportional(sketch, unit_sketch, factor):
 
 def test_command_trains_on_planted_secrets_and_reports_each(tmp_path):
     options = ["--model", create_tiny_model("gpt2", tmp_path / "model"), "--codec", "none", "--epochs", 1]
-    options += ["--data", write_data_file(tmp_path / "messages.jsonl", [10] * 5), "--shards", 1]
+    path = write_data_file(tmp_path / "messages.jsonl", [10] * 5)
+    path.write_text(path.read_text().replace('"user":', '"author":').replace('"text":', '"body":'))
+    options += ["--data", path, "--user-column", "author", "--text-column", "body", "--shards", 1]
     result = run_command("audit-privacy", "--memorization", "--json", *options)
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)

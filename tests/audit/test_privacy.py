@@ -78,3 +78,10 @@ def test_only_the_command_imports_the_probe():
     package = Path(splittune.__file__).parent
     importers = {path.name for path in package.rglob("*.py") if "audit.privacy" in path.read_text()}
     assert importers == {"privacy.py", "audit_privacy.py"}
+
+
+def test_privacy_audit_supports_the_mlp_output_as_lora_target(tmp_path):
+    name = str(create_tiny_model("llama", tmp_path))
+    spec = inspect_model(ModelSettings(name=name, cut_block=1, lora_targets="down_proj"))
+    codec = UncompressedCodec(spec.hidden_size, HalfPrecisionAdapterCodec(spec.phone_layout.value_count))
+    assert measure_random_text(StepObserver(spec, codec, ComputeSettings(precision="float32"), seed=0))

@@ -15,6 +15,7 @@ from splittune.audit.privacy_probes import (
     AdapterGradientProbe,
     RowProbe,
     compute_activation_prototypes,
+    find_probed_matrix,
     load_head_prototypes,
 )
 from splittune.codec.interface import Codec, Reference, StepContext
@@ -142,9 +143,9 @@ def measure_row_recovery(
     )
 
 
-def measure_set_recovery(spec: ModelSpec, uplinks: Sequence[Uplink]) -> TokenRecovery:
+def measure_set_recovery(spec: ModelSpec, uplinks: Sequence[Uplink], matrix_index: int) -> TokenRecovery:
     """Count the distinct tokens of each batch that are among as many guesses."""
-    probe = AdapterGradientProbe(spec)
+    probe = AdapterGradientProbe(spec, matrix_index)
     token_count = recovered_count = control_count = 0
     for unrelated, uplink in itertools.pairwise([uplinks[-1], *uplinks]):
         token_ids = uplink.batch.input_ids[1:].unique()
@@ -178,7 +179,7 @@ def measure_token_recovery(
     fit_uplinks = uplinks[: len(fit_batches)]
     test_uplinks = uplinks[len(fit_batches) :]
     on_progress("fitting probes", 0.0)
-    return [
+    results = [
         measure_row_recovery(
             "cut activation",
             compute_activation_prototypes(observer.phone, observer.phone_adapters),
@@ -193,5 +194,7 @@ def measure_token_recovery(
             test_uplinks,
             lambda uplink: (uplink.label_rows, uplink.batch.labels),
         ),
-        measure_set_recovery(observer.phone.spec, test_uplinks),
     ]
+    if (matrix_index := find_probed_matrix(observer.phone.spec)) is not None:
+        results.append(measure_set_recovery(observer.phone.spec, test_uplinks, matrix_index))
+    return results

@@ -59,6 +59,12 @@ def load_head_prototypes(spec: ModelSpec) -> torch.Tensor:
     return checkpoint.map_tensor(f"{checkpoint.get_head_module()}.weight").float()
 
 
+def find_probed_matrix(spec: ModelSpec) -> int | None:
+    """Return the index of the first LoRA matrix A whose input has the size of the embeddings."""
+    shapes = spec.phone_layout.shapes
+    return next((index for index in range(0, len(shapes), 2) if shapes[index][1] == spec.hidden_size), None)
+
+
 class AdapterGradientProbe:
     """Ranks tokens by presence in a batch, without their order.
 
@@ -66,7 +72,7 @@ class AdapterGradientProbe:
     embeddings, so tokens that are present align with the rows' span.
     """
 
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, spec: ModelSpec, matrix_index: int) -> None:
         checkpoint = Checkpoint(spec.directory, spec.architecture)
         names = spec.architecture.names
         embeddings = checkpoint.map_tensor(f"{names.token_embedding}.weight").float()
@@ -77,10 +83,11 @@ class AdapterGradientProbe:
         normalize = load_optional_norm(checkpoint, f"{names.blocks}.0.", names.attention_norm, backend)
         inputs, _ = normalize(spec.architecture.embedding_scale * embeddings)
         self._layout = spec.phone_layout
+        self._matrix_index = matrix_index
         self._whitening = compute_whitening(inputs)
         self._directions = torch.nn.functional.normalize((inputs - inputs.mean(0)) @ self._whitening)
 
     def predict_token_set(self, adapter_gradient: torch.Tensor, token_count: int) -> torch.Tensor:
-        rows = self._layout.split_matrices(adapter_gradient)[0] @ self._whitening
+        rows = self._layout.split_matrices(adapter_gradient)[self._matrix_index] @ self._whitening
         scores = (self._directions @ torch.linalg.qr(rows.T).Q).square().sum(1)
         return scores.topk(token_count).indices

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from splittune import example
 from splittune.cli import options
 from splittune.cli.output import print_json
+from splittune.config.data import DataFileSettings
 from splittune.config.loading import Settings
 
 if TYPE_CHECKING:
@@ -70,6 +71,8 @@ def _audit_token_recovery(messages: "Messages", settings: Settings, *, prints_js
             f"{result.tensor:<18}{result.token_count:>8,}{result.token_share:>11.1%}"
             f"{result.control_share:>9.1%}{samples:>15}"
         )
+    if not any(result.sample_share is None for result in results):
+        print("The adapter gradient was not probed: no LoRA target has an input of the embeddings' size.")
     print("Control is the same probe on the tensor of other text. The figures are lower bounds.")
 
 
@@ -86,6 +89,8 @@ def _audit_memorization(messages: "Messages", settings: Settings, *, prints_json
     from splittune.simulation.simulate import simulate
 
     training, held_out = hold_out_users(messages, settings.seed)
+    # The copies below have the default column names.
+    settings = dataclasses.replace(settings, data=DataFileSettings())
     planted, canaries = plant_canaries(training, settings.seed)
     with tempfile.TemporaryDirectory() as directory, open_progress_display() as progress:
         training_path = Path(directory, "train.jsonl")

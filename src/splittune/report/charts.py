@@ -5,16 +5,19 @@ import io
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-import matplotlib
 import numpy as np
-from matplotlib.axes import Axes
-from matplotlib.figure import Figure
-from matplotlib.rcsetup import cycler
-from matplotlib.ticker import FuncFormatter, MaxNLocator, NullLocator, PercentFormatter
 
 from splittune.evaluation.sums import Evaluation
+from splittune.report.matplotlib_backend import defer_backend_selection
 from splittune.report.timeline import Timeline
 from splittune.report.units import format_bytes, format_duration, format_saving
+
+with defer_backend_selection():
+    import matplotlib.style
+    from matplotlib.axes import Axes
+    from matplotlib.figure import Figure
+    from matplotlib.rcsetup import cycler
+    from matplotlib.ticker import FuncFormatter, MaxNLocator, NullLocator, PercentFormatter
 
 COLORS = ("#4f46e5", "#0d9488", "#f59e0b", "#db2777", "#0ea5e9", "#84cc16", "#64748b")
 TEXT_COLOR = "#475569"
@@ -51,7 +54,7 @@ STYLE: dict[Any, Any] = {
 
 def render_chart(draw: Callable[[Axes], None], width_inches: float, height_inches: float) -> str:
     """Return an SVG image as a data URL."""
-    with matplotlib.rc_context(STYLE):
+    with matplotlib.style.context(["default", STYLE]):
         figure = Figure(figsize=(width_inches, height_inches), layout="constrained")
         axes = figure.subplots()
         draw(axes)
