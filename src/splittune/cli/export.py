@@ -33,7 +33,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     import torch
 
     from splittune.model.export import check_export_directory, export_adapter, export_merged_model
-    from splittune.model.export_metadata import restore_base_tokenizer
+    from splittune.model.export_metadata import HubModel, restore_base_tokenizer
     from splittune.report.comparison import read_reported_warnings
     from splittune.report.version_selection import PENDING_EVALUATION_WARNING, select_version
     from splittune.run.directory import RunDirectory
@@ -50,7 +50,11 @@ def run_command(arguments: argparse.Namespace) -> None:
         )
     check_export_directory(arguments.output_dir)
     export = export_merged_model if arguments.merged else export_adapter
-    export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir)
+    manifest = run.bundle.manifest
+    origin = (
+        HubModel(manifest.settings.model.name, manifest.model_revision) if manifest.model_revision else None
+    )
+    export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir, origin)
     if arguments.llama_cpp:
         restore_base_tokenizer(spec, arguments.output_dir)
     print(f"Exported {selection.describe_version()} to {arguments.output_dir}")

@@ -10,9 +10,17 @@ from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_file, save_file
 
 from splittune.errors import ConfigurationError, ModelError
-from splittune.model.checkpoint import TOKENIZER_FILE_PATTERNS, Checkpoint, read_json_object
+from splittune.model.checkpoint import (
+    TOKENIZER_FILE_PATTERNS,
+    Checkpoint,
+    download_missing_tokenizer_files,
+    read_json_object,
+)
 from splittune.model.export_metadata import (
+    HubModel,
+    has_legacy_model_card,
     has_own_model_card,
+    list_tokenizer_files,
     write_json_object,
     write_model_card,
     write_tokenizer,
@@ -42,7 +50,10 @@ _PLAIN_INITIALIZATIONS = (True, False, "gaussian", "eva", "orthogonal")
 def check_export_directory(directory: Path) -> None:
     """Raise if an export would replace a file in `directory` that no earlier export wrote."""
     weight_files = (_WEIGHT_FILE, _MERGED_WEIGHT_FILE)
-    if has_own_model_card(directory) or any(_is_exported(directory / name) for name in weight_files):
+    weight_paths = [directory / name for name in weight_files if (directory / name).exists()]
+    if has_legacy_model_card(directory):
+        return
+    if all(map(_read_export_metadata, weight_paths)) and (weight_paths or has_own_model_card(directory)):
         return
     configuration_files = (_CONFIG_FILE, "config.json", _GENERATION_CONFIG_FILE)
     for pattern in (*weight_files, *configuration_files, *TOKENIZER_FILE_PATTERNS):
@@ -50,16 +61,21 @@ def check_export_directory(directory: Path) -> None:
             raise ConfigurationError(f"the export would overwrite {path}; choose another --output-dir")
 
 
-def export_adapter(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
-    """Write `weights` (the phone's values, then the shard's) for `PeftModel.from_pretrained`."""
+def export_adapter(
+    spec: ModelSpec, weights: torch.Tensor, directory: Path, origin: HubModel | None = None
+) -> None:
+    """Write `weights` (the phone's values, then the shard's) for `PeftModel.from_pretrained`.
+
+    `origin` is the Hub model of which `spec` is a local copy.
+    """
+    origin = _get_hub_model(spec) or origin
     matrices = spec.full_layout.split_matrices(weights)
     tensors = {name: matrix.clone() for name, matrix in zip(_list_peft_names(spec), matrices, strict=True)}
-    is_local = Path(spec.settings.name).expanduser().is_dir()
     config = {
         "peft_type": "LORA",
         "task_type": "CAUSAL_LM",
-        "base_model_name_or_path": str(spec.directory) if is_local else spec.settings.name,
-        "revision": spec.revision,
+        "base_model_name_or_path": origin.name if origin else str(spec.directory),
+        "revision": origin.commit if origin else None,
         "r": spec.settings.lora_rank,
         "lora_alpha": spec.settings.lora_alpha,
         "lora_dropout": 0.0,
@@ -69,13 +85,15 @@ def export_adapter(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> N
         "inference_mode": True,
     }
     directory.mkdir(parents=True, exist_ok=True)
-    _write_tensors(tensors, directory / _WEIGHT_FILE)
+    _replace_export(spec, tensors, directory / _WEIGHT_FILE, _CONFIG_FILE)
     write_tokenizer(spec, directory)
-    write_model_card(spec, directory, is_merged=False)
+    write_model_card(spec, directory, origin, is_merged=False)
     write_json_object(directory / _CONFIG_FILE, config)
 
 
-def export_merged_model(spec: ModelSpec, weights: torch.Tensor, directory: Path) -> None:
+def export_merged_model(
+    spec: ModelSpec, weights: torch.Tensor, directory: Path, origin: HubModel | None = None
+) -> None:
     """Write a float32 transformers checkpoint. A 16-bit type would round away much of a small update."""
     if directory.resolve() == spec.directory.resolve():
         raise ModelError(f"the output directory {directory} is the base model's; choose another")
@@ -99,7 +117,7 @@ def export_merged_model(spec: ModelSpec, weights: torch.Tensor, directory: Path)
         tensors[name] = tensors[name] + (update.T if spec.architecture.has_transposed_weights else update)
 
     directory.mkdir(parents=True, exist_ok=True)
-    _write_tensors(tensors, directory / _MERGED_WEIGHT_FILE)
+    _replace_export(spec, tensors, directory / _MERGED_WEIGHT_FILE, "config.json")
     config = _read_config_with_eos(spec, "config.json")
     config.update(dtype="float32", torch_dtype="float32")
     if (spec.directory / _GENERATION_CONFIG_FILE).is_file():
@@ -107,7 +125,7 @@ def export_merged_model(spec: ModelSpec, weights: torch.Tensor, directory: Path)
             directory / _GENERATION_CONFIG_FILE, _read_config_with_eos(spec, _GENERATION_CONFIG_FILE)
         )
     write_tokenizer(spec, directory)
-    write_model_card(spec, directory, is_merged=True)
+    write_model_card(spec, directory, _get_hub_model(spec) or origin, is_merged=True)
     write_json_object(directory / "config.json", config)
 
 
@@ -151,12 +169,33 @@ def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
     return weights
 
 
-def _is_exported(weight_path: Path) -> bool:
+def _get_hub_model(spec: ModelSpec) -> HubModel | None:
+    return HubModel(spec.settings.name, spec.revision) if spec.revision else None
+
+
+def _read_export_metadata(weight_path: Path) -> dict[str, str]:
+    """Return nothing unless an export wrote the file."""
     try:
         with safe_open(weight_path, "pt") as file:
-            return file.metadata() == _WEIGHT_METADATA
+            metadata: dict[str, str] = file.metadata() or {}
     except (OSError, SafetensorError):
-        return False
+        return {}
+    return metadata if _WEIGHT_METADATA.items() <= metadata.items() else {}
+
+
+def _list_copied_files(directory: Path, weight_path: Path) -> list[str]:
+    """Return the files in `directory` that an export with `weight_path` takes from its base model."""
+    is_merged = weight_path.name == _MERGED_WEIGHT_FILE
+    has_generation_config = is_merged and (directory / _GENERATION_CONFIG_FILE).is_file()
+    return list_tokenizer_files(directory) + [_GENERATION_CONFIG_FILE] * has_generation_config
+
+
+def _delete_copied_files(weight_path: Path) -> None:
+    """Delete what the export with `weight_path` took from its base model. Earlier releases kept no list."""
+    listed = _read_export_metadata(weight_path).get("files")
+    for name in _list_copied_files(weight_path.parent, weight_path):
+        if listed is None or name in listed.splitlines():
+            (weight_path.parent / name).unlink()
 
 
 def _read_config_with_eos(spec: ModelSpec, file_name: str) -> dict[str, Any]:
@@ -186,8 +225,14 @@ def _list_peft_names(spec: ModelSpec) -> list[str]:
     ]
 
 
-def _write_tensors(tensors: dict[str, torch.Tensor], path: Path) -> None:
-    """Replace `path` atomically, so that a crash never leaves a partial file under its name."""
+def _replace_export(spec: ModelSpec, tensors: dict[str, torch.Tensor], path: Path, config_name: str) -> None:
+    """Replace the weights in `path` atomically, and delete the other files of an earlier export.
+
+    The caller writes `config_name` last, so that an interrupted export does not load.
+    """
+    if spec.revision is not None:
+        download_missing_tokenizer_files(spec.settings.name, spec.revision)
+    metadata = _WEIGHT_METADATA | {"files": "\n".join(_list_copied_files(spec.directory, path))}
     # safetensors writes a temporary file with a random name. After a crash, the next export deletes it here.
     staging_directory = path.with_name(".splittune-export")
     staging_directory.mkdir(exist_ok=True)
@@ -195,9 +240,12 @@ def _write_tensors(tensors: dict[str, torch.Tensor], path: Path) -> None:
     try:
         temporary_path.touch()
         default_mode = temporary_path.stat().st_mode
-        save_file(tensors, temporary_path, metadata=_WEIGHT_METADATA)
+        save_file(tensors, temporary_path, metadata=metadata)
         # safetensors replaces the file with one that only its owner can read.
         temporary_path.chmod(default_mode)
+        if path.exists():
+            path.with_name(config_name).unlink(missing_ok=True)
+            _delete_copied_files(path)
         temporary_path.replace(path)
     except SafetensorError as error:
         raise ModelError(f"cannot write {path}: {error}") from error

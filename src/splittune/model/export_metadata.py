@@ -3,13 +3,12 @@
 import json
 import shutil
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from tokenizers import processors
 
 from splittune.model.checkpoint import (
     TOKENIZER_FILE_PATTERNS,
-    download_missing_tokenizer_files,
     read_json_object,
 )
 from splittune.model.spec import ModelSpec, load_tokenizer
@@ -45,19 +44,26 @@ print([tokenizer.decode(token_id) for token_id in logits[0, -1].topk(3).indices]
 """
 
 
+class HubModel(NamedTuple):
+    name: str
+    commit: str
+
+
 def write_json_object(path: Path, content: dict[str, Any]) -> None:
     path.write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")
 
 
+def list_tokenizer_files(directory: Path) -> list[str]:
+    paths = (path for pattern in TOKENIZER_FILE_PATTERNS for path in directory.glob(pattern))
+    return [path.relative_to(directory).as_posix() for path in paths]
+
+
 def write_tokenizer(spec: ModelSpec, directory: Path) -> None:
-    """Write the base model's tokenizer and chat templates, changed to prepend BOS as training does."""
-    if spec.revision is not None:
-        download_missing_tokenizer_files(spec.settings.name, spec.revision)
-    for pattern in TOKENIZER_FILE_PATTERNS:
-        for source in spec.directory.glob(pattern):
-            destination = directory / source.relative_to(spec.directory)
-            destination.parent.mkdir(exist_ok=True)
-            shutil.copyfile(source, destination)
+    """Write the base model's tokenizer and chat templates, changed to encode text as training does."""
+    file_names = list_tokenizer_files(spec.directory)
+    for name in file_names:
+        (directory / name).parent.mkdir(exist_ok=True)
+        shutil.copyfile(spec.directory / name, directory / name)
     tokenizer = load_tokenizer(spec)
     bos_token = tokenizer.id_to_token(spec.bos_token_id)
     tokenizer.post_processor = processors.TemplateProcessing(
@@ -77,6 +83,9 @@ def write_tokenizer(spec: ModelSpec, directory: Path) -> None:
         add_eos_token=False,
         model_input_names=["input_ids", "attention_mask"],
     )
+    # A chat template spells its special tokens, so it would break if they were split.
+    if not (config.get("chat_template") or any(name.endswith(".jinja") for name in file_names)):
+        config["split_special_tokens"] = True
     write_json_object(directory / config_path.name, config)
     if (map_path := directory / "special_tokens_map.json").is_file():
         write_json_object(map_path, read_json_object(map_path) | special_tokens)
@@ -95,12 +104,19 @@ def has_own_model_card(directory: Path) -> bool:
     return path.is_file() and b"\ntags: [lora, splittune]\n" in path.read_bytes()
 
 
-def write_model_card(spec: ModelSpec, directory: Path, *, is_merged: bool) -> None:
+def has_legacy_model_card(directory: Path) -> bool:
+    """Release 0.2.0 marked only its model card, and not its weights."""
+    return (
+        has_own_model_card(directory) and b"To stop at the end" not in (directory / "README.md").read_bytes()
+    )
+
+
+def write_model_card(spec: ModelSpec, directory: Path, origin: HubModel | None, *, is_merged: bool) -> None:
     """Write `README.md`, unless the directory has one that splittune did not write."""
     path = directory / "README.md"
     if path.exists() and not has_own_model_card(directory):
         return
-    base_model = spec.settings.name if spec.revision else spec.directory.name
+    base_model = origin.name if origin else spec.directory.name
     card = _MODEL_CARD.format(
         library="transformers" if is_merged else "peft",
         model_class="AutoModelForCausalLM" if is_merged else "AutoPeftModelForCausalLM",

@@ -16,14 +16,19 @@ GUARANTEE_FILE_NAME = "differential_privacy.json"
 class PrivacyGuarantee:
     """Holds for all versions of both streams together, and so for every export."""
 
-    epsilon: float
-    """Spent by the phone that has trained most, rounded up."""
+    epsilon: float | None
+    """Of the adapters. None if the run started from trained adapters, whose privacy loss is not known."""
+    run_epsilon: float
+    """Spent in this run by the phone that has trained most, rounded up."""
     delta: float
     target_epsilon: float
     max_phone_token_count: int
 
     def __str__(self) -> str:
-        return f"epsilon {self.epsilon:g} of {self.target_epsilon:g} spent, at delta {self.delta:g}"
+        spent = f"epsilon {self.run_epsilon:g} of {self.target_epsilon:g} spent, at delta {self.delta:g}"
+        if self.epsilon is None:
+            return f"{spent}, in this run alone; the text behind its initial adapter is not covered"
+        return spent
 
 
 def read_privacy_guarantee(run: RunDirectory) -> PrivacyGuarantee | None:
@@ -33,9 +38,11 @@ def read_privacy_guarantee(run: RunDirectory) -> PrivacyGuarantee | None:
         return None
     with run.open_ledger() as ledger:
         epsilon = compute_spent_epsilon(settings, ledger.read_largest_participation())
+    # The inner rounding removes the error of the accountant's root search.
+    epsilon = math.ceil(round(1000 * epsilon, 5)) / 1000
     return PrivacyGuarantee(
-        # The inner rounding removes the error of the accountant's root search.
-        epsilon=math.ceil(round(1000 * epsilon, 5)) / 1000,
+        epsilon=None if run.server_configuration.has_initial_adapter else epsilon,
+        run_epsilon=epsilon,
         delta=settings.delta,
         target_epsilon=settings.epsilon,
         max_phone_token_count=settings.max_phone_token_count,

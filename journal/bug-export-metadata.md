@@ -1,0 +1,14 @@
+# An export's other files did not describe its weights (K53, N5, N8)
+
+- **Found** by an independent tester (a model). An export over another model's kept that model's EOS token, added tokens
+  and chat template. `--model COPY` dropped the pinned commit. The exported tokenizer turned a spelled special token
+  into its ID. A run that started from weights trained without privacy claimed epsilon 0. A remaining model card let an
+  export overwrite foreign weights.
+- **Cause:** Files were only ever added. The base model's name came from where it was loaded. `tokenizer.json` does not
+  store the splitting of special tokens. The guarantee counted only this run's updates.
+- **Fix:** The weights' metadata lists the copied files, and the next export deletes them. The name and commit come from
+  the manifest. `split_special_tokens` is set unless the model has a chat template, which it would break. With an
+  initial adapter, `epsilon` is null, beside `run_epsilon`. Only a card of release 0.2.0 vouches for unmarked weights.
+- **Test:** `tests/cli/test_export.py`.
+- **Cost:** An export of an earlier release has no list, so all of its tokenizer files are replaced. With a chat
+  template, the caller must pass `split_special_tokens`.
