@@ -109,7 +109,9 @@ class Keyboard:
             text = tokenizer.decode([*anchor_ids, token_id])[anchor_length:]
             kind = _classify_text(text)
             if _PARTIAL_CHARACTER in text:
-                self._partial_tokens[token_id] = _read_token_bytes(tokenizer.id_to_token(token_id), text)
+                self._partial_tokens[token_id] = _read_token_bytes(
+                    tokenizer.id_to_token(token_id) or text, text
+                )
                 kind = _classify_bytes(self._partial_tokens[token_id])
             self._keys.append(kind + text.removeprefix(" ") if kind in (_SPACED, _JOINED) else kind)
         self._keys[eos_token_id] = _NO_WORD
