@@ -10,7 +10,7 @@ columns hold both names. Otherwise it is a header if it has the wrong width for 
 
 **Rejected.** Deciding by width first: a message with an unquoted comma would become a header.
 
-**Cost.** Concatenated files of equal width with different column names may now be refused. A further header that puts both
-names in formerly ignored columns, and new names in the others, cannot be told from a message, and is read as one.
+**Cost.** Concatenated files of equal width with different column names may now be refused. The fix misread a further header that puts both
+names in formerly ignored columns: see bug-csv-header-in-ignored-columns.md.
 
 **Test.** `test_data_row_that_holds_both_column_names_is_no_header` in `tests/phone/test_data_file.py`.

@@ -79,6 +79,19 @@ def test_data_row_that_holds_both_column_names_is_no_header(read_content):
         read_content("a.csv", "user,type,text\na,text,hi\na,text,user\nb,text,hi\n")
 
 
+def test_data_row_does_not_replace_a_header_that_lacks_a_column(read_content):
+    with pytest.raises(DataError, match="line 1: no column 'text'"):
+        read_content("a.csv", "user,role,type,content\na,user,text,hello\nb,bot,text,hi\n")
+
+
+def test_further_header_in_formerly_ignored_columns_is_no_message(read_content):
+    first = "user,text,date,lang\na,hi,2024,en\n"
+    for second in ("id,date,user,text\n1,2025,b,yes\n", "id,date,user,text,lang\n1,2025,b,yes,en\n"):
+        assert read_content("a.csv", first + second) == {"a": ["hi"], "b": ["yes"]}
+    with pytest.raises(DataError, match="line 3: the row may be a message or a header"):
+        read_content("a.csv", first + "id,year,user,text\n1,2025,b,yes\n")
+
+
 def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')

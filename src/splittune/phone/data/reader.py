@@ -35,6 +35,10 @@ _BINARY_FORMATS = {
     b"\xff\xff\xff\xff": f"an Arrow stream; {_EXPORT_ADVICE}",
     b"SQLite format 3\0": f"an SQLite database; {_EXPORT_ADVICE}",
 }
+_AMBIGUOUS_HEADER_CAUSE = (
+    "the row may be a message or a header with other columns; "
+    "give concatenated files the same columns, or use JSON Lines"
+)
 _CSV_DELIMITERS = ",;\t|"
 _JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 _JSON_DECODER = json.JSONDecoder(
@@ -248,7 +252,15 @@ def _find_header(lines: Sequence[str], settings: DataFileSettings) -> tuple[int,
         if line.strip()
         for delimiter in _CSV_DELIMITERS
     ]
-    return max(candidates, key=lambda header: _count_columns(header[2], settings))
+    header = max(candidates, key=lambda header: _count_columns(header[2], settings))
+    for candidate in candidates:
+        index, delimiter, fields = candidate
+        has_same_shape = delimiter == header[1] and len(fields) == len(header[2]) > 2
+        is_table_row = has_same_shape and all(field.strip() for field in fields[1:])
+        if index < header[0] and is_table_row and _count_columns(fields, settings):
+            # This is the header, which lacks a column. The later line is a row that holds both names.
+            return candidate
+    return header
 
 
 class _CsvLayout:
@@ -258,11 +270,16 @@ class _CsvLayout:
         self, header: list[str], delimiter: str, settings: DataFileSettings, line_number: int
     ) -> None:
         self.user_index, self.text_index = _find_columns(header, settings, line_number)
+        self._header = header
         self._delimiter = delimiter
         self._field_count = len(header)
         self._named_field_count = max(index for index, name in enumerate(header) if name.strip()) + 1
         self._settings = settings
         self._names = {name.strip().casefold() for name in header}
+        self._header_like_rows: dict[tuple[str, ...], int] = {}
+        """Up to two different rows that hold both column names, with their line numbers."""
+        self._has_later_row = False
+        self._users: set[str] = set()
 
     def is_header(self, fields: list[str], line_number: int) -> bool:
         """Return whether the row is a further header. A data row may also hold both column names."""
@@ -274,16 +291,32 @@ class _CsvLayout:
             return True
         ignored = [field for index, field in enumerate(fields[: self._field_count]) if index not in indexes]
         if _count_columns(ignored, self._settings) == 2:
+            is_first = (
+                has_columns and not self._header_like_rows and fields[self.user_index] not in self._users
+            )
+            other_names = self._names - {"", *(self._header[index].strip().casefold() for index in indexes)}
+            if is_first and any(fields[index].strip().casefold() in other_names for index in indexes):
+                return True
+            if has_columns and len(self._header_like_rows) < 2:
+                self._header_like_rows.setdefault(tuple(fields), line_number)
             return False
         if not has_columns or len(fields) > self._field_count:
             return True
-        raise _LineError(
-            line_number,
-            "the row may be a message or a header with other columns; "
-            "give concatenated files the same columns, or use JSON Lines",
-        )
+        raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
 
-    def encloses_rows(self, fields: list[str], known_users: set[str]) -> bool:
+    def record_row(self, fields: list[str]) -> None:
+        if not self._header_like_rows or tuple(fields) not in self._header_like_rows:
+            self._users.add(fields[self.user_index])
+            self._has_later_row = bool(self._header_like_rows)
+
+    def require_unambiguous_rows(self) -> None:
+        """Call it after the last row. A lone row with both names and an unknown user may be a header."""
+        if len(self._header_like_rows) == 1 and self._has_later_row:
+            [(fields, line_number)] = self._header_like_rows.items()
+            if fields[self.user_index] not in self._users:
+                raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
+
+    def encloses_rows(self, fields: list[str]) -> bool:
         """Return whether a record of several lines may be several rows between two stray quotes."""
         lines = re.split(r"[\r\n]+", self._delimiter.join(fields))
         rows = [line.split(self._delimiter) for line in lines if line.strip()]
@@ -293,7 +326,7 @@ class _CsvLayout:
             return all(row[self.user_index].strip() for row in rows)
         # Commas are common in messages, so those need further evidence.
         return any(
-            row[self.user_index] in known_users and not any(field.startswith(" ") for field in row)
+            row[self.user_index] in self._users and not any(field.startswith(" ") for field in row)
             for row in rows[1:]
         )
 
@@ -328,18 +361,18 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
         f'enclose a text that contains {delimiter!r}, a quote or a line break in "", with " doubled'
     )
     line_number = header_index + 2
-    users: set[str] = set()
     try:
         for fields in reader:
             if layout.is_header(fields, line_number):
                 # Concatenated files repeat the header, possibly with other columns or in another order.
+                layout.require_unambiguous_rows()
                 layout = _CsvLayout(fields, delimiter, settings, line_number)
             elif any(field.strip() for field in fields):
                 if cause := layout.find_ambiguity(fields, last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
-                users.add(fields[layout.user_index])
+                layout.record_row(fields)
                 last_line_number = header_index + 1 + reader.line_num
-                if last_line_number > line_number and layout.encloses_rows(fields, users):
+                if last_line_number > line_number and layout.encloses_rows(fields):
                     raise _LineError(
                         line_number,
                         f"a quote that closes in line {last_line_number} encloses lines that look like rows; "
@@ -347,5 +380,6 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                     )
                 yield line_number, fields[layout.user_index], fields[layout.text_index]
             line_number = header_index + 2 + reader.line_num
+        layout.require_unambiguous_rows()
     except csv.Error as error:
         raise _LineError(line_number, f"invalid CSV ({error}); {quoting_rule}") from None

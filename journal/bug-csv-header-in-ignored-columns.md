@@ -1,0 +1,13 @@
+# CSV headers and rows were still confused after the first fix (K37)
+
+- **Found** by an independent tester (a model). A file whose header lacked the text column was read with a data row as
+  its header. The first fix also made a further header `id,date,user,text` below `user,text,date,lang` a message, so
+  that dates were trained on.
+- **Cause:** The first header was the line that named the most columns. Any row with both names in ignored columns was a
+  message.
+- **Fix:** An earlier full row of the same width that names one column is the header. The first row with both names in
+  ignored columns is a header if its user is new and its user or text field names another column. If it stays the only
+  such row, and its user has no other message, the file is refused.
+- **Test:** `test_data_row_does_not_replace_a_header_that_lacks_a_column`,
+  `test_further_header_in_formerly_ignored_columns_is_no_message`.
+- **Cost:** A file with exactly one message of that form, from a user without others, needs JSON Lines.
