@@ -1,9 +1,12 @@
+import os
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from splittune.phone.history import JoinEvent, RefusalEvent
+from splittune.simulation.fleet_status import FleetStatus, read_fleet_status, write_fleet_status
 from splittune.store.records import RunState
 from tests.cluster_harness import read_events, run_command, start_harness, write_config_file, write_data_file
 from tests.polling import wait_until
@@ -151,3 +154,38 @@ def test_restarted_fleet_refuses_to_move_a_user_to_another_phone(tmp_path):
             assert result.returncode == expected_status, result.stderr
             assert ("would move from phone" in result.stderr) == bool(expected_status)
             assert harness.ledger.read_status().sample_count == expected_count
+
+
+def test_revoked_phone_does_not_stop_the_fleet(tmp_path):
+    with start_harness(tmp_path, {"training.epochs": 1, "codec.name": "none"}) as harness:
+        data_path = write_data_file(tmp_path / "messages.jsonl", [2])
+        arguments = (
+            "fleet",
+            harness.run.phone_path,
+            "--data",
+            data_path,
+            "--state-dir",
+            harness.phones_directory,
+        )
+        assert run_command(*arguments).returncode == 0
+        [join] = read_events(harness.phones_directory, JoinEvent)
+        harness.ledger.revoke_phone(bytes.fromhex(join.phone_id))
+        write_data_file(data_path, [4, 3])
+        result = run_command(*arguments)
+        assert "1 phones finished, 1 abandoned" in result.stdout, result.stderr
+        assert harness.ledger.read_status().sample_count == 5
+
+
+def test_parts_of_a_fleet_can_write_their_status_at_once(tmp_path, monkeypatch):
+    replace_path = Path.replace
+
+    def write_from_another_process_first(path, target):
+        monkeypatch.setattr(Path, "replace", replace_path)
+        monkeypatch.setattr(os, "getpid", lambda: 0)
+        write_fleet_status(tmp_path, FleetStatus())
+        return replace_path(path, target)
+
+    monkeypatch.setattr(Path, "replace", write_from_another_process_first)
+    write_fleet_status(tmp_path, FleetStatus(active_phone_count=3))
+    monkeypatch.undo()
+    assert read_fleet_status(tmp_path).active_phone_count == 3

@@ -2,6 +2,7 @@
 
 import dataclasses
 import gc
+import logging
 import math
 import random
 import time
@@ -15,7 +16,7 @@ import torch
 from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.config.phone import PhoneSettings
 from splittune.config.simulation import FleetSettings
-from splittune.errors import SplittuneError
+from splittune.errors import RefusalCode, RefusalError, SplittuneError
 from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import release_free_memory
@@ -42,6 +43,8 @@ STATUS_INTERVAL_SECONDS = 0.2
 FINAL_EVALUATION_DELAY_SECONDS = 1.0
 """Limits an evaluating phone's wait once this fleet's training phones have finished."""
 WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call you later.", "Thanks!")
+
+logger = logging.getLogger(__name__)
 
 
 class Fleet:
@@ -123,7 +126,13 @@ class Fleet:
             enrolment_path=self._enrolment_path,
             computation_count=self._select_computation_count(key),
         )
-        return phone.run_session()
+        try:
+            return phone.run_session()
+        except RefusalError as error:
+            if error.code is not RefusalCode.UNAUTHORIZED or "revoked" not in error.detail:
+                raise
+            logger.warning("%s is revoked, and leaves the run", key)
+            return SessionOutcome(SessionEnd.ABANDONED)
 
     def _select_computation_count(self, key: PhoneKey) -> int:
         """With spare cores, a phone with much of the text gets several slots, or it would finish alone."""

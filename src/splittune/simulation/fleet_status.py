@@ -1,10 +1,9 @@
 """The file through which a fleet tells `simulate` what its phones are doing."""
 
+import os
 from pathlib import Path
 
 import msgspec
-
-from splittune.files import replace_file
 
 _FILE_NAME = "fleet.json"
 
@@ -17,7 +16,10 @@ class FleetStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def write_fleet_status(fleet_directory: Path, status: FleetStatus) -> None:
-    replace_file(fleet_directory / _FILE_NAME, msgspec.json.encode(status), is_durable=False)
+    # The parts of a fleet may share the directory, so each process has its own temporary file.
+    temporary_path = fleet_directory / f"{_FILE_NAME}.{os.getpid()}"
+    temporary_path.write_bytes(msgspec.json.encode(status))
+    temporary_path.replace(fleet_directory / _FILE_NAME)
 
 
 def read_fleet_status(fleet_directory: Path) -> FleetStatus:
