@@ -20,7 +20,6 @@ def test_step_acknowledged_before_a_crash_gets_its_phone_update(phone):
     assert 0 in phone.list_covered_step_indexes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion needs space for a second snapshot")
 def test_message_deleted_on_full_storage_is_never_trained_on(phone, monkeypatch):
     def fail_write(*arguments, **options):
         raise OSError(errno.ENOSPC, "No space left on device")

@@ -1,5 +1,6 @@
 """`train_phone`: one session with a phone's current messages."""
 
+import contextlib
 import logging
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,8 +20,9 @@ from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.lifecycle import open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
-from splittune.phone.state.directory import has_unmigrated_text
+from splittune.phone.state.directory import PhoneState, has_unmigrated_text
 from splittune.phone.state.migration import encode_as_stored
+from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
 
@@ -159,6 +161,12 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
     snapshot = state.snapshot
     settings = runtime.settings.samples
     change = DatasetChange(batches=snapshot.batches, excluded_message_count=snapshot.excluded_sample_count)
+    marker_path = state.directory / FAILED_ERASURE_FILE_NAME
+    if messages is None and snapshot.batches and marker_path.exists():
+        raise DataError(
+            f"messages is None, but an earlier call failed to erase deleted messages from {state.directory}; "
+            "pass the current messages"
+        )
     if messages is not None:
         with context.hooks.enter_compute():
             encoded_messages = encode_as_stored(messages, snapshot.batches, runtime)
@@ -169,12 +177,30 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
         if state.progress.used_shard_ids:
             state.progress.dropped_batch_ids.update(change.changed_batch_ids)
             state.write_progress()
-    if (change.batches, change.excluded_message_count) != (snapshot.batches, snapshot.excluded_sample_count):
-        snapshot.batches = change.batches
-        snapshot.excluded_sample_count = change.excluded_message_count
-        with report_storage_errors(state.directory):
-            state.write_snapshot()
+    with report_storage_errors(state.directory):
+        _write_change(state, change)
+        marker_path.unlink(missing_ok=True)
     return change
+
+
+def _write_change(state: PhoneState, change: DatasetChange) -> None:
+    """Deleted messages are erased even if the storage has no space for added ones. Raises OSError."""
+    snapshot = state.snapshot
+    if (change.batches, change.excluded_message_count) == (snapshot.batches, snapshot.excluded_sample_count):
+        return
+    stored_ids = {batch.batch_id for batch in snapshot.batches}
+    snapshot.batches = change.batches
+    snapshot.excluded_sample_count = change.excluded_message_count
+    if change.changed_batch_ids:
+        with contextlib.suppress(OSError):
+            state.write_snapshot()
+            return
+        snapshot.batches = [batch for batch in change.batches if batch.batch_id in stored_ids]
+        state.write_erasure()
+        if snapshot.batches == change.batches:
+            return
+        snapshot.batches = change.batches
+    state.write_snapshot()
 
 
 def _plan_steps(context: SessionContext, change: DatasetChange) -> StepPlan:

@@ -167,6 +167,9 @@ class TrainingSession:
                 self.retry_after_seconds = delay_seconds
                 return
             await self._sleep_and_rejoin(delay_seconds)
+        if samples and not self._progress.is_run_closed:
+            # The run may have been sealed during the session. Only `join` reports that.
+            await self._join_run()
         self._has_evaluated_all = True
 
     async def _recover_from_failure(self, error: Exception) -> None:
@@ -255,6 +258,7 @@ class TrainingSession:
         )
         # A kill before the event is recorded must not lose the listed steps.
         context.state.write_progress()
+        context.state.record_role()
         if self._max_epochs is not None:
             plan.limit_epochs(self._max_epochs)
             self._max_epochs = None

@@ -1,16 +1,25 @@
 """The files of a phone's state directory. The caller holds the directory's lock."""
 
 import contextlib
+import errno
+import os
 import secrets
 from pathlib import Path
 
-from splittune.errors import ConfigurationError
+from splittune.config.evaluation import PhoneRole
+from splittune.errors import ConfigurationError, DataError
 from splittune.files import replace_file, sync_directory
-from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
+from splittune.phone.history import (
+    FORMER_HISTORIES_DIRECTORY_NAME,
+    HISTORY_FILE_NAME,
+    JoinEvent,
+    read_history,
+)
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.migration import convert_progress, convert_snapshot
 from splittune.phone.state.ownership import (
     ADAPTERS_FILE_NAME,
+    FAILED_ERASURE_FILE_NAME,
     PROGRESS_FILE_NAME,
     REFERENCES_DIRECTORY_NAME,
     SNAPSHOT_FILE_NAME,
@@ -28,9 +37,12 @@ from splittune.phone.state.records import (
     Snapshot,
     decode_record,
     encode_record,
+    pad_record,
     read_format_version,
 )
 from splittune.phone.state.withdrawals import WITHDRAWALS_DIRECTORY_NAME
+
+_SECTOR_BYTES = 512
 
 
 class PhoneState:
@@ -61,27 +73,70 @@ class PhoneState:
         """Erase the text. Keep only the identity and the role, which later runs need. Raises OSError."""
         old = self.snapshot
         if not old.is_run_closed:
-            has_only_evaluated = self.progress.is_evaluating and old.former_role != "train"
             self.snapshot = Snapshot(
                 run_id=old.run_id,
                 secret=old.secret,
                 is_run_closed=True,
-                former_role="evaluate" if has_only_evaluated else "train",
+                former_role=self._find_role(),
             )
-            self.write_snapshot()
+            self.write_erasure()
+
+    def record_role(self) -> None:
+        """Copy the enrolment's role into the snapshot, because the progress file is not durable."""
+        role = self._find_role()
+        if role != self.snapshot.former_role:
+            self.snapshot.former_role = role
+            # Full storage must not stop the session. The next one repeats the write.
+            with contextlib.suppress(OSError):
+                self.write_snapshot()
+
+    def _find_role(self) -> PhoneRole:
+        """A phone that has not enrolled in this run keeps its role."""
+        if self.progress.enrolment is not None:
+            evaluating_flags = [self.progress.is_evaluating]
+        else:
+            # Only a training phone stores adapters.
+            evaluating_flags = [False] if (self.directory / ADAPTERS_FILE_NAME).exists() else []
+            with contextlib.suppress(OSError, DataError):
+                for event in read_history(self.directory / HISTORY_FILE_NAME):
+                    if isinstance(event, JoinEvent):
+                        evaluating_flags.append(event.is_evaluating)
+        if self.snapshot.former_role == "train" or not all(evaluating_flags):
+            return "train"
+        return "evaluate" if evaluating_flags else self.snapshot.former_role
 
     def _start_next_run(self, run_id: bytes) -> None:
         """The run ID changes last, so that an interrupted call is repeated."""
         self.close_run()
         erase_run_files(self.directory)
         sync_directory(self.directory)
-        self.progress = Progress()
+        self.progress = Progress(run_id=run_id)
         self.snapshot.run_id = run_id
         self.snapshot.is_run_closed = False
         self.write_snapshot()
 
     def write_snapshot(self) -> None:
-        replace_file(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
+        try:
+            replace_file(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
+        except OSError:
+            delete_partial_files(self.directory)
+            raise
+
+    def write_erasure(self) -> None:
+        """Write a snapshot that has only lost text, also on full storage. Raises OSError."""
+        marker_path = self.directory / FAILED_ERASURE_FILE_NAME
+        try:
+            self.write_snapshot()
+        except OSError:
+            with contextlib.suppress(OSError):
+                marker_path.touch()
+            delete_nested_files(self.directory / REFERENCES_DIRECTORY_NAME)
+            (self.directory / ADAPTERS_FILE_NAME).unlink(missing_ok=True)
+            try:
+                self.write_snapshot()
+            except OSError:
+                _overwrite_record(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
+        marker_path.unlink(missing_ok=True)
 
     def write_progress(self) -> None:
         self._write_file(PROGRESS_FILE_NAME, encode_record(self.progress, self.snapshot.secret))
@@ -141,7 +196,24 @@ def prepare_withdrawal(directory: Path, runtime: PhoneRuntime) -> PendingWithdra
 
 
 def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
-    return decode_record(_read_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret) or Progress()
+    """The secret outlasts a run, so the checksum does not reject the previous run's file."""
+    progress = decode_record(_read_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
+    if progress is None or progress.run_id not in (b"", snapshot.run_id):
+        progress = Progress()
+    progress.run_id = snapshot.run_id
+    return progress
+
+
+def _overwrite_record(path: Path, data: bytes) -> None:
+    """Replace a record with one write to the blocks that it has. A power loss meanwhile can corrupt it."""
+    with path.open("r+b") as file:
+        byte_count = os.fstat(file.fileno()).st_size
+        data = pad_record(data, byte_count)
+        if len(data) > byte_count + -byte_count % _SECTOR_BYTES:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _read_file(path: Path) -> bytes:

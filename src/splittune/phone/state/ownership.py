@@ -13,6 +13,8 @@ PROGRESS_FILE_NAME = "progress.msgpack"
 ADAPTERS_FILE_NAME = "adapters.msgpack"
 RECORD_FILE_NAMES = (SNAPSHOT_FILE_NAME, PROGRESS_FILE_NAME, ADAPTERS_FILE_NAME)
 REFERENCES_DIRECTORY_NAME = "references"
+FAILED_ERASURE_FILE_NAME = "splittune-failed-erasure"
+"""An empty file that exists while the snapshot holds messages that the user has deleted."""
 
 _SIGNATURES = {
     **dict.fromkeys(RECORD_FILE_NAMES, rb"[\x80-\x8f]\xaeformat_version..(checksum|run_id|enrolment)"),
@@ -59,7 +61,7 @@ def erase_run_files(directory: Path) -> None:
     """Delete every file of the phone except its snapshot. Raises OSError."""
     for name in _NESTED_PATH_PATTERNS:
         delete_nested_files(directory / name)
-    for name in _SIGNATURES.keys() - {SNAPSHOT_FILE_NAME}:
+    for name in {*_SIGNATURES, FAILED_ERASURE_FILE_NAME} - {SNAPSHOT_FILE_NAME}:
         (directory / name).unlink(missing_ok=True)
 
 

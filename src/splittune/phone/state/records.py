@@ -1,6 +1,7 @@
 """The records in a phone's state directory, and their checksummed encoding."""
 
 import hmac
+import struct
 from typing import TypeVar
 
 import msgspec
@@ -11,6 +12,7 @@ from splittune.phone.data.dataset import StoredBatch
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 
 STATE_FORMAT_VERSION = 2
+_PADDING_HEADER = struct.Struct(">2sI")
 
 
 class Snapshot(msgspec.Struct, kw_only=True):
@@ -26,7 +28,7 @@ class Snapshot(msgspec.Struct, kw_only=True):
     is_run_closed: bool = False
     """If so, the phone stores no text until the next run."""
     former_role: PhoneRole = "auto"
-    """`train` if the phone may have trained in an earlier run, and `evaluate` if it has only evaluated."""
+    """`train` if the phone may have trained in any run, and `evaluate` if it has only evaluated."""
 
     @property
     def enrolment_key(self) -> bytes:
@@ -48,6 +50,8 @@ class UncoveredStep(msgspec.Struct, frozen=True, kw_only=True):
 class Progress(msgspec.Struct, kw_only=True):
     """A phone can resume without it, so it is written without fsync."""
 
+    run_id: bytes = b""
+    """Empty in the files of release 0.3.0 and earlier."""
     enrolment: Enrolment | None = None
     shards: list[ShardAddress] = msgspec.field(default_factory=list)
     """The phone's shard, then others to ask if it fails."""
@@ -115,6 +119,13 @@ def encode_record(record: Record, key: bytes) -> bytes:
     return msgspec.msgpack.encode(
         _Envelope(format_version=STATE_FORMAT_VERSION, checksum=checksum, content=content)
     )
+
+
+def pad_record(data: bytes, byte_count: int) -> bytes:
+    """Extend an encoded record to `byte_count` bytes, or by the padding's header if that is longer."""
+    # One more entry in the envelope's map: an empty key, and zeros as a `bin 32`.
+    padding = bytes(max(byte_count - len(data) - _PADDING_HEADER.size, 0))
+    return bytes([data[0] + 1]) + data[1:] + _PADDING_HEADER.pack(b"\xa0\xc6", len(padding)) + padding
 
 
 def decode_record(data: bytes, record_type: type[Record], key: bytes) -> Record | None:
