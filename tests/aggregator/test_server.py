@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import dataclasses
+import ssl
 import threading
 import time
+import urllib.parse
 
 import aiohttp
 import msgspec
@@ -18,6 +20,7 @@ from splittune.errors import LedgerRollbackError
 from splittune.protocol import aggregation
 from splittune.shard import run_tracker
 from splittune.shard.aggregator_client import AggregatorClient
+from splittune.shard.api import listener
 from splittune.shard.store_client import StoreClient
 from splittune.store import schema
 from splittune.store.ledger import Ledger
@@ -192,3 +195,44 @@ def test_unauthenticated_malformed_and_excess_submissions_are_refused(sqlite_led
             assert await post_submission(lease) == 200
 
     asyncio.run(post_submissions())
+
+
+@contextlib.asynccontextmanager
+async def open_tls_connection(lease):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    url = urllib.parse.urlsplit(lease.url)
+    reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context)
+    try:
+        async with asyncio.timeout(60):
+            yield reader, writer
+    finally:
+        writer.transport.abort()
+
+
+@pytest.mark.parametrize(("header_bytes", "timeout_seconds"), [(10, 0.5), (8000, 3600)], ids=["old", "large"])
+def test_connection_without_a_token_is_closed(sqlite_ledger, monkeypatch, header_bytes, timeout_seconds):
+    async def send_unfinished_head():
+        async with start_aggregators(sqlite_ledger) as (_, (lease,)):
+            monkeypatch.setattr(listener, "UNAUTHENTICATED_TIMEOUT_SECONDS", timeout_seconds)
+            async with open_tls_connection(lease) as (reader, writer):
+                writer.write(b"POST / HTTP/1.1\r\nHeader: " + b"a" * header_bytes + b"\r\n")
+                with contextlib.suppress(ConnectionError):
+                    await reader.read()
+
+    asyncio.run(send_unfinished_head())
+
+
+def test_half_uploaded_submission_times_out(sqlite_ledger):
+    ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, timeout_seconds=5), RUN_ID)
+
+    async def send_half_of_a_body():
+        async with start_aggregators(ledger) as (_, (lease,)), open_tls_connection(lease) as (reader, writer):
+            writer.write(
+                f"POST {aggregation.COMMIT_PATH} HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n"
+                f"Authorization: {aggregation.build_authorization(SIGNING_KEY, lease)}\r\n\r\na".encode()
+            )
+            assert b" 408 " in await reader.readline()
+
+    asyncio.run(send_half_of_a_body())

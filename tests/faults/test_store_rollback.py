@@ -7,7 +7,9 @@ import pytest
 
 from splittune.audit.findings import Check
 from splittune.phone.history import ReceiptEvent
+from splittune.shard.watermark import WATERMARK_FILE_NAME, WatermarkFile
 from splittune.store.records import RunState
+from splittune.store.rotations import Rotation, SecretKind
 from tests.cluster_harness import run_command
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import ROLLBACK_EXIT_CODE
@@ -27,6 +29,17 @@ def train_past_backup(cluster, backup_path):
     cluster.wait_for_phones()
 
 
+def get_watermark_path(cluster):
+    return cluster.run.path / "shards" / "shard-0" / WATERMARK_FILE_NAME
+
+
+def restore_store_and_shard(cluster, backup_path):
+    """Afterwards, only phones know of the lost steps."""
+    cluster.kill_processes()
+    copy_database(backup_path, cluster.run.path / "store.sqlite")
+    get_watermark_path(cluster).unlink(missing_ok=True)
+
+
 def assert_phone_is_refused(cluster, index):
     receipt_count = len(cluster.read_events(index, ReceiptEvent))
     phone = cluster.start_phone(index)
@@ -39,8 +52,7 @@ def assert_phone_is_refused(cluster, index):
 def test_phone_halts_a_run_that_restarts_on_an_old_store(tmp_path, aggregator_count):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=aggregator_count) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
-        cluster.kill_processes()
-        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
+        restore_store_and_shard(cluster, tmp_path / "backup")
         update_count = cluster.ledger.read_status().update_count
         cluster.start_servers()
         assert_phone_is_refused(cluster, 0)
@@ -80,3 +92,36 @@ def test_no_run_starts_on_an_empty_store(tmp_path, leaves_empty_file):
         assert_phone_is_refused(cluster, 0)
         assert_phone_is_refused(cluster, 1)
         assert run_command("verify", cluster.run.path).returncode == 1
+
+
+def test_restarted_shard_halts_an_old_store_before_any_phone_trains_on_it(tmp_path):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        token_count = cluster.ledger.read_status().token_count
+
+        def is_watermark_saved():
+            watermark = WatermarkFile(get_watermark_path(cluster), cluster.ledger.run_id).latest
+            return watermark.counts.get("acknowledged tokens") == token_count
+
+        cluster.wait_until(is_watermark_saved)
+        cluster.kill_processes()
+        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
+        cluster.start_servers()
+        assert_phone_is_refused(cluster, 1)
+        assert "acknowledged tokens" in cluster.ledger.read_status().halt_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trusted record contradicts the old store")
+@pytest.mark.parametrize("rotates_key", [False, True], ids=["new phone", "receipt of a retired key"])
+def test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost(tmp_path, rotates_key):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        restore_store_and_shard(cluster, tmp_path / "backup")
+        if rotates_key:
+            cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"salt"))
+        cluster.start_servers()
+        phone = cluster.start_phone(0 if rotates_key else 1, max_epochs=1)
+        cluster.wait_until(
+            lambda: phone.exit_code is not None, allowed_exit_codes=(None, 0, ROLLBACK_EXIT_CODE)
+        )
+        assert phone.exit_code == ROLLBACK_EXIT_CODE

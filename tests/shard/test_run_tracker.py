@@ -1,20 +1,24 @@
 import asyncio
 import threading
+from unittest import mock
 
 import pytest
+import sqlalchemy as sa
 
-from splittune.errors import RefusalError
+from splittune.errors import RefusalError, StoreUnavailableError
 from splittune.shard import run_tracker
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
 from splittune.store import schema
+from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
 from splittune.store.rotations import Rotation, SecretKind
 from tests.ledger_fixtures import (
     PHONE_IDS,
     build_phone_update,
     build_update,
+    create_small_run,
     execute_statement,
     propose_round,
     sqlite_ledger,  # noqa: F401
@@ -34,9 +38,11 @@ async def wait_for_condition(condition):
             await asyncio.sleep(0.005)
 
 
-def run_scenario(ledger, scenario, delete_references=lambda phone_id: None):
+def run_scenario(ledger, scenario, delete_references=lambda phone_id: None, **options):
     async def run_with_tracker():
-        tracker = RunTracker(StoreClient(ledger), AggregatorClient(ledger, b"key"), delete_references)
+        tracker = RunTracker(
+            StoreClient(ledger), AggregatorClient(ledger, b"key"), delete_references, **options
+        )
         task = asyncio.create_task(tracker.follow_ledger(lambda: ShardLease(shard_id="a", url="", load=0)))
         try:
             await wait_for_condition(lambda: tracker.has_view)
@@ -126,3 +132,71 @@ def test_store_that_loses_a_rotation_halts_the_run(sqlite_ledger):
         await wait_for_condition(lambda: sqlite_ledger.read_status().state is RunState.HALTED)
 
     run_scenario(sqlite_ledger, scenario)
+
+
+def test_halt_whose_write_fails_is_repeated(sqlite_ledger):
+    async def scenario(tracker):
+        with (
+            mock.patch.object(sqlite_ledger, "halt_run", side_effect=StoreUnavailableError("no reply")),
+            pytest.raises(RefusalError),
+        ):
+            await tracker.confirm_version(Stream.SHARD, 0, b"another digest")
+        await wait_for_condition(lambda: sqlite_ledger.read_status().state is RunState.HALTED)
+
+    run_scenario(sqlite_ledger, scenario)
+
+
+@pytest.mark.parametrize("is_intact", [True, False])
+def test_running_shard_continues_only_if_its_missing_store_returns_intact(sqlite_ledger, is_intact):
+    async def scenario(tracker):
+        sqlite_ledger.commit_group("s", [build_update()])
+        await tracker.refresh_view()
+        execute_statement(sqlite_ledger.settings, sa.text("ALTER TABLE runs RENAME TO hidden_runs"))
+        await wait_for_condition(lambda: tracker.is_halted)
+        if not is_intact:
+            execute_statement(sqlite_ledger.settings, schema.unclaimed_groups.delete())
+        execute_statement(sqlite_ledger.settings, sa.text("ALTER TABLE hidden_runs RENAME TO runs"))
+        await wait_for_condition(
+            lambda: not tracker.is_halted or sqlite_ledger.read_status().state is RunState.HALTED
+        )
+        assert tracker.is_halted != is_intact
+
+    run_scenario(sqlite_ledger, scenario)
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_halted"),
+    [
+        (sa.text("SELECT 1"), False),
+        (schema.unclaimed_groups.delete(), True),
+        (schema.rounds.update().filter_by(stream=Stream.PHONE).values(digest=b"forked"), True),
+        (schema.runs.update().values(rotations=None), True),
+        (schema.revocations.delete(), True),
+    ],
+    ids=["intact", "step", "version", "rotation", "revocation"],
+)
+def test_restarted_shard_halts_a_store_that_lacks_what_it_saw(sqlite_ledger, tmp_path, statement, is_halted):
+    path = tmp_path / "watermark.json"
+    commit_rounds(sqlite_ledger, 0)
+    sqlite_ledger.commit_group("s", [build_update(1)])
+    sqlite_ledger.append_rotation(Rotation(SecretKind.ADMIN_SECRET, b"hash"))
+    sqlite_ledger.revoke_phone(PHONE_IDS[2])
+
+    async def check_state(tracker):
+        assert (tracker.view.run_state is RunState.HALTED) == is_halted
+
+    run_scenario(sqlite_ledger, lambda tracker: wait_for_condition(path.exists), watermark_path=path)
+    execute_statement(sqlite_ledger.settings, statement)
+    run_scenario(sqlite_ledger, check_state, watermark_path=path)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_watermark_that_is_damaged_or_of_another_run_is_ignored(sqlite_ledger, tmp_path, is_damaged):
+    path = tmp_path / "watermark.json"
+    commit_rounds(sqlite_ledger, 0)
+    run_scenario(sqlite_ledger, lambda tracker: wait_for_condition(path.exists), watermark_path=path)
+    if is_damaged:
+        path.write_bytes(path.read_bytes()[:-5])
+    create_small_run(sqlite_ledger.settings, b"next run")
+    with Ledger(sqlite_ledger.settings, b"next run") as ledger:
+        run_scenario(ledger, lambda tracker: tracker.refresh_view(), watermark_path=path)

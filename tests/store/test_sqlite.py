@@ -2,6 +2,7 @@ import contextlib
 import dataclasses
 import itertools
 import multiprocessing
+import shutil
 import sqlite3
 
 import pytest
@@ -111,3 +112,19 @@ def test_acknowledged_updates_survive_killed_writer_processes(sqlite_ledger):
     assert all(sqlite_ledger.read_phone(phone_id).step_count >= 40 for phone_id in PHONE_IDS[:3])
     assert sqlite_ledger.commit_round(propose_round(sqlite_ledger))
     assert_applied_exactly_once(sqlite_ledger)
+
+
+def test_commit_to_a_store_whose_file_was_replaced_is_not_acknowledged(tmp_path):
+    directory = tmp_path / "store"
+    settings = StoreSettings(url=f"sqlite:///{directory}/store.sqlite", timeout_seconds=60)
+    open_new_run(settings).close()
+    shutil.copytree(directory, tmp_path / "backup")
+    with Ledger(settings, RUN_ID) as ledger:
+        ledger.commit_group("s", [build_update(0)])
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "backup", directory)
+        with Ledger(settings, RUN_ID) as restored:
+            restored.commit_group("s", [build_update(1)])
+            with pytest.raises(StoreUnavailableError, match="was replaced"):
+                ledger.commit_group("s", [build_update(2)])
+            assert [update.phone_id for update in ledger.iterate_updates()] == [PHONE_IDS[1]]

@@ -1,5 +1,6 @@
 """The HTTPS interface through which shards submit sums and receive versions."""
 
+import asyncio
 import contextlib
 import hashlib
 import hmac
@@ -14,15 +15,14 @@ from aiohttp.typedefs import Handler
 from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.errors import ConfigurationError, FrameError, LedgerRollbackError, StoreUnavailableError
-from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.protocol import aggregation
 from splittune.run.certificates import create_authority, create_server_context
+from splittune.shard.api import listener
 from splittune.store.records import AggregatorLease, Stream
 from splittune.store.submissions import RunConstants, Submission, require_valid_submission
 
 MAX_PENDING_BYTES = 2**30
 """The limit on the submissions that are being received, queued or committed."""
-BACKLOG_CONNECTION_COUNT = 1024
 
 
 class AggregatorApi:
@@ -32,7 +32,9 @@ class AggregatorApi:
         combiner: CommitCombiner,
         feeds: Mapping[Stream, VersionFeed],
         has_store_contact: Callable[[], bool],
+        upload_timeout_seconds: float,
     ) -> None:
+        self._upload_timeout_seconds = upload_timeout_seconds
         self.pending_bytes = 0
         self._run = run
         self._combiner = combiner
@@ -49,36 +51,30 @@ class AggregatorApi:
         application.router.add_post(aggregation.COMMIT_PATH, self._handle_commit)
         application.router.add_post(aggregation.VERSION_PATH, self._handle_version)
         application.router.add_post(aggregation.HEALTH_PATH, self._handle_health)
-        cancel_requests_at_shutdown(application, grace_seconds=0.25)
-        runner = web.AppRunner(
-            application,
-            access_log=None,
-            auto_decompress=False,
-            handler_cancellation=True,
-            read_bufsize=aggregation.READ_BUFFER_BYTES,
-            shutdown_timeout=0.25,
-        )
         context, certificate_digest = _create_tls_context()
-        await runner.setup()
         try:
-            site = web.TCPSite(
-                runner, listen_host or host, port, ssl_context=context, backlog=BACKLOG_CONNECTION_COUNT
+            runner = await listener.start_listener(
+                application,
+                listen_host or host,
+                port,
+                context,
+                grace_seconds=0.25,
+                handler_cancellation=True,
+                read_bufsize=aggregation.READ_BUFFER_BYTES,
             )
-            try:
-                await site.start()
-            except OSError as error:
-                raise ConfigurationError(
-                    f"cannot listen on port {port} of {listen_host or host}: {error.strerror}; "
-                    "change --address, or add --listen"
-                ) from None
+        except ConfigurationError as error:
+            raise ConfigurationError(f"{error}; change --address, or add --listen") from None
+        limits_task = asyncio.create_task(listener.enforce_connection_limits(runner))
+        try:
             lease = AggregatorLease(
-                url=f"https://{f'[{host}]' if ':' in host else host}:{runner.addresses[0][1]}",
+                url=f"https://{f'[{host}]' if ':' in host else host}:{application[listener.PORT_KEY]}",
                 certificate_digest=certificate_digest,
                 access_token=secrets.token_hex(),
             )
             self._authorization = aggregation.build_authorization(signing_key, lease).encode()
             yield lease
         finally:
+            limits_task.cancel()
             await runner.cleanup()
 
     @web.middleware
@@ -88,6 +84,7 @@ class AggregatorApi:
             response = web.Response(status=401, text="the Authorization header is not this aggregator's")
             response.force_close()
             return response
+        listener.mark_authenticated(request)
         try:
             if not self._has_store_contact():
                 raise StoreUnavailableError("the aggregator has no contact with the store")
@@ -107,9 +104,13 @@ class AggregatorApi:
             return web.Response(status=429, text=f"{self.pending_bytes} bytes await their commit")
         self.pending_bytes += byte_count
         try:
-            submission = aggregation.decode_message(await request.content.read(), Submission)
+            async with asyncio.timeout(self._upload_timeout_seconds):
+                submission = aggregation.decode_message(await request.content.read(), Submission)
             require_valid_submission(self._run, submission)
             outcomes = await self._combiner.commit_submission(submission)
+        except TimeoutError:
+            detail = f"the submission did not arrive within timeout_seconds={self._upload_timeout_seconds:g}"
+            return web.Response(status=408, text=detail)
         finally:
             self.pending_bytes -= byte_count
         return web.Response(body=aggregation.encode_outcomes(outcomes))

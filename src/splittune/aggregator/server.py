@@ -89,7 +89,9 @@ class AggregatorServer:
         if contact is None:
             return
         run, local_address = contact
-        api = AggregatorApi(run, self._combiner, self._feeds, self.has_store_contact)
+        api = AggregatorApi(
+            run, self._combiner, self._feeds, self.has_store_contact, ledger.settings.timeout_seconds
+        )
         host = address.host or local_address
         async with api.serve_shards(host, address.port, address.listen_host, signing_key) as lease:
             logger.info("the aggregator serves shards at %s", lease.url)

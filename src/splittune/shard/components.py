@@ -53,6 +53,7 @@ from splittune.shard.step.service import StepService
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.step.worker_pool import WorkerPool
 from splittune.shard.store_client import StoreClient
+from splittune.shard.watermark import WATERMARK_FILE_NAME
 from splittune.store.records import ShardLease, Stream
 from splittune.store.rotations import SecretKind
 from splittune.training.traffic_plan import create_traffic_planner
@@ -85,7 +86,11 @@ class ShardComponents:
             rounds_weights=self._model.uses_bfloat16_adapters,
         )
         self.tracker = RunTracker(
-            self._store, self._aggregators, self.reference_cache.delete_phone, self._keyring.apply_rotations
+            self._store,
+            self._aggregators,
+            self.reference_cache.delete_phone,
+            self._keyring.apply_rotations,
+            watermark_path=options.directory / WATERMARK_FILE_NAME,
         )
         planner = create_traffic_planner(self._settings, self._spec)
         self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)

@@ -8,12 +8,14 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.store_client import StoreClient
+from splittune.shard.watermark import WatermarkFile
 from splittune.store.polling import RoundPace
 from splittune.store.records import AdapterVersion, RunState, RunView, ShardLease, Stream
 from splittune.store.rotations import Rotation
@@ -37,6 +39,10 @@ logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
 
 
+class _MissingRunError(Exception):
+    """The store does not hold the run, which it may still do again, for example after a restore."""
+
+
 class RunTracker:
     """Renews the shard's lease and follows the ledger. The versions that it serves never decrease."""
 
@@ -48,6 +54,7 @@ class RunTracker:
         aggregators: AggregatorClient,
         delete_references: Callable[[bytes], None],
         apply_rotations: Callable[[tuple[Rotation, ...]], None] = lambda rotations: None,
+        watermark_path: Path | None = None,
     ) -> None:
         self.revoked_phone_ids: set[bytes] = set()
         self.store = store
@@ -70,6 +77,10 @@ class RunTracker:
         self._pace = RoundPace(time.monotonic())
         self._has_failed = False
         self._halt_reason: str | None = None
+        self._is_halt_saved = False
+        self._is_run_missing = False
+        """Whether `_halt_reason` ends once the store returns with all that this shard has seen."""
+        self._watermark = WatermarkFile(watermark_path, store.ledger.run_id)
         self._polled = asyncio.Condition()
         self._refresh_requested = asyncio.Event()
 
@@ -136,11 +147,13 @@ class RunTracker:
     ) -> NoReturn:
         while True:
             try:
-                had_view = self.has_view
                 await self._renew_lease(build_lease())
-                if not had_view:
-                    # The store was only missing: a shard without a view holds nothing that contradicts it.
-                    self._halt_reason = None
+                if self._is_run_missing:
+                    self._halt_reason, self._is_run_missing = None, False
+                if self._halt_reason is not None and not self._is_halt_saved:
+                    # The write in `halt_run` has failed, and the other shards still serve.
+                    with contextlib.suppress(RefusalError):
+                        await self.halt_run(self._halt_reason)
                 on_view()
                 self._has_failed = False
             except StoreUnavailableError as error:
@@ -149,12 +162,13 @@ class RunTracker:
                 self._has_failed = True
             except LedgerRollbackError as error:
                 self._has_failed = True
-                if self.has_view:
-                    with contextlib.suppress(RefusalError):
-                        await self.halt_run(str(error))
-                elif self._halt_reason is None:
+                with contextlib.suppress(RefusalError):
+                    await self.halt_run(str(error))
+            except _MissingRunError as error:
+                self._has_failed = True
+                if self._halt_reason is None:
                     logger.error("ledger_rollback: %s", error)
-                    self._halt_reason = str(error)
+                    self._halt_reason, self._is_run_missing = str(error), True
             async with self._polled:
                 self._polled.notify_all()
             await self._wait_for_next_renewal()
@@ -180,7 +194,12 @@ class RunTracker:
         is_refresh = self._refresh_time >= self._view_time
         self._refresh_requested.clear()
         earlier_numbers = {stream: version.number for stream, version in self._versions.items()}
-        view = await self._call_ledger(self._ledger.renew_lease, lease)
+        try:
+            view = await self._call_ledger(self._ledger.renew_lease, lease)
+        except LedgerRollbackError as error:
+            raise _MissingRunError(str(error)) from None
+        if view.run_state is not RunState.HALTED:
+            await self._check_watermark(view)
         self._aggregators.follow_view(view, lease.shard_id)
         self._adopt_rotations(view.rotations)
         for stream, number in view.version_numbers.items():
@@ -192,9 +211,22 @@ class RunTracker:
                 if entry.shard_id in (None, lease.shard_id):
                     await asyncio.to_thread(self._delete_references, entry.phone_id)
                 self._revocation_count += 1
+        if view.run_state is not RunState.HALTED:
+            stamps = {stream: (version.number, version.digest) for stream, version in self._versions.items()}
+            self._watermark.record_view(view, stamps)
         self.view = view
         self._view_time = start_time
         self._first_view_time = min(self._first_view_time, time.monotonic())
+
+    async def _check_watermark(self, view: RunView) -> None:
+        self._watermark.require_counts(view)
+        if self.has_view:
+            return
+        for stream, (number, digest) in self._watermark.latest.versions.items():
+            if await self._call_ledger(self._ledger.read_version_digest, stream, number) != digest:
+                raise LedgerRollbackError(
+                    f"the store lacks {stream} version {number}, which a shard has used"
+                )
 
     def _adopt_rotations(self, rotations: tuple[Rotation, ...]) -> None:
         if rotations[: len(self._rotations)] != self._rotations:
@@ -283,10 +315,16 @@ class RunTracker:
         _insert_bounded(self._digests[stream], number, digest)
 
     async def halt_run(self, reason: str) -> NoReturn:
-        if self._halt_reason is None:
-            logger.error("ledger_rollback: %s", reason)
-            self._halt_reason = reason
-        await self.store.call_ledger(self._ledger.halt_run, reason)
+        if self._halt_reason is None or self._is_run_missing:
+            if reason != self._halt_reason:
+                logger.error("ledger_rollback: %s", reason)
+            self._halt_reason, self._is_run_missing = reason, False
+        try:
+            await self.store.call_ledger(self._ledger.halt_run, reason)
+        except RefusalError as error:
+            self._is_run_missing |= error.code is RefusalCode.LEDGER_ROLLBACK
+            raise
+        self._is_halt_saved = True
         raise RefusalError(RefusalCode.LEDGER_ROLLBACK, reason)
 
 

@@ -20,6 +20,11 @@ LOCK_POLL_SECONDS = 0.001
 MAX_IDLE_LOG_BYTES = 64 * 2**20
 
 
+class _FileConnection(sqlite3.Connection):
+    file_status: os.stat_result
+    """Of the path just before it was opened."""
+
+
 class SqliteDatabase(Database):
     """A commit becomes visible only after its fsync, so a read needs no confirming write."""
 
@@ -48,13 +53,16 @@ class SqliteDatabase(Database):
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
             raise LedgerRollbackError(f"the store {self._path} does not exist")
+        file_status = self._path.stat()
         connection = sqlite3.connect(
             f"{self._path.as_uri()}?mode=rw",
             uri=True,
             timeout=self._timeout_seconds,
             isolation_level=None,
             check_same_thread=False,
+            factory=_FileConnection,
         )
+        connection.file_status = file_status
         for pragma in (
             "page_size = 16384",
             "journal_mode = WAL",
@@ -73,14 +81,26 @@ class SqliteDatabase(Database):
     @contextlib.contextmanager
     def _open_transaction(self, access: Access, is_bulk: bool) -> Iterator[sa.Connection]:
         is_write = access is Access.WRITE
-        with (
-            self.engine.connect() as connection,
-            self._hold_write_lock(self._timeout_seconds) if is_write else contextlib.nullcontext(),
-            connection.begin(),
-        ):
-            # Upgrading a read transaction fails under contention, so a writer takes SQLite's lock at once.
-            connection.exec_driver_sql("BEGIN IMMEDIATE" if is_write else "BEGIN")
-            yield connection
+        with self.engine.connect() as connection:
+            self._require_current_file(connection)
+            with (
+                self._hold_write_lock(self._timeout_seconds) if is_write else contextlib.nullcontext(),
+                connection.begin(),
+            ):
+                # Upgrading a read transaction fails under contention, so a writer takes the lock at once.
+                connection.exec_driver_sql("BEGIN IMMEDIATE" if is_write else "BEGIN")
+                yield connection
+            self._require_current_file(connection)
+
+    def _require_current_file(self, connection: sa.Connection) -> None:
+        """An open connection keeps committing to a file that was deleted, or replaced by a backup."""
+        driver_connection: Any = connection.connection.driver_connection
+        with contextlib.suppress(FileNotFoundError):
+            if os.path.samestat(self._path.stat(), driver_connection.file_status):
+                return
+        connection.invalidate()
+        self.engine.dispose()
+        raise StoreUnavailableError(f"the store {self._path} was replaced or deleted while it was open")
 
     @contextlib.contextmanager
     def _hold_write_lock(self, timeout_seconds: float) -> Iterator[None]:

@@ -1,11 +1,11 @@
-"""A shard's listening socket and the lifetime of its connections."""
+"""A server's listening socket and the lifetime of its connections."""
 
 import asyncio
 import contextlib
 import logging
 import ssl
 import time
-from typing import NoReturn, cast
+from typing import Any, NoReturn, cast
 
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
@@ -35,6 +35,8 @@ MIN_TRIM_CONNECTION_COUNT = 64
 MAX_HEADER_COUNT = 32
 MAX_HEADER_BYTES = 1024
 """Of the request line and of each header. aiohttp's defaults let an unfinished request head take 2 MB."""
+PORT_KEY = web.AppKey("port", int)
+"""The port on which the application listens."""
 
 
 def _is_server_fault(record: logging.LogRecord) -> bool:
@@ -150,12 +152,21 @@ async def enforce_connection_limits(runner: web.AppRunner) -> NoReturn:
 
 
 async def start_listener(
-    application: web.Application, host: str | None, port: int, ssl_context: ssl.SSLContext
+    application: web.Application,
+    host: str | None,
+    port: int,
+    ssl_context: ssl.SSLContext,
+    *,
+    grace_seconds: float = 2.0,
+    handler_cancellation: bool = False,
+    **connection_options: Any,
 ) -> web.AppRunner:
     """Serve `application` until the runner is cleaned up. A `host` of None is all IPv4 and IPv6 addresses."""
     loop = asyncio.get_running_loop()
-    cancel_requests_at_shutdown(application, grace_seconds=2.0)
-    runner = web.AppRunner(application, shutdown_timeout=1.0)
+    cancel_requests_at_shutdown(application, grace_seconds=grace_seconds)
+    runner = web.AppRunner(
+        application, shutdown_timeout=grace_seconds / 2, handler_cancellation=handler_cancellation
+    )
 
     def create_connection() -> _Connection:
         assert runner.server is not None
@@ -169,6 +180,7 @@ async def start_listener(
             max_headers=MAX_HEADER_COUNT,
             max_line_size=MAX_HEADER_BYTES,
             max_field_size=MAX_HEADER_BYTES,
+            **connection_options,
         )
 
     resources = contextlib.AsyncExitStack()
@@ -186,6 +198,7 @@ async def start_listener(
         addresses = host or "all addresses"
         raise ConfigurationError(f"cannot listen on port {port} of {addresses}: {error.strerror}") from None
 
+    application[PORT_KEY] = listeners[0].getsockname()[1]
     application.on_shutdown.append(lambda _: resources.aclose())
     await runner.setup()
     for listener in listeners:
