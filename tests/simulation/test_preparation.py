@@ -96,3 +96,12 @@ def test_tokens_of_thousands_of_tiny_phones_are_counted_exactly(tmp_path):
     epoch = measure_epoch(Population(corpus, Settings().fleet), spec, Settings())
 
     assert epoch.token_count == sum(len(text) + 1 for (text,) in corpus.values())
+
+
+def test_tokens_past_a_phones_privacy_limit_are_not_planned(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt_neox", tmp_path))))
+    privacy = "training.differential_privacy"
+    settings = build_settings({f"{privacy}.epsilon": 10.0, f"{privacy}.max_phone_token_count": 30})
+    population = Population({"small": ["abc"], "large": ["a" * 100]}, settings.fleet)
+
+    assert measure_epoch(population, spec, settings).token_count == 4 + 30 // settings.training.epochs

@@ -2,6 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.training.progress import RunProgress, estimate_run_length
 from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
@@ -81,3 +82,26 @@ def test_private_idle_timeout_falls_with_the_remaining_tokens(acknowledged_token
     progress = RunProgress(reported_token_count=1000, acknowledged_token_count=acknowledged_token_count)
     timeout_seconds = compute_private_idle_timeout_seconds(TrainingSettings(), progress)
     assert timeout_seconds == pytest.approx(expected_seconds)
+
+
+def count_private_rounds(planned_token_count):
+    """40,000 phones arrive in turn, and each round takes all of its tokens from the next ones."""
+    privacy = DifferentialPrivacySettings(epsilon=10)
+    settings = TrainingSettings(planned_token_count=planned_token_count, differential_privacy=privacy)
+    round_count = token_count = 0
+    while token_count < 40_000 * 1000:
+        progress = RunProgress(
+            reported_token_count=token_count + 100_000, acknowledged_token_count=token_count
+        )
+        token_count += plan_rounds(settings, progress).shard_round_token_count
+        round_count += 1
+    return round_count
+
+
+def test_private_run_with_gradual_arrivals_has_round_count_rounds():
+    assert count_private_rounds(40_000 * 1000) == pytest.approx(100, abs=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's length is unknown without the hint")
+def test_private_run_with_gradual_arrivals_and_no_hint_has_about_round_count_rounds():
+    assert count_private_rounds(None) <= 150

@@ -16,7 +16,7 @@ class TrainingSettings:
     """A hint of the tokens of all phones over all epochs.
 
     Phones report their own plans when they join. The hint adds at most their remaining tokens, and so raises
-    the limits on tokens in flight while few phones have joined.
+    the limits on tokens in flight while few phones have joined. All of it sizes a private run's rounds.
     """
     active_phone_limit: int = 5000
     """Planned number of phones with an admitted step.

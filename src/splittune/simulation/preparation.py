@@ -62,7 +62,11 @@ def measure_epoch(population: Population, spec: ModelSpec, settings: Settings) -
     step_count = sum(math.ceil(count / settings.samples.batch_token_count) for count in token_counts)
     if step_count == 0:
         raise DataError("the training data has no usable samples: no message has a token")
-    return EpochSize(sum(token_counts) * sum(message_counts) // message_count, sum(token_counts) / step_count)
+    mean_step_token_count = sum(token_counts) / step_count
+    if (privacy := settings.training.differential_privacy).is_enabled:
+        max_token_count = math.ceil(privacy.max_phone_token_count / settings.training.epochs)
+        token_counts = [min(count, max_token_count) for count in token_counts]
+    return EpochSize(sum(token_counts) * sum(message_counts) // message_count, mean_step_token_count)
 
 
 def plan_training(settings: Settings, population: Population, epoch: EpochSize) -> Settings:

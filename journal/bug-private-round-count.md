@@ -1,0 +1,15 @@
+# A private run with gradual arrivals had several times its `round_count`
+
+**Found by** two independent testers (models): 70 rounds for 20, and 240 for 100, although `--planned-tokens` was exact.
+
+**Cause.** The round size came from the estimate of the run's length, which caps the hint at twice the plans that phones have reported.
+
+**Fix.** A private run sizes its rounds from the whole hint, until its cool-down. `simulate` no longer counts tokens past a phone's
+privacy limit in its own hint.
+
+**Cost.** A hint that is too high now gives fewer rounds, and those that do not fill wait for the idle timeout.
+
+**Still open.** Without a hint, nothing tells the run how many phones will come. And a phone trains one step in each round, so waves of
+phones that do not overlap each need as many rounds as their largest phone has steps.
+
+**Tests.** `test_private_run_with_gradual_arrivals_has_round_count_rounds`, and an expected failure without the hint.
