@@ -16,6 +16,7 @@ from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
 from splittune.training.round_plan import plan_rounds
+from splittune.training.schedule import MAX_UNDAMPED_STALENESS
 from tests.ledger_fixtures import (
     OPTIMIZERS,
     PHONE_IDS,
@@ -355,3 +356,14 @@ def test_pause_does_not_end_the_cool_down(sqlite_ledger):
         clock.seconds += 2 * TRAINING.round_timeout_seconds * (state is RunState.PAUSED)
         aggregator.poll_ledger()
         assert sqlite_ledger.read_status().state is state
+
+
+def test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate(sqlite_ledger):
+    aggregator = create_aggregator(sqlite_ledger)
+    for start in range(0, 300, 3):
+        commit_steps(sqlite_ledger, range(start, start + 3))
+        assert aggregator.poll_ledger()
+    number = sqlite_ledger.read_version(Stream.SHARD).number
+    current_updates = [build_update(1, index, version_number=number) for index in range(19)]
+    sqlite_ledger.commit_group("s", [build_update(2, version_number=0), *current_updates])
+    assert 0 < propose_round(sqlite_ledger).mean_staleness <= MAX_UNDAMPED_STALENESS

@@ -21,6 +21,9 @@ from splittune.store.submissions import RunConstants, StreamSum, Submission, com
 from splittune.store.transaction import RunTransaction
 from splittune.store.update_rules import AnyUpdate, LedgerExcerpt, Outcome
 
+MAX_COUNTED_STALENESS = 30
+"""In rounds. A round's learning rate follows its mean staleness, which one very old update must not set."""
+
 
 class GroupCommit:
     """Submissions that are committed together. The constructor adds their sums, before any lock is held."""
@@ -131,6 +134,7 @@ class GroupCommit:
             for update in updates
             if isinstance(update, ShardUpdate) and update.loss_sum is not None
         ]
+        min_number = excerpt.version_numbers[stream] - MAX_COUNTED_STALENESS
         transaction.insert_row(
             schema.unclaimed_groups,
             group_id=group_id,
@@ -142,7 +146,7 @@ class GroupCommit:
             weighted_token_count=math.fsum(update.weight * update.token_count for update in updates),
             loss_sum=math.fsum(loss_sum for loss_sum, _ in losses),
             loss_token_count=sum(token_count for _, token_count in losses),
-            version_sum=sum(update.version_number for update in updates),
+            version_sum=sum(max(update.version_number, min_number) for update in updates),
             rounding_sketch=total.rounding_sketch,
             gradient_sum=total.gradient_sum,
         )

@@ -255,7 +255,7 @@ class GroupRecord:
     loss_token_count: int
     """Tokens of the updates that measured their loss."""
     version_sum: int
-    """Sum of the updates' version numbers."""
+    """Sum of the updates' version numbers, each at most `MAX_COUNTED_STALENESS` below the latest."""
     rounding_sketch: np.ndarray = field(compare=False)
     """Sketch of the stored gradient sum, which may be rounded to 16 bits, minus the exact one."""
 
