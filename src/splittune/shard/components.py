@@ -179,7 +179,9 @@ class ShardComponents:
         bundle = self._run.bundle
         codec = bundle.create_codec(self._spec, options.compute)
         attempts = AttemptTable(self._admission, options.settings.turn_timeout_seconds)
-        references = StepReferences(bundle, self.reference_cache, options.settings.max_reference_age)
+        references = StepReferences(
+            bundle, self.reference_cache, options.settings.max_reference_age, self.tracker.revoked_phone_ids
+        )
         return StepService(
             attempts=attempts,
             grants=GrantService(

@@ -1,7 +1,7 @@
 """The reference of a step on a shard: its selection at admission, and its next version after the commit."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from splittune.codec.interface import Reference
 from splittune.monitoring import create_counters
@@ -16,7 +16,10 @@ COUNTER_NAMES = ("reference_matches_total", "reference_mismatches_total", "refer
 
 
 class StepReferences:
-    def __init__(self, bundle: PhoneBundle, cache: ReferenceCache, max_age: int) -> None:
+    def __init__(
+        self, bundle: PhoneBundle, cache: ReferenceCache, max_age: int, revoked_phone_ids: Container[bytes]
+    ) -> None:
+        self._revoked_phone_ids = revoked_phone_ids
         self._run_id = bundle.run_id
         self._profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
         self._epoch_count = bundle.manifest.settings.training.epochs
@@ -54,6 +57,9 @@ class StepReferences:
         await asyncio.to_thread(
             self._cache.store_reference, attempt.phone_id, offer.batch_id, reference, offer.reference_key
         )
+        # A revocation during the step may have deleted the phone's references before this write.
+        if attempt.phone_id in self._revoked_phone_ids:
+            await asyncio.to_thread(self._cache.delete_phone, attempt.phone_id)
 
     async def delete_batches(self, phone_id: bytes, batch_ids: Iterable[bytes]) -> None:
         for batch_id in batch_ids:
