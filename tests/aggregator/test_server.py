@@ -16,7 +16,7 @@ import pytest
 from splittune.aggregator import api
 from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
-from splittune.errors import LedgerRollbackError
+from splittune.errors import LedgerRollbackError, StoreUnavailableError
 from splittune.protocol import aggregation
 from splittune.shard import run_tracker
 from splittune.shard.aggregator_client import AggregatorClient
@@ -236,3 +236,46 @@ def test_half_uploaded_submission_times_out(sqlite_ledger):
             assert b" 408 " in await reader.readline()
 
     asyncio.run(send_half_of_a_body())
+
+
+@pytest.mark.parametrize("shard_count", [1, 8])
+def test_direct_commits_keep_all_shards_within_the_write_budget(sqlite_ledger, shard_count):
+    ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, write_budget_bytes_per_second=1000), RUN_ID)
+    client = AggregatorClient(ledger, SIGNING_KEY)
+    views = [ledger.renew_lease(dataclasses.replace(LEASE, shard_id=str(n))) for n in range(shard_count)]
+    client.follow_view(views[-1], "0")
+
+    async def commit_twice():
+        for index in range(2):
+            await client.commit_submission(build_steps_submission(ledger, [index]))
+
+    start_time = time.monotonic()
+    asyncio.run(commit_twice())
+    assert time.monotonic() - start_time >= shard_count * 4 * VALUE_COUNT / 1000
+    assert client.counters["direct_commits_total"] == 2
+
+
+def test_first_direct_commit_does_not_wait_for_the_write_budget(sqlite_ledger):
+    client = AggregatorClient(sqlite_ledger, SIGNING_KEY)
+    view = sqlite_ledger.renew_lease(LEASE)
+    client.follow_view(dataclasses.replace(view, shards=view.shards * 10**6), LEASE.shard_id)
+    submission = build_steps_submission(sqlite_ledger, [0])
+    assert asyncio.run(client.commit_submission(submission)) == [build_receipt()]
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_shard_commits_directly_while_a_healthy_aggregator_cannot(sqlite_ledger, monkeypatch, is_silent):
+    ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, timeout_seconds=3), RUN_ID)
+
+    async def fail_commit(combiner, submission):
+        await asyncio.sleep(3600 * is_silent)
+        raise StoreUnavailableError("no reply")
+
+    async def commit_step():
+        async with start_aggregators(ledger) as (client, _), asyncio.timeout(60):
+            while True:
+                with contextlib.suppress(StoreUnavailableError):
+                    return await client.commit_submission(build_steps_submission(ledger, [0]))
+
+    monkeypatch.setattr(CommitCombiner, "commit_submission", fail_commit)
+    assert asyncio.run(commit_step()) == [build_receipt()]

@@ -36,6 +36,7 @@ SILENCE_SECONDS = aggregation.VERSION_WAIT_SECONDS + 1.0
 PROBE_SECONDS = 0.25
 FALLBACK_DELAY_SECONDS = 3.0
 """Shards that turned to the store whenever the aggregators answer late would keep it overloaded."""
+MAX_FLEET_DIRECT_COMMITS_PER_SECOND = 500
 WARNING_DELAY_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
@@ -68,6 +69,10 @@ class AggregatorClient:
         """In this shard's order of preference."""
         self._mean_commit_seconds = MIN_HEDGE_SECONDS
         self._direct_executor = ThreadPoolExecutor(1, thread_name_prefix="direct-commit")
+        self._shard_count = 1
+        self._next_direct_time = -math.inf
+        self._hedges_to_store = False
+        """From a submission's timeout to an aggregator's next answer. A healthy one may fail to commit."""
 
     @property
     def has_aggregator(self) -> bool:
@@ -86,9 +91,10 @@ class AggregatorClient:
 
     def follow_view(self, view: RunView, shard_id: str) -> None:
         """Spread the shards evenly over the aggregators, and each aggregator's shards over the others."""
+        self._shard_count = max(len(view.shards), 1)
         leases = list(view.aggregators)
         if len(leases) > 1:
-            used_count = min(math.ceil(max(len(view.shards), 1) / SHARDS_PER_AGGREGATOR), len(leases))
+            used_count = min(math.ceil(self._shard_count / SHARDS_PER_AGGREGATOR), len(leases))
             rank, first_index = divmod(sum(lease.shard_id < shard_id for lease in view.shards), used_count)
             first = leases.pop(first_index)
             leases = [first, *leases[rank % len(leases) :], *leases[: rank % len(leases)]]
@@ -104,6 +110,8 @@ class AggregatorClient:
             async with asyncio.timeout(self._ledger.settings.timeout_seconds):
                 while True:
                     targets: list[Any] = self._list_available_peers()[:2] if self.has_aggregator else [None]
+                    if self._hedges_to_store and None not in targets:
+                        targets.append(None)
                     for peer in [target for target in targets if target not in attempts.values()][:1]:
                         self.counters["hedged_commits_total"] += bool(attempts)
                         task = asyncio.create_task(self._attempt_commit(peer, submission, body))
@@ -123,6 +131,7 @@ class AggregatorClient:
                             continue
                         return task.result()
         except TimeoutError:
+            self._hedges_to_store = True
             raise StoreUnavailableError(
                 f"no commit was confirmed within timeout_seconds={self._ledger.settings.timeout_seconds:g}"
             ) from None
@@ -155,6 +164,7 @@ class AggregatorClient:
         self, peer: _Peer | None, submission: Submission, body: bytes
     ) -> list[Outcome | None]:
         if peer is None:
+            await self._wait_for_write_budget(submission)
             self.counters["direct_commits_total"] += 1
             return await asyncio.wrap_future(
                 self._direct_executor.submit(self._ledger.commit_submission, submission)
@@ -162,7 +172,16 @@ class AggregatorClient:
         reply = await self._send_request(peer, aggregation.COMMIT_PATH, body, silence_seconds=None)
         return aggregation.decode_outcomes(reply)
 
+    async def _wait_for_write_budget(self, submission: Submission) -> None:
+        """Keep the direct commits of all shards within the budget. Later updates meanwhile form one sum."""
+        await asyncio.sleep(max(self._next_direct_time - time.monotonic(), 0))
+        byte_count = sum(len(total.gradient_sum) for total in submission.sums.values())
+        budget_seconds = byte_count / self._ledger.settings.write_budget_bytes_per_second
+        interval_seconds = self._shard_count * max(budget_seconds, 1 / MAX_FLEET_DIRECT_COMMITS_PER_SECOND)
+        self._next_direct_time = time.monotonic() + interval_seconds
+
     def _record_answer(self, targets: list[_Peer | None], winner: _Peer | None, start_time: float) -> None:
+        self._hedges_to_store &= winner is None
         now = time.monotonic()
         self._mean_commit_seconds += (now - start_time - self._mean_commit_seconds) / AVERAGED_COMMIT_COUNT
         for peer in filter(None, targets[: targets.index(winner)]):
