@@ -1,12 +1,19 @@
 """A run that release 0.2.0 began, and that was killed while it trained, opens whole and resumes."""
 
+import json
 from pathlib import Path
 
+import pytest
+
+from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.findings import Check
+from splittune.run.directory import RunDirectory
 from splittune.store.records import RunState, Stream
+from splittune.store.schema import phones
 from splittune.training.progress import RunProgress
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
 from tests.cluster_harness import run_command
+from tests.ledger_fixtures import execute_statement
 from tests.upgrade.old_run import (
     assert_next_run_has_complete_package,
     assert_simulation_resumes,
@@ -63,3 +70,23 @@ def test_data_rich_run_keeps_its_noise_targets(run):
     plan_traffic = create_traffic_planner(run.bundle.manifest.settings, run.bundle.inspect_model())
     progress = RunProgress(reported_token_count=10**9, acknowledged_token_count=10**9)
     assert plan_traffic(progress) == TrafficPlan(run_progress=1.0)
+
+
+def test_configured_learning_rate_is_not_scaled_by_the_size_of_the_run(run):
+    manifest = json.loads(run.manifest_path.read_text())
+    manifest["settings"]["training"] |= {"learning_rate": 1e-3, "epochs": 20}
+    run.manifest_path.write_text(json.dumps(manifest))
+    run = RunDirectory(run.path)
+    optimizer = create_run_optimizers(run, run.bundle.inspect_model())[Stream.SHARD]
+    plan = optimizer.plan_regularization(RunProgress(reported_token_count=10_000))
+    assert (plan.learning_rate, plan.visit_factor, plan.dilation_factor) == (1e-3, 1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored a withdrawal like a revocation")
+def test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run(run, old_tables):
+    with run.open_ledger() as ledger:
+        ledger.read_status()
+        # The only change of this row that `leave` made for a withdrawal.
+        is_phone = phones.c.phone_id == old_tables["phones"][0]["phone_id"]
+        execute_statement(ledger.settings, phones.update().where(is_phone).values(is_revoked=True))
+        assert not ledger.read_enrolment_policy().revoked_phones

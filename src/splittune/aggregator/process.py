@@ -13,6 +13,7 @@ from splittune.codec.registry import create_adapter_codec
 from splittune.event_loop import run_server_loop
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import collect_process_metrics, serve_monitoring
+from splittune.protocol.manifest import predates_size_rules
 from splittune.run.directory import RunDirectory
 from splittune.store.records import Stream
 from splittune.training.stream_optimizer import StreamOptimizer, create_optimizers
@@ -26,6 +27,7 @@ def create_run_optimizers(run: RunDirectory, spec: ModelSpec) -> dict[Stream, St
         spec,
         run.server_configuration.has_initial_adapter,
         create_traffic_planner(settings, spec),
+        predates_size_rules=predates_size_rules(run.bundle.manifest_json),
     )
     return {Stream.SHARD: optimizers.shard, Stream.PHONE: optimizers.phone}
 

@@ -58,6 +58,12 @@ def encode_manifest(manifest: RunManifest) -> bytes:
     return msgspec.json.format(msgspec.json.encode(fields)) + b"\n"
 
 
+def predates_size_rules(manifest_json: bytes) -> bool:
+    """Return whether a release before 0.3.0, which had no rules for a run's size, wrote the manifest."""
+    stored_targets = msgspec.json.decode(manifest_json)["settings"].get("codec", {}).get("calibrated", {})
+    return "data_rich_noise_factor" not in stored_targets
+
+
 def decode_manifest(manifest_json: bytes) -> RunManifest:
     """Raises ValueError."""
     try:
@@ -65,10 +71,10 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
         if not 1 <= format_version <= MANIFEST_FORMAT_VERSION:
             raise ValueError(f"its manifest has format version {format_version}; upgrade splittune")
         manifest = msgspec.json.decode(manifest_json, type=RunManifest)
-        stored_targets = msgspec.json.decode(manifest_json)["settings"].get("codec", {}).get("calibrated", {})
+        is_old = predates_size_rules(manifest_json)
     except DECODE_ERRORS as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
-    if "data_rich_noise_factor" in stored_targets:
+    if not is_old:
         return manifest
     # A run that was created without this setting keeps its noise targets at every size.
     calibrated = dataclasses.replace(manifest.settings.codec.calibrated, data_rich_noise_factor=1.0)

@@ -46,8 +46,17 @@ def plan_regularization(
     default_learning_rate: float,
     adapter_value_count: int,
     has_initial_adapter: bool,
+    predates_size_rules: bool = False,
 ) -> Regularization:
     """A configured `learning_rate` or `weight_decay` replaces the default one."""
+    if predates_size_rules and settings.learning_rate:
+        # The operator chose this rate for a release that did not scale it by the run's size.
+        weight_decay = MIN_WEIGHT_DECAY * min(settings.learning_rate / default_learning_rate, 1.0)
+        weight_decay = 0.0 if has_initial_adapter else weight_decay
+        return Regularization(
+            learning_rate=settings.learning_rate,
+            weight_decay=weight_decay if settings.weight_decay is None else settings.weight_decay,
+        )
     tokens_per_weight = progress.reported_token_count / settings.epochs / adapter_value_count
     tokens_per_weight = min(max(tokens_per_weight, MIN_TOKENS_PER_WEIGHT), MAX_TOKENS_PER_WEIGHT)
     useful_epoch_count = USEFUL_EPOCH_COUNT * tokens_per_weight**USEFUL_EPOCH_EXPONENT

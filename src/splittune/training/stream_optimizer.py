@@ -188,6 +188,8 @@ def create_optimizers(
     spec: ModelSpec,
     has_initial_adapter: bool = False,
     plan_traffic: TrafficPlanner | None = None,
+    *,
+    predates_size_rules: bool = False,
 ) -> StreamOptimizers:
     regularization_planner = partial(
         plan_regularization,
@@ -195,6 +197,7 @@ def create_optimizers(
         default_learning_rate=compute_default_learning_rate(spec),
         adapter_value_count=spec.full_layout.value_count,
         has_initial_adapter=has_initial_adapter,
+        predates_size_rules=predates_size_rules,
     )
     gain = compute_up_matrix_gain(spec)
     constraint = BosConstraint(spec)
