@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ import sqlalchemy as sa
 
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, LedgerRollbackError, RefusalCode
-from splittune.store import migrations, optimizer_states, reader, rounds, schema
+from splittune.store import creation, migrations, optimizer_states, reader, rounds, schema
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, Stream
@@ -293,3 +294,52 @@ def test_shard_version_keeps_its_phone_version_during_concurrent_phone_rounds(re
             for index in range(RECENT_VERSION_COUNT):
                 commit_phone_round(index + 1)
         assert ledger.read_adapters(1).shard_version_number == 1
+
+
+def test_store_of_schema_version_3_is_upgraded_and_its_run_continues(ledger, store_settings):
+    ledger.commit_group("s", [build_update()])
+    ledger.commit_round(propose_round(ledger))
+    ledger.add_candidate(1)
+    weights = ledger.read_adapters().weights
+    ledger.close()
+    for statement in (
+        "ALTER TABLE stream_heads DROP COLUMN average_digest",
+        "ALTER TABLE evaluation_candidates DROP COLUMN weights_digest",
+        "UPDATE schema_version SET version = 3",
+    ):
+        execute_statement(store_settings, sa.text(statement))
+    with Ledger(store_settings, RUN_ID) as upgraded:
+        np.testing.assert_array_equal(upgraded.read_adapters().weights, weights)
+        np.testing.assert_array_equal(upgraded.read_candidate_adapters(1).weights, weights)
+        upgraded.commit_group("s", [build_update(1)])
+        assert upgraded.commit_round(propose_round(upgraded))
+        assert upgraded.read_adapters().shard_version_number == 2
+
+
+def test_running_process_refuses_a_store_that_was_upgraded(ledger, store_settings):
+    ledger.commit_group("s", [build_update()])
+    proposal = propose_round(ledger)
+    versions = schema.schema_version
+    execute_statement(store_settings, versions.update().values(version=schema.SCHEMA_VERSION + 1))
+    for write in (lambda: ledger.commit_round(proposal), lambda: ledger.commit_group("s", [build_update(1)])):
+        with pytest.raises(ConfigurationError, match="upgrade splittune"):
+            write()
+    execute_statement(store_settings, versions.update().values(version=schema.SCHEMA_VERSION))
+    status = ledger.read_status()
+    assert (status.version_number, status.update_count) == (0, 1)
+
+
+@pytest.mark.replicated_store
+def test_store_is_not_upgraded_while_an_older_server_uses_it(replicated_store, monkeypatch):
+    settings = StoreSettings(url=replicated_store.url, timeout_seconds=60)
+    open_new_run(settings).close()
+    monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
+    monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
+    # The older server needs no thread that keeps its connection active.
+    monkeypatch.setattr(creation, "MIN_IDLE_SECONDS", 600)
+    with Ledger(settings, RUN_ID) as upgraded:
+        with contextlib.closing(creation.open_database(settings)) as older:
+            older.find_local_address()
+            with pytest.raises(ConfigurationError, match="stop all shards and aggregators"):
+                upgraded.read_manifest()
+        assert upgraded.read_manifest() == b"manifest"

@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from splittune.store.records import AdapterVersion, GroupRecord, RoundProposal, Stream, StreamHead
-from splittune.store.rounds import compute_content_digest, compute_version_digest
+from splittune.store.rounds import compute_version_digest
+from splittune.store.versions import compute_content_digest
 from splittune.training.differential_privacy import NOISE_SEED_BYTES, add_noise, derive_noise
 from splittune.training.optimizer_state import update_average
 from splittune.training.progress import RunProgress
@@ -97,6 +98,7 @@ class OpenRound:
         pending_weights = (*self.parent.pending_average_weights, step.average_weight)
         if (
             step.weights.size < MIN_PENDING_AVERAGE_VALUE_COUNT
+            or self.parent.is_average_damaged
             or len(pending_weights) == AVERAGE_INTERVAL_ROUND_COUNT
         ):
             return ()

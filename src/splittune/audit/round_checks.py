@@ -13,8 +13,9 @@ from splittune.audit.findings import Check, Findings
 from splittune.store.column_types import GROUP_ID_BYTES
 from splittune.store.reader import LedgerReader
 from splittune.store.records import GroupRecord, RoundRecord, RunState, Stream, UpdateRecord
-from splittune.store.rounds import compute_content_digest, compute_version_digest
+from splittune.store.rounds import compute_version_digest
 from splittune.store.sketch import SKETCH_SIZE, compute_sketch
+from splittune.store.versions import compute_content_digest
 
 SKETCH_TOLERANCE = 1e-5
 """Rounding error of float32 sums, relative to the sum of the updates' sketch norms."""

@@ -5,8 +5,9 @@ the number of updates.
 """
 
 import contextlib
+import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,11 +23,14 @@ from splittune.audit.step_checks import (
     iterate_phone_rows,
 )
 from splittune.config.run import RunSettings
+from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
 from splittune.report.records import find_record_files
+from splittune.store.evaluations import EvaluationLedger
 from splittune.store.reader import LedgerReader
 from splittune.store.records import RunState, Stream
+from splittune.store.versions import DamagedWeightsError
 
 AUDIT_TOLERANCE = 0.002
 """The audited original travels as 16-bit values, whose rounding moves the error by less than this."""
@@ -39,7 +43,7 @@ class _AuditMetrics(msgspec.Struct):
 
 
 def verify_run(
-    ledger: LedgerReader, settings: RunSettings, directories: Sequence[Path], *, allows_subset: bool
+    ledger: EvaluationLedger, settings: RunSettings, directories: Sequence[Path], *, allows_subset: bool
 ) -> Findings:
     """Check the ledger, and the histories and shard metrics that are found under `directories`.
 
@@ -98,7 +102,20 @@ def verify_run(
         check_histories(PhoneRows(phone_id), paths)
     for round_checker in round_checkers.values():
         round_checker.check_sums()
+    _check_exported_weights(ledger, findings)
     return findings
+
+
+def _check_exported_weights(ledger: EvaluationLedger, findings: Findings) -> None:
+    """Check the running averages and their copies, which are outside the hash chain."""
+    reads: list[Callable[[], object]] = [functools.partial(ledger.read_average, stream) for stream in Stream]
+    for candidate in ledger.list_candidates():
+        reads.append(functools.partial(ledger.read_candidate_adapters, candidate.candidate_index))
+    for read_weights in reads:
+        try:
+            read_weights()
+        except (DamagedWeightsError, ConfigurationError) as error:
+            findings.add_violation(Check.VERSION_CHAIN, str(error))
 
 
 def _is_revoked(ledger: LedgerReader, phone_id: bytes) -> bool:

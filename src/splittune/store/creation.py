@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import secrets
+import time
 
 import numpy as np
 import sqlalchemy as sa
@@ -13,16 +14,21 @@ from splittune.errors import ConfigurationError
 from splittune.store import schema
 from splittune.store.database import Access, Database
 from splittune.store.migrations import read_schema_version, upgrade_schema
+from splittune.store.migrations.clients import build_migration_url, list_active_clients
 from splittune.store.phones import build_totals_insert
 from splittune.store.records import RunState, Stream
-from splittune.store.rounds import compute_content_digest, compute_version_digest
+from splittune.store.rounds import compute_version_digest
 from splittune.store.sketch import SKETCH_SIZE
 from splittune.store.sqlite import SqliteDatabase
+from splittune.store.versions import compute_content_digest
 from splittune.training.differential_privacy import NOISE_SEED_BYTES
 
 SCHEMA_LOCK = b"splittune schema"
 MIGRATION_TIMEOUT_SECONDS = 3600.0
 """A migration copies every update in one transaction, which `timeout_seconds` would interrupt."""
+MIN_IDLE_SECONDS = 3.0
+"""A running shard or aggregator uses the store more often than this."""
+IDLE_TIMEOUT_SECONDS = 10.0
 
 
 def open_database(settings: StoreSettings, *, create: bool = False) -> Database:
@@ -36,16 +42,34 @@ def open_database(settings: StoreSettings, *, create: bool = False) -> Database:
 
 
 def migrate_database(database: Database, settings: StoreSettings) -> None:
+    """Upgrade an older store, unless processes of the older release still use it."""
+    if _has_current_schema(database):
+        return
+    # This process must not count as one of those.
+    database.close()
+    url = build_migration_url(settings.url)
+    migration_settings = dataclasses.replace(settings, url=url, timeout_seconds=MIGRATION_TIMEOUT_SECONDS)
+    deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+    with contextlib.closing(open_database(migration_settings)) as migrated:
+        while addresses := list_active_clients(migrated, MIN_IDLE_SECONDS):
+            if _has_current_schema(migrated):
+                return
+            if time.monotonic() > deadline:
+                raise ConfigurationError(
+                    f"the store needs an upgrade to schema version {schema.SCHEMA_VERSION}, but an older "
+                    f"release uses it from {', '.join(addresses)}; stop all shards and aggregators first"
+                )
+            time.sleep(0.25)
+        with migrated.open_transaction(Access.WRITE) as connection:
+            migrated.acquire_lock(connection, SCHEMA_LOCK, shared=False)
+            upgrade_schema(connection)
+
+
+def _has_current_schema(database: Database) -> bool:
     with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
-        if read_schema_version(connection) == schema.SCHEMA_VERSION:
-            return
-    migration_settings = dataclasses.replace(settings, timeout_seconds=MIGRATION_TIMEOUT_SECONDS)
-    with (
-        contextlib.closing(open_database(migration_settings)) as migrated,
-        migrated.open_transaction(Access.WRITE) as connection,
-    ):
-        migrated.acquire_lock(connection, SCHEMA_LOCK, shared=False)
-        upgrade_schema(connection)
+        stored_version = read_schema_version(connection)
+    schema.require_supported_version(stored_version)
+    return stored_version == schema.SCHEMA_VERSION
 
 
 def create_run(

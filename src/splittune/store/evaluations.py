@@ -9,6 +9,7 @@ from splittune.store.reader import LedgerReader
 from splittune.store.records import FullAdapters, RunState
 from splittune.store.schema import evaluation_candidates as candidates
 from splittune.store.schema import evaluation_reports as reports
+from splittune.store.versions import compute_content_digest, require_intact_weights
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,17 +52,20 @@ class EvaluationLedger(LedgerReader):
             phone_version_number=adapters.phone_version_number,
             token_count=0 if is_start else status.token_count,
             is_final=status.state is RunState.SEALED and not is_start,
+            weights_digest=compute_content_digest(adapters.weights, b""),
             weights=adapters.weights,
         )
 
     def read_candidate_adapters(self, candidate_index: int) -> FullAdapters:
-        columns = candidates.c["weights", "shard_version_number", "phone_version_number"]
+        columns = candidates.c["weights", "weights_digest", "shard_version_number", "phone_version_number"]
         with self._open_transaction() as transaction:
             query = transaction.select_rows(
                 candidates, columns, candidates.c.candidate_index == candidate_index
             )
-            row = transaction.connection.execute(query).one()
-        return FullAdapters(**row._asdict(), is_average=candidate_index > 0)
+            fields = transaction.connection.execute(query).one()._asdict()
+        digest = fields.pop("weights_digest")
+        require_intact_weights(f"evaluation candidate {candidate_index}", digest, fields["weights"])
+        return FullAdapters(**fields, is_average=candidate_index > 0)
 
     def save_evaluation_report(self, report: EvaluationReport) -> None:
         self._insert_row(reports, **vars(report))

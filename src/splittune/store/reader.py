@@ -1,6 +1,7 @@
 """The ledger's read operations."""
 
 import contextlib
+import logging
 from collections.abc import Iterator, Sequence
 from typing import Self, TypeVar
 
@@ -29,7 +30,6 @@ from splittune.store.records import (
     StreamHead,
     UpdateRecord,
 )
-from splittune.store.rounds import compute_content_digest
 from splittune.store.schema import (
     phone_updates,
     phones,
@@ -49,6 +49,8 @@ from splittune.store.steps import (
 )
 from splittune.store.transaction import RUN_ID, RunTransaction
 from splittune.store.versions import (
+    DamagedWeightsError,
+    compute_content_digest,
     find_version,
     find_version_digest,
     list_incomplete_versions,
@@ -62,6 +64,8 @@ from splittune.training.optimizer_state import OptimizerState
 
 UPDATE_PAGE_SIZE = 5000
 ROUND_PAGE_SIZE = 200
+
+logger = logging.getLogger(__name__)
 
 AnyUpdateRecord = TypeVar("AnyUpdateRecord", bound=UpdateRecord)
 
@@ -224,6 +228,10 @@ class LedgerReader:
             is_retained = number in list_retained_versions(transaction, Stream.SHARD)
             return read_full_adapters(transaction, number) if is_retained else None
 
+    def read_average(self, stream: Stream) -> np.ndarray:
+        with self._open_transaction(is_bulk=True) as transaction:
+            return read_average(transaction, stream)
+
     def read_version_digest(self, stream: Stream, number: int) -> bytes | None:
         """Return the digest of any version, pruned or not, or None if it does not exist."""
         with self._open_transaction() as transaction:
@@ -319,7 +327,11 @@ class LedgerReader:
             query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
             row = transaction.execute_statement(query).one()
             version = read_version(transaction, stream)
-            average = read_average(transaction, stream)
+            try:
+                average, is_average_damaged = read_average(transaction, stream), False
+            except DamagedWeightsError as error:
+                logger.error("the next round restarts the running average, because %s", error)
+                average, is_average_damaged = np.zeros(0, np.float32), True
         state = OptimizerState(
             momentum=momentum, covariances=covariances, average=average, scalars=row.scalars
         )
@@ -328,4 +340,5 @@ class LedgerReader:
             optimizer=state,
             noise_seed=row.noise_seed,
             pending_average_weights=tuple(row.pending_average_weights or ()),
+            is_average_damaged=is_average_damaged,
         )

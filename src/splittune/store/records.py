@@ -270,6 +270,8 @@ class StreamHead:
     """Secret source of the next round's noise, with differential privacy. That round replaces it."""
     pending_average_weights: tuple[float, ...] = ()
     """The averaging weights of the latest versions, which readers add to the stored average."""
+    is_average_damaged: bool = False
+    """If so, `optimizer.average` is empty, and the next round must replace the stored one."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -14,7 +14,7 @@ from splittune.store.records import RoundProposal, RunState, Stream
 from splittune.store.schema import rounds, stream_heads, unclaimed_groups, versions
 from splittune.store.sketch import compute_sketch
 from splittune.store.transaction import RUN_ID, RunTransaction
-from splittune.store.versions import prune_versions
+from splittune.store.versions import compute_content_digest, prune_versions
 
 MAX_DELETED_BYTES = 2**26
 """Limit on the gradient sums, counted as float32, that one transaction deletes on PostgreSQL."""
@@ -55,12 +55,6 @@ class RoundConflictError(Exception):
     """Rolls back a round whose parent or groups are no longer current. It never leaves the store package."""
 
 
-def compute_content_digest(weights: np.ndarray, canonical: bytes) -> bytes:
-    digest = hashlib.sha256(np.ascontiguousarray(weights, "<f4").data)
-    digest.update(canonical)
-    return digest.digest()
-
-
 def compute_version_digest(parent_digest: bytes, content_digest: bytes) -> bytes:
     """Extend the hash chain. The parent digest of version 0 is the run's ID."""
     return hashlib.sha256(b"splittune version 1" + content_digest + parent_digest).digest()
@@ -95,6 +89,10 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
     """Claim the proposal's groups and insert its version, or raise RoundConflictError."""
     version = proposal.head.version
     optimizer = proposal.head.optimizer
+    average_columns: dict[str, Any] = {}
+    if not proposal.head.pending_average_weights:
+        average_digest = compute_content_digest(optimizer.average, b"")
+        average_columns = {"average": optimizer.average, "average_digest": average_digest}
     fetch_heads = transaction.defer_statement(
         _SWAP_HEAD,
         stream_key=version.stream,
@@ -103,7 +101,7 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
         pending_average_weights=proposal.head.pending_average_weights,
-        **{} if proposal.head.pending_average_weights else {"average": optimizer.average},
+        **average_columns,
     )
     group_ids = [group.group_id for group in proposal.groups]
     fetch_claimed = transaction.defer_statement(

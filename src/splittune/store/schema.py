@@ -5,10 +5,11 @@ from typing import Any
 
 import sqlalchemy as sa
 
+from splittune.errors import ConfigurationError
 from splittune.store.column_types import CompactVector, GroupIdList, ProgressJson, Vector
 from splittune.store.records import Stream
 
-SCHEMA_VERSION = 3
+SCHEMA_VERSION = 4
 
 LARGE_STREAM_VALUE_COUNT = 2**16
 """A stream with at least this many weights stores 16-bit gradient sums, and its optimizer state less often.
@@ -196,11 +197,13 @@ versions = _define_table(
 stream_heads = _define_table(
     "stream_heads",
     {"stream": _STREAM},
-    nullable=["pending_average_weights"],
+    nullable=["pending_average_weights", "average_digest"],
     version_digest=sa.LargeBinary,
     noise_seed=sa.LargeBinary,
     scalars=sa.JSON,
     pending_average_weights=sa.JSON,
+    # This and `weights_digest` are null for a vector from schema version 3 or earlier.
+    average_digest=sa.LargeBinary,
     average=Vector,
 )
 optimizer_states = _define_table("optimizer_states", {"stream": _STREAM}, momentum=Vector, covariances=Vector)
@@ -211,10 +214,12 @@ covariance_parts = _define_table(
 evaluation_candidates = _define_table(
     "evaluation_candidates",
     {"candidate_index": sa.Integer},
+    nullable=["weights_digest"],
     shard_version_number=sa.Integer,
     phone_version_number=sa.Integer,
     token_count=sa.BigInteger,
     is_final=sa.Boolean,
+    weights_digest=sa.LargeBinary,
     weights=Vector,
 )
 evaluation_reports = _define_table(
@@ -239,3 +244,11 @@ def create_schema(connection: sa.Connection) -> None:
     if not sa.inspect(connection).has_table(schema_version.name):
         metadata.create_all(connection, checkfirst=False)
         connection.execute(schema_version.insert().values(version=SCHEMA_VERSION))
+
+
+def require_supported_version(stored_version: int) -> None:
+    if stored_version > SCHEMA_VERSION:
+        raise ConfigurationError(
+            f"the store has schema version {stored_version}, and this release supports up to "
+            f"{SCHEMA_VERSION}; upgrade splittune"
+        )

@@ -10,7 +10,14 @@ from splittune.errors import LedgerRollbackError, StoreUnavailableError
 from splittune.store.bulk_writes import build_bulk_write
 from splittune.store.database import Database, FetchRows
 from splittune.store.records import RunState, Stream
-from splittune.store.schema import phone_totals, rounds, runs, unclaimed_groups
+from splittune.store.schema import (
+    phone_totals,
+    require_supported_version,
+    rounds,
+    runs,
+    schema_version,
+    unclaimed_groups,
+)
 from splittune.training.progress import RunProgress
 
 Record = TypeVar("Record")
@@ -41,6 +48,7 @@ _SELECT_RUN = sa.select(
     *(column for column in runs.c if column is not runs.c.manifest),
     _select_from_latest_round(Stream.SHARD, rounds.c.number).label("shard_version_number"),
     _select_from_latest_round(Stream.PHONE, rounds.c.number).label("phone_version_number"),
+    sa.select(schema_version.c.version).scalar_subquery().label("schema_version"),
 ).where(runs.c.run_id == RUN_ID)
 # One statement, so that a concurrent round cannot make tokens count twice or not at all.
 _SELECT_TOTALS = sa.select(
@@ -71,6 +79,7 @@ class RunTransaction:
             raise LedgerRollbackError(
                 f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
             )
+        require_supported_version(self._fetch_run()[0].schema_version)
         if not allows_moved and self._fetch_run()[0].state.startswith(MOVED_STATE_PREFIX):
             raise StoreUnavailableError(
                 f"run {self.run_id.hex()} has moved out of this store; use the server/ directory that "

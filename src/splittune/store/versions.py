@@ -1,11 +1,12 @@
 """Reading and retention of both streams' versions."""
 
+import hashlib
 from typing import Any
 
 import numpy as np
 import sqlalchemy as sa
 
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, LedgerRollbackError
 from splittune.store.records import AdapterVersion, FullAdapters, Stream
 from splittune.store.schema import rounds, stream_heads, versions
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
@@ -27,6 +28,26 @@ _SELECT_LATEST_VERSION = (
     .order_by(versions.c.number.desc())
     .limit(1)
 )
+
+
+class DamagedWeightsError(LedgerRollbackError):
+    """A stored vector does not match its digest."""
+
+
+def compute_content_digest(weights: np.ndarray, canonical: bytes) -> bytes:
+    digest = hashlib.sha256(np.ascontiguousarray(weights, "<f4").data)
+    digest.update(canonical)
+    return digest.digest()
+
+
+def require_intact_weights(
+    name: str, digest: bytes | None, weights: np.ndarray, canonical: bytes = b""
+) -> None:
+    if digest is not None and compute_content_digest(weights, canonical) != digest:
+        raise DamagedWeightsError(
+            f"{name} does not match its digest: the store is damaged; `splittune verify` lists all damaged "
+            "weights, and `export --version` takes any other retained version"
+        )
 
 
 def read_full_adapters(transaction: RunTransaction, shard_version_number: int | None) -> FullAdapters:
@@ -58,9 +79,10 @@ def read_full_adapters(transaction: RunTransaction, shard_version_number: int | 
 
 def read_average(transaction: RunTransaction, stream: Stream) -> np.ndarray:
     """Return the running average of the latest version, which is empty before the first round."""
-    columns = stream_heads.c["average", "pending_average_weights"]
+    columns = stream_heads.c["average", "average_digest", "pending_average_weights"]
     query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
     row = transaction.execute_statement(query).one()
+    require_intact_weights(f"the average of the {stream} stream", row.average_digest, row.average)
     average, pending_weights = row.average, row.pending_average_weights or ()
     first_number = transaction.version_numbers[stream] + 1 - len(pending_weights)
     for number, average_weight in enumerate(pending_weights, first_number):
@@ -79,6 +101,11 @@ def read_version(transaction: RunTransaction, stream: Stream, number: int | None
     if version is None:
         retained_numbers = list_retained_versions(transaction, stream)
         raise ConfigurationError(f"version is {number}; the store retains {retained_numbers}")
+    if version.number >= transaction.run_row.joint_version_count:
+        is_round = (rounds.c.stream == stream) & (rounds.c.number == version.number)
+        digest = transaction.read_value(rounds, rounds.c.content_digest, is_round)
+        name = f"{stream} version {version.number}"
+        require_intact_weights(name, digest, version.weights, version.canonical)
     return version
 
 

@@ -1,4 +1,4 @@
-"""Schema version 2 to 3, which only adds tables and nullable columns."""
+"""Schema versions 2 to 3 and 3 to 4, which only add tables and nullable columns."""
 
 import sqlalchemy as sa
 

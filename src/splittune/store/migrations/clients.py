@@ -1,0 +1,36 @@
+"""Finds the processes that still use a PostgreSQL store, which a migration would break."""
+
+import urllib.parse
+
+import sqlalchemy as sa
+
+from splittune.config.store import SQLITE_PREFIX
+from splittune.store.database import Access, Database
+
+_NAME_SUFFIX = "-migration"
+_SELECT_ACTIVE_CLIENTS = sa.text(
+    "SELECT DISTINCT coalesce(host(client_addr), 'localhost') FROM pg_stat_activity "
+    "WHERE usename = current_user AND datname = current_database() "
+    f"AND application_name || '{_NAME_SUFFIX}' = current_setting('application_name') "
+    "AND (state <> 'idle' OR state_change > clock_timestamp() - make_interval(secs => :interval_seconds))"
+)
+
+
+def build_migration_url(url: str) -> str:
+    """Change the `application_name`, so that processes that wait to migrate do not count each other."""
+    if url.startswith(SQLITE_PREFIX):
+        return url
+    # Importing psycopg takes 0.1 s, which a run on SQLite avoids.
+    from splittune.store.postgresql import parse_url
+
+    name = parse_url(url).get("application_name", "splittune") + _NAME_SUFFIX
+    separator = "" if url.endswith(("?", "&")) else "&" if "?" in url.rpartition("@")[2] else "?"
+    return f"{url}{separator}application_name={urllib.parse.quote(name)}"
+
+
+def list_active_clients(database: Database, interval_seconds: float) -> list[str]:
+    """Return the addresses of recent clients. `database` has the result of `build_migration_url`."""
+    if database.engine.dialect.name != "postgresql":
+        return []
+    with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
+        return sorted(connection.scalars(_SELECT_ACTIVE_CLIENTS, {"interval_seconds": interval_seconds}))

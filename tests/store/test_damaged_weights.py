@@ -1,0 +1,74 @@
+"""Stored weights with a flipped bit are reported by `verify`, and never exported or trained on."""
+
+import numpy as np
+import pytest
+
+from splittune.aggregator import open_round
+from splittune.audit.findings import Check
+from splittune.audit.verification import verify_run
+from splittune.config.run import RunSettings
+from splittune.errors import LedgerRollbackError
+from splittune.store import schema
+from splittune.store.database import Access
+from splittune.store.records import Stream
+from tests.ledger_fixtures import (
+    VALUE_COUNT,
+    build_update,
+    propose_round,
+    sqlite_ledger,  # noqa: F401
+)
+
+# ruff: noqa: F811
+
+
+def commit_rounds(ledger, step_indices):
+    for index in step_indices:
+        ledger.commit_group("s", [build_update(0, index)])
+        assert ledger.commit_round(propose_round(ledger))
+
+
+def flip_bit(ledger, column, *conditions):
+    with ledger._open_transaction(Access.WRITE) as transaction:
+        vector = transaction.read_value(column.table, column, *conditions)
+        vector.view(np.uint32)[3] ^= 1 << 20
+        transaction.update_rows(column.table, *conditions, **{column.name: vector})
+
+
+def count_violations(ledger):
+    return verify_run(ledger, RunSettings(), [], allows_subset=True).violation_counts
+
+
+@pytest.mark.parametrize("has_pending_versions", [False, True])
+def test_damaged_average_is_refused_until_a_round_restarts_it(
+    sqlite_ledger, monkeypatch, has_pending_versions
+):
+    if has_pending_versions:
+        monkeypatch.setattr(open_round, "MIN_PENDING_AVERAGE_VALUE_COUNT", VALUE_COUNT)
+    commit_rounds(sqlite_ledger, range(5))
+    assert not count_violations(sqlite_ledger)
+    flip_bit(sqlite_ledger, schema.stream_heads.c.average, schema.stream_heads.c.stream == Stream.SHARD)
+    assert count_violations(sqlite_ledger) == {Check.VERSION_CHAIN: 1}
+    with pytest.raises(LedgerRollbackError, match="average of the shard stream"):
+        sqlite_ledger.read_adapters()
+    commit_rounds(sqlite_ledger, [5])
+    assert not count_violations(sqlite_ledger)
+    average = sqlite_ledger.read_adapters().weights[-VALUE_COUNT:]
+    np.testing.assert_array_equal(average, sqlite_ledger.read_version(Stream.SHARD).weights)
+
+
+def test_damaged_version_is_neither_exported_nor_extended(sqlite_ledger):
+    commit_rounds(sqlite_ledger, [0])
+    flip_bit(sqlite_ledger, schema.versions.c.weights, schema.versions.c.number == 1)
+    for read in (lambda: sqlite_ledger.read_adapters(1), lambda: sqlite_ledger.peek_head(Stream.SHARD)):
+        with pytest.raises(LedgerRollbackError, match="shard version 1 does not match its digest"):
+            read()
+
+
+def test_damaged_candidate_is_reported_and_not_exported(sqlite_ledger):
+    commit_rounds(sqlite_ledger, [0])
+    sqlite_ledger.add_candidate(1)
+    assert not count_violations(sqlite_ledger)
+    flip_bit(sqlite_ledger, schema.evaluation_candidates.c.weights)
+    assert count_violations(sqlite_ledger) == {Check.VERSION_CHAIN: 1}
+    with pytest.raises(LedgerRollbackError, match="candidate 1"):
+        sqlite_ledger.read_candidate_adapters(1)
