@@ -53,6 +53,13 @@ class ShardUnreachableError(SplittuneError):
 class CertificateError(ShardUnreachableError):
     """The certificate at a shard's address is not valid for this run, or not at this device's time."""
 
+    is_clock_behind = False
+    """Whether this device's time precedes the certificate's validity period."""
+
+
+class NoMessagesError(DataError):
+    """A data file is valid, but has no message."""
+
 
 class PhoneStorageError(SplittuneError):
     """A phone's state directory cannot be read or written."""

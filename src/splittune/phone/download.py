@@ -10,6 +10,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from splittune.errors import ConfigurationError, DownloadError
+from splittune.phone.arguments import parse_path, require_methods
 from splittune.phone.client.downloader import Downloader, DownloadStoppedError
 from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.stopping import StopEvent, require_limit
@@ -54,14 +55,18 @@ def download_phone_package(
     require_limit("max_bytes", max_bytes)
     if not (isinstance(timeout_seconds, numbers.Real) and timeout_seconds >= 0):
         raise ConfigurationError(f"timeout_seconds is {timeout_seconds!r}; it must be at least 0")
-    directory = Path(directory)
+    require_methods("stop_event", stop_event, "is_set", "wait")
+    require_methods("on_progress", on_progress, "__call__")
+    directory = parse_path("directory", directory)
     downloader = Downloader(link or Link(), max_bytes, stop_event or threading.Event(), timeout_seconds)
     is_complete = False
     with contextlib.closing(downloader), contextlib.suppress(DownloadStoppedError):
         if isinstance(enrolment_path, str) and "://" in enrolment_path:
             enrolment = _fetch_enrolment_file(downloader, enrolment_path, directory)
         else:
-            enrolment = read_enrolment_file(Path(enrolment_path))
+            path = parse_path("enrolment_path", enrolment_path)
+            with report_storage_errors(path.parent):
+                enrolment = read_enrolment_file(path)
         _fetch_package(downloader, enrolment, directory, on_progress)
         is_complete = True
     return DownloadResult(is_complete=is_complete, downloaded_bytes=downloader.downloaded_bytes)
@@ -71,7 +76,7 @@ def _fetch_enrolment_file(downloader: Downloader, url: str, directory: Path) -> 
     """The package in `directory` supplies a shard's authority, and the secret if the server asks for it."""
     require_enrolment_url(url)
     previous = None
-    with contextlib.suppress(ConfigurationError):
+    with contextlib.suppress(ConfigurationError), report_storage_errors(directory):
         previous = read_phone_bundle(directory)
     context = create_public_context(previous.authority_pem if previous else None)
     try:

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from splittune.codec.weights.package_files import FileEntry
-from splittune.files import DECODE_ERRORS, replace_file
+from splittune.files import DECODE_ERRORS, replace_file, sync_directory
 from splittune.phone.storage import build_foreign_path_error
 from splittune.protocol.manifest import PhoneBundle, decode_manifest, write_phone_bundle
 
@@ -87,6 +87,8 @@ class PackageDirectory:
     def finish_download(self) -> None:
         """Write the run's files, and delete what earlier downloads left of other packages."""
         self._write_state()
+        # The manifest marks a complete directory, so the names of its files must be durable first.
+        sync_directory(self._bundle.files.directory)
         write_phone_bundle(self._bundle)
         listed_entries = set(self._bundle.manifest.files.values())
         for entry in self._state.entries | listed_entries:

@@ -1,12 +1,15 @@
 """Exclusive access to a directory that a phone shares with its app."""
 
 import contextlib
+import errno
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from splittune.errors import ConfigurationError, PhoneStorageError
 from splittune.files import lock_descriptor
+
+_TRANSIENT_ERROR_NUMBERS = (errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE)
 
 
 @contextlib.contextmanager
@@ -17,6 +20,12 @@ def report_storage_errors(directory: Path) -> Iterator[None]:
         raise ConfigurationError(f"cannot use the directory {directory}: {error}") from error
     except OSError as error:
         raise PhoneStorageError(f"cannot use the directory {directory}: {error}") from error
+    except ConfigurationError as error:
+        # Readers that phones share with servers report every OSError as a ConfigurationError.
+        cause = error.__context__
+        if isinstance(cause, OSError) and cause.errno in _TRANSIENT_ERROR_NUMBERS:
+            raise PhoneStorageError(f"cannot use the directory {directory}: {cause}") from error
+        raise
 
 
 @contextlib.contextmanager

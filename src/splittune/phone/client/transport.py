@@ -30,7 +30,8 @@ _TCP_OPTIONS = {
 # One full TLS record. Larger writes would grow the TLS buffer, which never shrinks.
 _CHUNK_BYTES = 16384
 # X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED of OpenSSL.
-_VALIDITY_PERIOD_CODES = (9, 10)
+_NOT_YET_VALID_CODE = 9
+_VALIDITY_PERIOD_CODES = (_NOT_YET_VALID_CODE, 10)
 # OpenSSL pads a client's hello to 512 bytes by default, for a bug in old load balancers (RFC 7685).
 _OP_TLSEXT_PADDING = 0x10
 
@@ -104,6 +105,7 @@ def _build_certificate_error(url: str, cause: ssl.SSLCertVerificationError) -> C
         )
     error = CertificateError(f"the certificate of {url} is invalid ({cause.verify_message}): {fix}")
     error.is_retryable = cause.verify_code not in _VALIDITY_PERIOD_CODES
+    error.is_clock_behind = cause.verify_code == _NOT_YET_VALID_CODE
     return error
 
 

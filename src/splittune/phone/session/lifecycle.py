@@ -38,17 +38,16 @@ def open_session(
     enrolment_token: str | None = None,
 ) -> Iterator[SessionContext]:
     """The caller holds the lock of `directory`."""
-    with report_storage_errors(directory):
-        state = PhoneState(directory, runtime)
-        history = HistoryWriter(directory / HISTORY_FILE_NAME, link)
     thread_count = runtime.compute.threads_per_step or torch.get_num_threads()
-    with (
-        contextlib.closing(history),
-        contextlib.closing(
-            BatchReferences(state, runtime.bundle, settings.reference_budget_bytes)
-        ) as references,
-        contextlib.closing(Workers(thread_count, hooks.enter_compute, hooks.computation_count)) as workers,
-    ):
+    with contextlib.ExitStack() as stack:
+        with report_storage_errors(directory):
+            state = PhoneState(directory, runtime)
+            history = HistoryWriter(directory / HISTORY_FILE_NAME, link)
+            stack.callback(history.close)
+            references = BatchReferences(state, runtime.bundle, settings.reference_budget_bytes)
+            stack.callback(references.close)
+        workers = Workers(thread_count, hooks.enter_compute, hooks.computation_count)
+        stack.callback(workers.close)
         yield SessionContext(
             runtime=runtime,
             settings=settings,

@@ -148,8 +148,9 @@ class MembershipClient:
         if refusals:
             raise refusals[-1]
         if certificate_errors := [error for error in failures if isinstance(error, CertificateError)]:
-            # A shard that is only unreachable may come back with a valid certificate.
-            certificate_errors[0].is_retryable |= len(certificate_errors) < len(known_urls)
+            if not certificate_errors[0].is_clock_behind:
+                # A shard that is only unreachable may come back with a renewed certificate.
+                certificate_errors[0].is_retryable |= len(certificate_errors) < len(known_urls)
             raise certificate_errors[0]
         raise failures[-1] if failures else ShardUnreachableError(f"no reply from {', '.join(known_urls)}")
 

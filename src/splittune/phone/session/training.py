@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from splittune.errors import (
     ByteLimitError,
+    CertificateError,
     FrameError,
     ReferenceMismatchError,
     RefusalCode,
@@ -130,6 +131,11 @@ class TrainingSession:
                     self.byte_limit_error = error
                 break
             except (RefusalError, ShardUnreachableError, FrameError, ReferenceMismatchError) as error:
+                if isinstance(error, CertificateError) and not (
+                    error.is_retryable or self._membership.is_joined
+                ):
+                    # With a wrong clock, even a finished phone could never learn that the run has closed.
+                    raise
                 if self.is_finished and (self._outbox.is_empty or not self._membership.accepts_updates):
                     # The request only asked for the run's state.
                     return
