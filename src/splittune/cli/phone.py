@@ -1,17 +1,22 @@
 """Train as one phone on one user's messages."""
 
 import argparse
+import contextlib
 import functools
+import hashlib
 import sys
 import time
 from pathlib import Path
 
 from splittune.cli import options
-from splittune.errors import DataError
-from splittune.files import read_text_file
+from splittune.config.data import DataFileSettings
+from splittune.errors import DataError, NoMessagesError
+from splittune.files import read_text_file, replace_file
 from splittune.processes import configure_allocator
 
 PACKAGE_DIRECTORY_NAME = "package"
+USER_FILE_NAME = "splittune-user"
+"""A digest of the user whose text the state directory holds. It tells deleted rows from a mistyped user."""
 _UNUSED_MODULE_NAMES = ("scipy", "cffi")
 """numba imports these if they are installed, which takes 20 MB. No kernel needs them."""
 
@@ -25,6 +30,46 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_setting_options(parser, "--link", *options.COLUMN_OPTIONS)
 
 
+def _digest_user(user: str) -> bytes:
+    return hashlib.sha256(user.encode(errors="surrogatepass")).digest()
+
+
+def _record_user(state_directory: Path, user: str) -> None:
+    """Full storage must not keep the session from erasing text. The file's absence accepts any user."""
+    path = state_directory / USER_FILE_NAME
+    with contextlib.suppress(OSError):
+        if not (path.exists() and path.read_bytes() == _digest_user(user)):
+            path.unlink(missing_ok=True)
+            state_directory.mkdir(parents=True, exist_ok=True)
+            replace_file(path, _digest_user(user))
+
+
+def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSettings) -> tuple[str, list[str]]:
+    """Return no messages if the file has lost all rows of the user whose text the phone holds."""
+    from splittune.phone.data.reader import normalize_user, read_messages
+    from splittune.phone.state.ownership import has_phone_state
+    from splittune.phone.storage import report_storage_errors
+
+    user = normalize_user(arguments.user or "")
+    path = arguments.state_dir / USER_FILE_NAME
+    with report_storage_errors(arguments.state_dir):
+        has_state = has_phone_state(arguments.state_dir)
+        is_stored_user = has_state and (not path.exists() or path.read_bytes() == _digest_user(user))
+    try:
+        messages = read_messages(arguments.data, settings)
+    except NoMessagesError:
+        if is_stored_user or (has_state and not user):
+            return user, []
+        raise
+    if arguments.user is None and len(messages) == 1:
+        (user,) = messages
+    if user not in messages and not (user and is_stored_user):
+        raise DataError(
+            f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
+        )
+    return user, messages.get(user, [])
+
+
 def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
     token = arguments.enrolment_token_file and read_text_file(arguments.enrolment_token_file).strip()
@@ -35,19 +80,12 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     import random
 
-    from splittune.phone.data.reader import normalize_user, read_messages
     from splittune.phone.download import download_phone_package
     from splittune.phone.runtime import DECODED_DIRECTORY_NAME, load_phone_runtime
     from splittune.phone.session.trainer import train_phone
     from splittune.simulation.link import create_link
 
-    messages = read_messages(arguments.data, settings.data)
-    is_only_user = arguments.user is None and len(messages) == 1
-    user = next(iter(messages)) if is_only_user else normalize_user(arguments.user or "")
-    if user not in messages:
-        raise DataError(
-            f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
-        )
+    user, messages = _read_user_messages(arguments, settings.data)
     link = create_link(settings.fleet.link, random.Random())
     bundle_directory = arguments.bundle_directory
     if bundle_directory.is_file():
@@ -71,7 +109,9 @@ def run_command(arguments: argparse.Namespace) -> None:
         enrolment_token=token,
         link=link,
     )
-    result = run_session(messages[user])
+    if messages:
+        _record_user(arguments.state_dir, user)
+    result = run_session(messages)
     if result.is_evaluating:
         print("This phone evaluates each new version until the run ends, and does not train", flush=True)
     while result.retry_after_seconds is not None:

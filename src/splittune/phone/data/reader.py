@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from splittune.config.data import DataFileSettings
-from splittune.errors import DataError
+from splittune.errors import DataError, NoMessagesError
 
 MAX_LINE_CHARACTERS = 1 << 24
 MAX_HEADER_LINE_COUNT = 50
@@ -92,7 +92,7 @@ def iterate_messages(
     except OSError as error:
         raise DataError(f"{path}: cannot read the data file: {error.strerror}") from None
     if not has_message:
-        raise DataError(f"{path}: no usable samples; no row has a non-empty {settings.text_column!r}")
+        raise NoMessagesError(f"{path}: no usable samples; no row has a non-empty {settings.text_column!r}")
 
 
 def normalize_user(user: str) -> str:
