@@ -81,6 +81,59 @@ def test_withdrawal_on_full_storage_survives_a_kill(phone, phone_id, monkeypatch
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
 
 
+@pytest.mark.parametrize("has_earlier_withdrawal", [False, True])
+def test_offline_withdrawal_keeps_its_key_if_no_space_is_ever_freed(
+    phone, monkeypatch, has_earlier_withdrawal
+):
+    def fail_write(path, content):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    if has_earlier_withdrawal:
+        phone.train(["first opt-in"], max_epochs=1)
+        assert call_withdrawal(phone)
+    phone.train(["hello there"], max_epochs=1)
+    phone_id = phone.phone_id
+    with monkeypatch.context() as patch:
+        patch.setattr("splittune.phone.state.withdrawals.replace_file", fail_write)
+        patch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.2)
+        raise_in_requests(patch, ShardUnreachableError(), 1000)
+        assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
+    assert not phone.has_text_on_disk("hello there")
+    assert [call_withdrawal(phone), call_withdrawal(phone)] == [True, True]
+    assert phone.harness.ledger.read_phone(phone_id).is_revoked
+    assert not list_files(phone.directory)
+
+
+def flip_snapshot_bit(phone, field_name, offset):
+    path = phone.directory / "snapshot.msgpack"
+    content = bytearray(path.read_bytes())
+    content[content.index(field_name) + len(field_name) + offset] ^= 1
+    path.write_bytes(content)
+
+
+def test_phone_with_corrupt_text_is_revoked(phone, phone_id):
+    flip_snapshot_bit(phone, b"segments", 3)
+    assert call_withdrawal(phone)
+    assert phone.harness.ledger.read_phone(phone_id).is_revoked
+
+
+def test_corrupt_key_is_never_confirmed_and_does_not_block_a_later_phone(phone, phone_id):
+    flip_snapshot_bit(phone, b"secret", 10)
+    assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
+    phone.train(["opted in again"], max_epochs=1)
+    phone_id = phone.phone_id
+    assert call_withdrawal(phone)
+    assert phone.harness.ledger.read_phone(phone_id).is_revoked
+
+
+def test_withdrawal_erases_without_a_package_and_confirms_with_an_enrolment_file(phone, phone_id, tmp_path):
+    with pytest.raises(ConfigurationError, match="not a phone bundle"):
+        withdraw_phone(tmp_path, phone.directory)
+    assert not phone.has_text_on_disk("hello there")
+    assert withdraw_phone(phone.harness.run.enrolment_path, phone.directory)
+    assert phone.harness.ledger.read_phone(phone_id).is_revoked
+
+
 def test_phone_without_its_snapshot_never_claims_a_confirmation(phone, phone_id):
     (phone.directory / "snapshot.msgpack").unlink()
     assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]

@@ -9,19 +9,30 @@ from pathlib import Path
 
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError, ShardUnreachableError
 from splittune.files import sync_directory
-from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
+from splittune.phone.arguments import parse_path
+from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link, create_client_context
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.state.directory import prepare_withdrawal
-from splittune.phone.state.ownership import erase_run_files, erase_state, has_phone_state
+from splittune.phone.state.ownership import (
+    REFERENCES_DIRECTORY_NAME,
+    SNAPSHOT_FILE_NAME,
+    delete_nested_files,
+    erase_state,
+    has_phone_state,
+)
 from splittune.phone.state.records import PendingWithdrawal
 from splittune.phone.state.withdrawals import (
-    WITHDRAWALS_DIRECTORY_NAME,
     create_withdrawal_path,
+    erase_renamed_snapshots,
+    has_withdrawals,
+    prepare_withdrawal,
     read_withdrawals,
     record_confirmation,
+    rename_snapshot,
     write_withdrawal,
 )
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
+from splittune.protocol.enrolment_file import read_enrolment_file
+from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 from splittune.protocol.messages import (
     MAX_SMALL_MESSAGE_BYTES,
     PATH_PREFIX,
@@ -38,66 +49,82 @@ MAX_RETRY_DELAY_SECONDS = 2.0
 logger = logging.getLogger(__name__)
 
 
-def withdraw_phone(runtime: PhoneRuntime, directory: str | Path, *, link: Link | None = None) -> bool:
+def withdraw_phone(
+    runtime: PhoneRuntime | str | Path, directory: str | Path, *, link: Link | None = None
+) -> bool:
     """Erase the phone's state, and ask the server to revoke the phone and delete its references.
 
+    `runtime` may be the path of an enrolment file, or of a package directory, whose `files` are not read.
     Return whether a server has confirmed, in this call or an earlier one. Until then the phone's enrolment
     key stays in `directory`, and another call asks again. Acknowledged updates stay in the model.
     """
-    directory = Path(directory)
+    source = runtime.bundle if isinstance(runtime, PhoneRuntime) else parse_path("runtime", runtime)
+    directory = parse_path("directory", directory)
     with report_storage_errors(directory):
-        if not (has_phone_state(directory) or (directory / WITHDRAWALS_DIRECTORY_NAME).is_dir()):
+        if not (has_phone_state(directory) or has_withdrawals(directory)):
             raise ConfigurationError(f"{directory} holds no phone's state; pass the directory of train_phone")
     with lock_phone_directory(directory), report_storage_errors(directory):
-        withdrawals = read_withdrawals(directory)
+        erase_renamed_snapshots(directory)
         if has_phone_state(directory):
-            path = create_withdrawal_path(directory)
-            withdrawal = prepare_withdrawal(directory, runtime)
+            withdrawal = prepare_withdrawal(directory)
             # Files without a key are what an interrupted call left, if that call recorded the key.
-            if withdrawal.enrolment_key or not withdrawals:
-                withdrawals[path] = withdrawal
-                _persist_withdrawal(directory, path, withdrawal)
+            if withdrawal.enrolment_key or not read_withdrawals(directory):
+                _persist_withdrawal(directory, withdrawal)
             erase_state(directory)
             sync_directory(directory)
+        bundle = _read_bundle(source) if isinstance(source, Path) else source
         deadline = time.monotonic() + WITHDRAWAL_TIMEOUT_SECONDS
-        for path, withdrawal in withdrawals.items():
+        is_confirmed = True
+        for path, pending in read_withdrawals(directory).items():
             try:
-                _send_withdrawal(runtime, withdrawal, link or Link(), deadline)
-                record_confirmation(path)
+                _send_withdrawal(bundle, pending, link or Link(), deadline)
+                record_confirmation(directory, path)
             except (ConfigurationError, RefusalError, ShardUnreachableError) as error:
                 logger.warning("no server has confirmed the withdrawal of %s: %s", directory, error)
-                write_withdrawal(path, withdrawal)
-        return not read_withdrawals(directory)
+                is_confirmed = False
+        return is_confirmed
 
 
-def _persist_withdrawal(directory: Path, path: Path, withdrawal: PendingWithdrawal) -> None:
-    """Write `withdrawal`. On full storage, first delete the phone's files, the snapshot with its key last."""
-    for free_space in (erase_run_files, erase_state):
-        with contextlib.suppress(OSError):
-            write_withdrawal(path, withdrawal)
-            return
-        free_space(directory)
-    # A server may still confirm. Otherwise the caller's next write reports the error.
-    with contextlib.suppress(OSError):
+def _read_bundle(path: Path) -> PhoneBundle:
+    return read_enrolment_file(path).create_bundle(path.parent) if path.is_file() else read_phone_bundle(path)
+
+
+def _persist_withdrawal(directory: Path, withdrawal: PendingWithdrawal) -> None:
+    """Record `withdrawal` before the snapshot, which has the only other copy of its key, is erased."""
+    path = create_withdrawal_path(directory)
+    try:
         write_withdrawal(path, withdrawal)
+    except OSError:
+        if withdrawal.enrolment_key:
+            path.unlink(missing_ok=True)
+            rename_snapshot(directory, withdrawal)
+        else:
+            # The progress file stays, so that a repeated call cannot take the directory for withdrawn.
+            (directory / SNAPSHOT_FILE_NAME).unlink(missing_ok=True)
+            delete_nested_files(directory / REFERENCES_DIRECTORY_NAME)
+            write_withdrawal(path, withdrawal)
+    if withdrawal.enrolment_key:
+        # No server can ever confirm an earlier phone whose key was lost.
+        for other_path, other in read_withdrawals(directory).items():
+            if not other.enrolment_key:
+                other_path.unlink()
 
 
-def _send_withdrawal(
-    runtime: PhoneRuntime, withdrawal: PendingWithdrawal, link: Link, deadline: float
-) -> None:
+def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: Link, deadline: float) -> None:
     """Ask the shards in turn until one confirms. Raises the last error at `deadline`."""
     if not withdrawal.enrolment_key:
         raise ConfigurationError("the phone's snapshot was corrupt or missing, so its identity is unknown")
-    seed_urls = random.sample(runtime.bundle.shard_urls, len(runtime.bundle.shard_urls))
+    ssl_context = create_client_context(bundle.authority_pem)
+    seed_urls = random.sample(bundle.shard_urls, len(bundle.shard_urls))
     urls = dict.fromkeys([*withdrawal.shard_urls, *seed_urls])
     for attempt_index, url in enumerate(itertools.cycle(urls)):
         try:
-            connection = Connection(url, runtime.ssl_context, link, CONNECT_TIMEOUT_SECONDS)
+            connection = Connection(url, ssl_context, link, CONNECT_TIMEOUT_SECONDS)
             with contextlib.closing(connection):
                 status, reply = connection.post(
                     f"{PATH_PREFIX}/withdraw",
                     encode_message(WithdrawRequest(withdrawal.enrolment_key, withdrawal.run_id)),
-                    authorization=f"Bearer {runtime.bundle.enrolment_secret}",
+                    authorization=f"Bearer {bundle.enrolment_secret}",
                     timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
                     max_reply_bytes=MAX_SMALL_MESSAGE_BYTES,
                 )
@@ -109,4 +136,4 @@ def _send_withdrawal(
             if is_final or time.monotonic() + delay_seconds >= deadline:
                 raise
         time.sleep(delay_seconds)
-    raise ConfigurationError(f"{runtime.bundle.directory / 'shards.txt'} lists no shard")
+    raise ConfigurationError(f"{bundle.directory / 'shards.txt'} lists no shard")

@@ -28,11 +28,10 @@ from splittune.phone.state.ownership import (
     erase_run_files,
     has_phone_state,
     require_no_foreign_paths,
+    require_supported_format,
 )
 from splittune.phone.state.records import (
-    STATE_FORMAT_VERSION,
     HeldAdapters,
-    PendingWithdrawal,
     Progress,
     Snapshot,
     decode_record,
@@ -40,7 +39,7 @@ from splittune.phone.state.records import (
     pad_record,
     read_format_version,
 )
-from splittune.phone.state.withdrawals import WITHDRAWALS_DIRECTORY_NAME
+from splittune.phone.state.withdrawals import has_withdrawals
 
 _SECTOR_BYTES = 512
 
@@ -55,7 +54,7 @@ class PhoneState:
         if not path.exists():
             require_no_foreign_paths(directory)
             self.snapshot = Snapshot(run_id=runtime.bundle.run_id, secret=secrets.token_bytes(32))
-            if has_phone_state(directory) or (directory / WITHDRAWALS_DIRECTORY_NAME).exists():
+            if has_phone_state(directory) or has_withdrawals(directory):
                 self.snapshot.former_role = "train"
             self._start_identity()
         else:
@@ -182,19 +181,6 @@ def has_unmigrated_text(directory: Path, runtime: PhoneRuntime) -> bool:
     return read_format_version(data) == 1 and bool(_require_snapshot(data, path, runtime).batches)
 
 
-def prepare_withdrawal(directory: Path, runtime: PhoneRuntime) -> PendingWithdrawal:
-    """Return what identifies the phone to its run. Raises OSError."""
-    path = directory / SNAPSHOT_FILE_NAME
-    snapshot = _decode_snapshot(path.read_bytes(), path, runtime) if path.exists() else None
-    if snapshot is None:
-        return PendingWithdrawal()
-    return PendingWithdrawal(
-        run_id=snapshot.run_id,
-        enrolment_key=snapshot.enrolment_key,
-        shard_urls=tuple(shard.url for shard in _read_progress(directory, snapshot).shards),
-    )
-
-
 def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
     """The secret outlasts a run, so the checksum does not reject the previous run's file."""
     progress = decode_record(_read_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
@@ -224,10 +210,8 @@ def _read_file(path: Path) -> bytes:
 
 
 def _decode_snapshot(data: bytes, path: Path, runtime: PhoneRuntime) -> Snapshot | None:
-    format_version = read_format_version(data)
-    if format_version is not None and format_version > STATE_FORMAT_VERSION:
-        raise ConfigurationError(f"{path} has format version {format_version}; upgrade splittune")
-    if format_version == 1:
+    require_supported_format(data, path)
+    if read_format_version(data) == 1:
         return convert_snapshot(data, runtime.spec, runtime.settings.samples)
     return decode_record(data, Snapshot, b"")
 

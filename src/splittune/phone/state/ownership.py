@@ -5,7 +5,9 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
+from splittune.errors import ConfigurationError
 from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
+from splittune.phone.state.records import STATE_FORMAT_VERSION, read_format_version
 from splittune.phone.storage import build_foreign_path_error
 
 SNAPSHOT_FILE_NAME = "snapshot.msgpack"
@@ -48,6 +50,12 @@ def require_no_foreign_paths(directory: Path) -> None:
     for path in paths:
         if path.exists() or path.is_symlink():
             raise build_foreign_path_error(path)
+
+
+def require_supported_format(data: bytes, path: Path) -> None:
+    format_version = read_format_version(data)
+    if format_version is not None and format_version > STATE_FORMAT_VERSION:
+        raise ConfigurationError(f"{path} has format version {format_version}; upgrade splittune")
 
 
 def erase_state(directory: Path) -> None:
