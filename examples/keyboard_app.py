@@ -1,9 +1,12 @@
 """The training loop of a keyboard app. It follows the operator from run to run in one directory."""
 
+import contextlib
+import fcntl
+import json
 import logging
 import os
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +23,8 @@ The times only identify messages. A wrong clock makes their order meaningless.
 NEXT_USED_TIMES_FILE_NAME = "next-used-times"
 CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NEXT_USED_TIMES_FILE_NAME}
 """Earlier versions of the app stored only the newest time of each list."""
+ENROLMENT_FILE_NAME = "current-enrolment.json"
+"""Describes the installed run, so that a lost package can be downloaded again."""
 
 
 class Message(NamedTuple):
@@ -40,14 +45,11 @@ class KeyboardApp:
     def train_when_idle(self, messages: Sequence[Message], stop_event: threading.Event) -> float:
         """Return the seconds after which the system's scheduler should call again."""
         try:
-            is_installed = (self.directory / "package" / "manifest.json").exists()
-            if not is_installed and not self._download_package(self.first_enrolment_path, stop_event):
-                return RETRY_DELAY_SECONDS
-            result = self._run_session(messages, stop_event)
-            if result.is_run_closed and result.next_run_url:
-                if not self._download_package(result.next_run_url, stop_event):
-                    return RETRY_DELAY_SECONDS
+            with self._lock_directory():
                 result = self._run_session(messages, stop_event)
+                if result and result.is_run_closed and result.next_run_url:
+                    is_complete = self._download_package(result.next_run_url, stop_event)
+                    result = self._run_session(messages, stop_event) if is_complete else None
         except splittune.SplittuneError as error:
             # Even a revoked phone calls again, to learn that the run has closed and erase its text.
             logging.warning("no training: %s", error)
@@ -55,28 +57,83 @@ class KeyboardApp:
         except OSError as error:
             logging.warning("cannot use %s: %s", self.directory, error)
             return RETRY_DELAY_SECONDS
+        if result is None:
+            return RETRY_DELAY_SECONDS
         return DAY_SECONDS if result.retry_after_seconds is None else result.retry_after_seconds
 
     def withdraw_user(self) -> bool:
         """Erase the user's text. Call again later until the server has confirmed, and this returns True."""
         state_directory = self.directory / "state"
-        if not (state_directory.exists() and any(state_directory.iterdir())):
-            # No session has stored text or enrolled.
-            return True
-        runtime = splittune.load_phone_runtime(self.directory / "package")
-        return splittune.withdraw_phone(runtime, state_directory)
+        try:
+            with self._lock_directory():
+                for file_name in (USED_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME, *CUTOFF_FILE_NAMES):
+                    (self.directory / file_name).unlink(missing_ok=True)
+                    (self.directory / f"{file_name}.partial").unlink(missing_ok=True)
+                if not (state_directory.exists() and any(state_directory.iterdir())):
+                    # No session has stored text or enrolled.
+                    return True
+                return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
+        except (splittune.SplittuneError, OSError) as error:
+            logging.warning("no withdrawal yet: %s", error)
+            return False
+
+    @contextlib.contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        """Raise BlockingIOError during another call, which could store text after a withdrawal."""
+        self.directory.mkdir(parents=True, exist_ok=True)
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def _find_enrolment_path(self) -> Path:
+        """Return the installed run's enrolment file, after updating it from the package if possible."""
+        path = self.directory / ENROLMENT_FILE_NAME
+        package_directory = self.directory / "package"
+        with contextlib.suppress(OSError, ValueError):
+            enrolment = json.loads(self.first_enrolment_path.read_bytes()) | {
+                "manifest": (package_directory / "manifest.json").read_bytes().decode(),
+                "authority_pem": (package_directory / "authority.pem").read_text(),
+                "enrolment_secret": (package_directory / "enrolment.secret").read_text().strip(),
+                "shard_urls": (package_directory / "shards.txt").read_text().split(),
+            }
+            is_intact = json.loads(enrolment["manifest"]) and all(
+                enrolment[key] for key in ("authority_pem", "enrolment_secret", "shard_urls")
+            )
+            if is_intact and not (path.exists() and path.read_text() == json.dumps(enrolment)):
+                self._write_file(ENROLMENT_FILE_NAME, json.dumps(enrolment))
+        return path if path.exists() else self.first_enrolment_path
+
+    def _load_runtime(self, stop_event: threading.Event) -> splittune.PhoneRuntime | None:
+        """Download what is missing or corrupt. Return None if that needs another call."""
+        enrolment_path = self._find_enrolment_path()
+        try:
+            return splittune.load_phone_runtime(self.directory / "package")
+        except splittune.SplittuneError as error:
+            if error.is_retryable:
+                raise
+        if not self._download_package(enrolment_path, stop_event):
+            return None
+        return splittune.load_phone_runtime(self.directory / "package")
 
     def _download_package(self, enrolment_path: Path | str, stop_event: threading.Event) -> bool:
         return splittune.download_phone_package(
             enrolment_path, self.directory / "package", max_bytes=self.max_bytes, stop_event=stop_event
         ).is_complete
 
-    def _run_session(self, messages: Sequence[Message], stop_event: threading.Event) -> splittune.PhoneResult:
+    def _run_session(
+        self, messages: Sequence[Message], stop_event: threading.Event
+    ) -> splittune.PhoneResult | None:
+        runtime = self._load_runtime(stop_event)
+        if runtime is None:
+            return None
         self._migrate_cutoff_files(messages)
         used_times = self._read_times(USED_TIMES_FILE_NAME)
         new_messages = [message for message in messages if message.unix_time not in used_times]
         result = splittune.train_phone(
-            splittune.load_phone_runtime(self.directory / "package"),
+            runtime,
             [message.text for message in new_messages],
             self.directory / "state",
             max_bytes=self.max_bytes,
@@ -102,8 +159,13 @@ class KeyboardApp:
         return set(map(float, path.read_text().split())) if path.exists() else set()
 
     def _write_times(self, file_name: str, unix_times: set[float]) -> None:
+        self._write_file(file_name, " ".join(map(str, unix_times)))
+
+    def _write_file(self, file_name: str, text: str) -> None:
         partial_path = self.directory / f"{file_name}.partial"
+        partial_path.touch(0o600)
         with partial_path.open("w") as file:
-            print(*unix_times, file=file, flush=True)
+            file.write(text)
+            file.flush()
             os.fsync(file)
         partial_path.replace(self.directory / file_name)

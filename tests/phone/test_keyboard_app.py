@@ -1,7 +1,9 @@
 """The example app with a wrong clock and with failing storage."""
 
+import contextlib
 import errno
 import os
+import shutil
 import threading
 from types import SimpleNamespace
 
@@ -9,7 +11,9 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
-from splittune.errors import ConfigurationError
+from tests.cluster_harness import list_files, start_harness
+from tests.end_to_end.test_successive_runs import start_next_run
+from tests.phone.harness_phone import HarnessPhone
 
 
 @pytest.fixture
@@ -68,9 +72,51 @@ def test_failed_write_of_the_app_is_retried(app, monkeypatch):
     assert app.train_when_idle([Message(1, "hello")], threading.Event()) == RETRY_DELAY_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="withdrawal needs a complete package")
 def test_withdrawal_needs_no_package_files(app):
     app.train_when_idle([Message(1, "hello")], threading.Event())
     for path in (app.directory / "package" / "files").iterdir():
         path.unlink()
     assert app.withdraw_user()
+
+
+def test_withdrawal_during_the_first_download_is_not_confirmed(app, monkeypatch):
+    download = splittune.download_phone_package
+    results = []
+
+    def withdraw_and_download(*arguments, **options):
+        results.append(app.withdraw_user())
+        return download(*arguments, **options)
+
+    monkeypatch.setattr(splittune, "download_phone_package", withdraw_and_download)
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert [*results, app.withdraw_user()] == [False, True]
+    assert not list_files(app.directory / "state") and not list(app.directory.glob("*times*"))
+
+
+@contextlib.contextmanager
+def start_app(tmp_path):
+    """Yield the app of a new run, and its phone."""
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
+        stack.callback(lambda: harness.ledger.close())
+        app = KeyboardApp(directory=tmp_path / "app", first_enrolment_path=harness.run.enrolment_path)
+        phone = HarnessPhone(harness)
+        phone.directory = app.directory / "state"
+        yield app, phone
+
+
+def test_lost_package_of_a_later_run_is_downloaded_again(tmp_path):
+    damages = {
+        "a missing file": lambda path: next((path / "files").iterdir()).unlink(),
+        "an empty manifest": lambda path: (path / "manifest.json").write_bytes(b""),
+        "a missing directory": shutil.rmtree,
+    }
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle([Message(0, "first run")], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle([Message(1, "second run")], threading.Event())
+        for index, (text, damage_package) in enumerate(damages.items(), start=2):
+            shutil.rmtree(app.directory / "package" / "decoded", ignore_errors=True)
+            damage_package(app.directory / "package")
+            app.train_when_idle([Message(index, text)], threading.Event())
+            assert len({step.batch_id for step in phone.list_saved_steps()}) == index, text
