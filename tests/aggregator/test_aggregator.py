@@ -367,3 +367,21 @@ def test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rat
     current_updates = [build_update(1, index, version_number=number) for index in range(19)]
     sqlite_ledger.commit_group("s", [build_update(2, version_number=0), *current_updates])
     assert 0 < propose_round(sqlite_ledger).mean_staleness <= MAX_UNDAMPED_STALENESS
+
+
+@pytest.mark.parametrize("is_update_sent", [True, False])
+def test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down(sqlite_ledger, is_update_sent):
+    clock = ManualClock()
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    commit_steps(sqlite_ledger, [0])
+    sqlite_ledger.finish_run()
+    sqlite_ledger.commit_group("s", [build_update(1)])
+    aggregator.poll_ledger()
+    assert sqlite_ledger.read_status().state is RunState.OPEN
+    if is_update_sent:
+        sqlite_ledger.commit_group("s", [build_phone_update(1)])
+    else:
+        clock.seconds += TRAINING.round_timeout_seconds / 2
+    aggregator.poll_ledger()
+    status = sqlite_ledger.read_status()
+    assert (status.state, status.phone_stream.update_count) == (RunState.DRAINING, 1 + is_update_sent)

@@ -1,3 +1,4 @@
+import contextlib
 import time
 from types import SimpleNamespace
 
@@ -60,4 +61,17 @@ def test_backlog_is_refused_from_one_token_above_its_limit():
 
     tracker.view.unclaimed_token_counts[Stream.SHARD] += 1
     with pytest.raises(RefusalError, match="aggregation_backlog"):
+        gate.require_open_run()
+
+
+@pytest.mark.parametrize("token_count", [1049, 1050])
+def test_steps_are_paused_after_the_cool_down_so_that_phones_send_their_updates(token_count):
+    tracker = SimpleNamespace(has_view=True, require_current=lambda: None)
+    drain = DrainState()
+    gate = RunGate(TrainingSettings(), lambda progress: TrafficPlan(run_progress=0), tracker, drain, None)
+    set_outage(tracker, drain, None)
+    tracker.view.progress = RunProgress(
+        reported_token_count=2000, acknowledged_token_count=token_count, cool_down_start_token_count=1000
+    )
+    with pytest.raises(RefusalError, match="run_paused") if token_count == 1050 else contextlib.nullcontext():
         gate.require_open_run()

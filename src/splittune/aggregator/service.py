@@ -38,6 +38,8 @@ MAX_FETCH_BYTES = 2**20
 """Limit on the sums that one transaction reads. It reads at least one, which a transaction has written."""
 MAX_LOCAL_SUM_COUNT = 32
 PREFETCH_INTERVAL_SECONDS = 0.1
+LAST_UPDATE_TIMEOUT_SECONDS = 15.0
+"""After the cool-down, the run drains once no update has come for this long. Some phones are offline."""
 BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
 COUNTER_NAMES = ("committed_rounds_total", "round_conflicts_total", "store_errors_total")
 
@@ -101,6 +103,8 @@ class Aggregator:
         self._takeover_seconds = TAKEOVER_SECONDS
         self._last_round_time = clock()
         self._idle_timer = ConditionTimer(clock)
+        self._last_update_timer = ConditionTimer(clock)
+        self._update_counts = (0, 0)
         self._is_standby = False
         self._has_run_ended = False
         self._may_have_detached_groups = True
@@ -141,6 +145,7 @@ class Aggregator:
                 self._last_round_time = self._clock()
                 # No step can be acknowledged during an outage, so it must not count as idle time.
                 self._idle_timer.reset()
+                self._last_update_timer.reset()
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
             has_failed = False
@@ -162,7 +167,7 @@ class Aggregator:
             return False
         is_idle = self._is_run_idle(backlog)
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None and not is_draining
-        if is_cooling_down and (backlog.progress.is_cooled_down or is_idle):
+        if is_cooling_down and (is_idle or (backlog.progress.is_cooled_down and self._has_last_updates())):
             self._ledger.set_run_state(RunState.DRAINING)
         self._update_round_sizes(backlog)
         if self.noise_deviations:
@@ -198,6 +203,16 @@ class Aggregator:
             self._acknowledged_token_count = backlog.progress.acknowledged_token_count
             self._idle_timer.reset()
         return self._idle_timer.has_lasted(True, self._settings.round_timeout_seconds)
+
+    def _has_last_updates(self) -> bool:
+        """Return whether every step has its phone update, or no further one can be expected."""
+        status = self._ledger.read_status()
+        update_counts = (status.update_count, status.phone_stream.update_count)
+        if update_counts != self._update_counts:
+            self._update_counts = update_counts
+            self._last_update_timer.reset()
+        has_timed_out = self._last_update_timer.has_lasted(True, LAST_UPDATE_TIMEOUT_SECONDS)
+        return has_timed_out or status.phone_stream.token_count >= status.token_count
 
     def _update_round_sizes(self, backlog: Backlog) -> None:
         if self._clock() >= self._lease_time + LEASE_POLL_SECONDS:

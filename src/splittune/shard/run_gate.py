@@ -93,7 +93,9 @@ class RunGate:
         if self._drain.is_draining:
             return RefusalCode.SHARD_DRAINING
         view = self.tracker.view
-        if view.run_state is RunState.PAUSED:
+        # After the cool-down, phones must end their sessions and send their updates before the run drains.
+        is_finishing = view.run_state is RunState.OPEN and view.progress.cool_down_fraction == 1
+        if view.run_state is RunState.PAUSED or is_finishing:
             return RefusalCode.RUN_PAUSED
         if view.unclaimed_token_counts[Stream.SHARD] > self.compute_round_plan().max_unclaimed_token_count:
             return RefusalCode.AGGREGATION_BACKLOG
