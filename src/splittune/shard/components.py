@@ -130,6 +130,10 @@ class ShardComponents:
             self._traffic.save_periodically(),
         ]
 
+    def has_store_contact(self) -> bool:
+        """A halted run has its own metric. A full store may still renew leases, but commits nothing."""
+        return self.tracker.has_recent_view and not self.steps.updates.committer.is_failing
+
     def collect_metrics(self) -> dict[str, float]:
         steps = self.steps
         tracker = self.tracker
@@ -148,7 +152,7 @@ class ShardComponents:
             "version": tracker.shard_version.number if tracker.has_view else 0,
             "phone_version": tracker.phone_version.number if tracker.has_view else 0,
             "run_halted": float(tracker.is_halted),
-            "store_contact": float(tracker.is_current),
+            "store_contact": float(self.has_store_contact()),
         }
 
     def _create_passes(self) -> LocalPasses:

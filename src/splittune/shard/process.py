@@ -83,7 +83,7 @@ class Shard:
             self._wait_for_exit(),
         )
         with serve_monitoring(
-            options.monitoring_address, "shard", lambda: self._metrics, lambda: tracker.is_current
+            options.monitoring_address, "shard", lambda: self._metrics, components.has_store_contact
         ):
             done, pending = await asyncio.wait(
                 map(asyncio.create_task, coroutines), return_when=asyncio.FIRST_COMPLETED

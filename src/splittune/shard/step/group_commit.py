@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import random
+import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any
@@ -19,6 +21,8 @@ logger = logging.getLogger(__name__)
 MAX_PENDING_UPDATE_COUNT = 1024
 MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
+FAILURE_REPORT_SECONDS = 15.0
+"""A failed commit counts for this long unless a later one succeeds, since none may follow."""
 SUM_INTERVAL_SECONDS = 0.02
 """While a submission awaits its reply, the queued updates are added to the next one this often."""
 
@@ -47,8 +51,13 @@ class GroupCommitter:
         self._has_updates = asyncio.Event()
         self._stopped: Future[Any] = Future()
         self._is_store_available = True
+        self._failure_time = -math.inf
         self._group_count = 0
         self._store_error_count = 0
+
+    @property
+    def is_failing(self) -> bool:
+        return not self._is_store_available and time.monotonic() - self._failure_time < FAILURE_REPORT_SECONDS
 
     def collect_metrics(self) -> dict[str, float]:
         return {
@@ -126,6 +135,7 @@ class GroupCommitter:
         except StoreUnavailableError as error:
             if self._is_store_available:
                 logger.warning("refusing commits: %s", error)
+            self._failure_time = time.monotonic()
             self._is_store_available = False
             self._store_error_count += 1
             return [RefusalCode.STORE_UNAVAILABLE] * len(updates)

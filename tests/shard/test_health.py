@@ -1,0 +1,50 @@
+"""`store_contact`, which `/health` reports too."""
+
+
+import sqlalchemy as sa
+
+from splittune.errors import RefusalCode
+from splittune.run.credentials import Signer
+from splittune.store.records import Stream
+from tests.cluster_harness import start_harness
+from tests.end_to_end.manual_phone import ManualPhone, assert_refused, retry_refused
+from tests.ledger_fixtures import execute_statement
+from tests.polling import wait_until
+
+
+def read_latest_metrics(harness):
+    """Return a sample that was taken after this call."""
+    count = len(harness.read_metrics(0))
+    wait_until(lambda: len(harness.read_metrics(0)) > count + 1)
+    return harness.read_metrics(0)[-1]
+
+
+def test_shard_that_halted_its_run_is_in_contact_with_the_store(tmp_path):
+    with (
+        start_harness(tmp_path, {"codec.name": "none"}, has_aggregator=False) as harness,
+        ManualPhone(harness) as phone,
+    ):
+        signer = Signer(harness.run.server_configuration.signing_key, harness.run.bundle.run_id)
+        receipt = signer.sign_receipt(Stream.SHARD, phone.phone_id, 0, bytes(8))
+        assert_refused(RefusalCode.LEDGER_ROLLBACK, phone.join, last_receipt=receipt)
+        harness.wait_for_metric(0, "run_halted")
+        wait_until(lambda: read_latest_metrics(harness)["store_contact"])
+
+
+def test_shard_whose_commits_fail_is_unhealthy_while_it_renews_its_lease(tmp_path):
+    trigger = "CREATE TRIGGER is_full BEFORE INSERT ON shard_updates BEGIN SELECT RAISE(FAIL, 'full'); END"
+    with (
+        start_harness(tmp_path, {"codec.name": "none"}, has_aggregator=False) as harness,
+        ManualPhone(harness) as phone,
+    ):
+        harness.wait_for_metric(0, "store_contact")
+        execute_statement(harness.ledger.settings, sa.text(trigger))
+
+        def is_unhealthy_after_step():
+            assert_refused(RefusalCode.STORE_UNAVAILABLE, phone.run_step)
+            return not read_latest_metrics(harness)["store_contact"]
+
+        wait_until(is_unhealthy_after_step, timeout_seconds=60)
+        execute_statement(harness.ledger.settings, sa.text("DROP TRIGGER is_full"))
+        retry_refused(phone.run_step)
+        wait_until(lambda: read_latest_metrics(harness)["store_contact"])
