@@ -1,6 +1,5 @@
 """`store_contact`, which `/health` reports too."""
 
-
 import sqlalchemy as sa
 
 from splittune.errors import RefusalCode

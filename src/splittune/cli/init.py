@@ -78,7 +78,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         print_warnings(["Epsilon covers this run alone. The earlier runs' privacy loss adds to it."])
 
 
-def _read_previous_run(path: Path, initial_adapter: Path | None) -> "PreviousRun":
+def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "PreviousRun":
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.previous_run import PreviousRun
@@ -87,7 +87,12 @@ def _read_previous_run(path: Path, initial_adapter: Path | None) -> "PreviousRun
     run = RunDirectory(path)
     with run.open_ledger() as ledger:
         state = ledger.read_status().state
-        if state not in (RunState.SEALED, RunState.HALTED):
+        if state is RunState.HALTED:
+            raise ConfigurationError(
+                f"--after {path} is halted, so its store may lack revocations and rotations; `export` its "
+                "adapter, and start a new run with --initial-adapter"
+            )
+        if state is not RunState.SEALED:
             raise ConfigurationError(
                 f"--after {path} is {state}; use `admin finish`, and wait until it is sealed"
             )

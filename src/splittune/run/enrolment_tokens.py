@@ -60,6 +60,10 @@ def verify_enrolment_token(token: str | None, public_keys: Iterable[bytes], now:
     return content[:TOKEN_ID_BYTES]
 
 
+def read_public_key(key_path: Path) -> bytes:
+    return _read_token_key(key_path).public_key().public_bytes_raw()
+
+
 def _read_token_key(path: Path) -> Ed25519PrivateKey:
     pem = read_text_file(path).encode()
     try:

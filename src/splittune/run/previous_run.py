@@ -2,6 +2,7 @@
 
 import dataclasses
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 from cryptography import x509
@@ -18,7 +19,11 @@ from splittune.files import read_text_file
 from splittune.model.spec import ModelSpec
 from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.run.certificates import find_authority
+from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
+from splittune.run.enrolment_tokens import read_public_key
+from splittune.run.keyring import list_valid_values
+from splittune.store.rotations import Rotation, SecretKind
 from splittune.store.succession import EnrolmentPolicy
 
 
@@ -29,6 +34,21 @@ class PreviousRun:
     """The adapters that `export` writes."""
     policy: EnrolmentPolicy
     next_run_url: str
+
+    def __post_init__(self) -> None:
+        """The next run gets its secrets from the directory, and their validity from the store."""
+        run = self.directory
+        first_hash = bytes.fromhex(run.server_configuration.enrolment_secret_hash)
+        rotations = (Rotation(SecretKind.ENROLMENT_SECRET, first_hash), *self.policy.rotations)
+        if hash_secret(run.bundle.enrolment_secret) not in list_valid_values(
+            rotations, SecretKind.ENROLMENT_SECRET
+        ):
+            raise _build_mismatch_error(run, run.phone_path / "enrolment.secret", "rotate enrolment-secret")
+        token_keys = list_valid_values(rotations, SecretKind.TOKEN_KEY)
+        if run.token_key_path.exists() and read_public_key(run.token_key_path) not in token_keys:
+            raise _build_mismatch_error(
+                run, run.token_key_path, "rotate token-key" if token_keys else "require-tokens"
+            )
 
     @property
     def settings(self) -> Settings:
@@ -90,3 +110,10 @@ class PreviousRun:
         files = self.directory.bundle.files
         contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
         return ModelFiles(contents, read_repair(files, self.directory.repair_path))
+
+
+def _build_mismatch_error(run: RunDirectory, path: Path, action: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"the run's store does not accept {path}, so one of them is an old copy. Use the current one, or "
+        f"run `splittune admin {run.path} {action}`. An old store may also lack revocations"
+    )

@@ -3,7 +3,7 @@
 import secrets
 
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file
+from splittune.files import lock_directory, replace_file
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import create_token_key
@@ -27,9 +27,8 @@ def require_tokens(run: RunDirectory) -> None:
 
 
 def retire_previous_values(run: RunDirectory, kind: SecretKind) -> None:
-    if values := _read_valid_values(run, kind):
-        with run.open_ledger() as ledger:
-            ledger.append_rotation(Rotation(kind, values[-1]))
+    with run.open_ledger() as ledger:
+        ledger.retire_previous_values(kind)
 
 
 def _read_valid_values(run: RunDirectory, kind: SecretKind) -> list[bytes]:
@@ -38,7 +37,9 @@ def _read_valid_values(run: RunDirectory, kind: SecretKind) -> list[bytes]:
 
 
 def _add_value(run: RunDirectory, kind: SecretKind, keeps_previous: bool) -> None:
-    with run.open_ledger() as ledger:
+    run.admin_secret_path.parent.mkdir(mode=0o700, exist_ok=True)
+    # Two commands could otherwise write the files in one order, and the store in the other.
+    with lock_directory(run.admin_secret_path.parent), run.open_ledger() as ledger:
         # An unreachable store must leave the files unchanged, and an unwritable file the store.
         ledger.list_rotations()
         ledger.append_rotation(Rotation(kind, _create_value(run, kind), keeps_previous))
@@ -48,7 +49,6 @@ def _create_value(run: RunDirectory, kind: SecretKind) -> bytes:
     """Write the new secret to its files, and return the value for the store."""
     if kind is SecretKind.SIGNING_KEY:
         return secrets.token_bytes(SALT_BYTES)
-    run.admin_secret_path.parent.mkdir(mode=0o700, exist_ok=True)
     if kind is SecretKind.TOKEN_KEY:
         pem, public_key = create_token_key()
         replace_file(run.token_key_path, pem)

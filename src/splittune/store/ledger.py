@@ -42,7 +42,7 @@ from splittune.store.records import (
     StreamHead,
     UsedToken,
 )
-from splittune.store.rotations import Rotation, decode_rotations, encode_rotations
+from splittune.store.rotations import Rotation, SecretKind, decode_rotations, encode_rotations
 from splittune.store.rounds import (
     RoundConflictError,
     commit_round,
@@ -242,11 +242,11 @@ class Ledger(EvaluationLedger):
             return str(transaction.run_row.next_run_url)
 
     def read_enrolment_policy(self) -> succession.EnrolmentPolicy:
-        with self._open_transaction() as transaction:
+        with self._open_transaction(is_bulk=True) as transaction:
             return succession.read_enrolment_policy(transaction)
 
     def write_enrolment_policy(self, policy: succession.EnrolmentPolicy) -> None:
-        with self._open_transaction(Access.WRITE) as transaction:
+        with self._open_transaction(Access.WRITE, is_bulk=True) as transaction:
             succession.write_enrolment_policy(transaction, policy)
 
     def write_traffic(self, process_id: bytes, byte_counts: dict[bytes, tuple[int, int]]) -> None:
@@ -269,6 +269,14 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
             rotations = decode_rotations(transaction.run_row.rotations)
             transaction.update_rows(runs, rotations=encode_rotations((*rotations, rotation)))
+
+    def retire_previous_values(self, kind: SecretKind) -> None:
+        """Leave only the newest value valid. One transaction selects it, so a concurrent rotation stays."""
+        with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
+            rotations = decode_rotations(transaction.run_row.rotations)
+            if values := [rotation.value for rotation in rotations if rotation.kind is kind]:
+                retirement = Rotation(kind, values[-1])
+                transaction.update_rows(runs, rotations=encode_rotations((*rotations, retirement)))
 
     def halt_run(self, reason: str) -> None:
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
@@ -355,6 +363,7 @@ class Ledger(EvaluationLedger):
     def revoke_phone(self, phone_id: bytes) -> None:
         """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
         with self._open_transaction(Access.WRITE) as transaction:
+            succession.insert_former_phone(transaction, phone_id)
             # The lock on the phone's row orders the revocation with the phone's commits.
             transaction.update_rows(
                 phones, phones.c.phone_id == phone_id, is_revoked=True, is_withdrawn=False

@@ -79,6 +79,10 @@ phones = _define_table(
     step_count=sa.Integer,
 )
 phones.append_constraint(sa.UniqueConstraint("run_id", "token_id"))
+# The phones of earlier runs, which the operator may revoke before they return.
+former_phones = _define_table(
+    "former_phones", {"phone_id": sa.LargeBinary}, nullable=["token_id"], token_id=sa.LargeBinary
+)
 # Summed over the partitions: the number of phones that train, and their `planned_token_count`.
 phone_totals = _define_table(
     "phone_totals",

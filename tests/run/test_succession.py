@@ -1,0 +1,138 @@
+"""What `init --after` carries over, and concurrent rotations."""
+
+import pytest
+
+from splittune.cli.init import _read_previous_run
+from splittune.config.store import StoreSettings
+from splittune.errors import ConfigurationError
+from splittune.run import rotation
+from splittune.run.credentials import hash_secret
+from splittune.run.directory import RunDirectory
+from splittune.run.initialization import initialize_run
+from splittune.run.keyring import list_valid_values
+from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
+from splittune.store.ledger import Ledger
+from splittune.store.records import RunState
+from splittune.store.rotations import SecretKind
+from splittune.store.succession import EnrolmentPolicy, RevokedPhone
+from tests.faults.test_store_rollback import copy_database
+from tests.ledger_fixtures import ledger, store_settings  # noqa: F401
+from tests.model.test_tokenizer import create_run
+from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.tiny_models import create_tiny_model
+
+# ruff: noqa: F811
+
+KIND = SecretKind.ENROLMENT_SECRET
+
+
+@pytest.fixture
+def run(tmp_path):
+    create_tiny_model("gpt2", tmp_path / "model")
+    return create_run(tmp_path)
+
+
+def seal_run(run):
+    with run.open_ledger() as ledger:
+        ledger.set_run_state(RunState.DRAINING)
+        assert ledger.seal_run() is RunState.SEALED
+
+
+def assert_only_the_stored_secret_is_valid(run):
+    with run.open_ledger() as ledger:
+        values = list_valid_values(ledger.list_rotations(), KIND)
+    assert values == [hash_secret(RunDirectory(run.path).bundle.enrolment_secret)]
+
+
+@pytest.mark.parametrize("change_secret", [require_tokens, lambda run: rotate_secret(run, KIND)])
+def test_next_run_is_refused_until_a_lost_rotation_is_repeated(run, change_secret):
+    seal_run(run)
+    copy_database(run.path / "store.sqlite", run.path / "backup")
+    change_secret(run)
+    copy_database(run.path / "backup", run.path / "store.sqlite")
+    with pytest.raises(ConfigurationError, match="old copy"):
+        _read_previous_run(run.path)
+    change_secret(RunDirectory(run.path))
+    assert len(_read_previous_run(run.path).policy.rotations) == 1
+
+
+def test_next_run_is_refused_after_a_halt(run):
+    with run.open_ledger() as ledger:
+        ledger.halt_run("test")
+    with pytest.raises(ConfigurationError, match="may lack revocations"):
+        _read_previous_run(run.path)
+
+
+def test_revocations_of_a_whole_fleet_are_carried_over(ledger):
+    revoked = [
+        RevokedPhone(phone_id=index.to_bytes(16), token_id=index.to_bytes(16) if index % 2 else None)
+        for index in range(40_000)
+    ]
+    with Ledger(StoreSettings(url=ledger.settings.url), ledger.run_id) as default_ledger:
+        default_ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=revoked))
+    assert set(ledger.read_enrolment_policy().revoked_phones) == set(revoked)
+
+
+def test_rotation_during_a_retirement_stays_valid(run, monkeypatch):
+    """The rotation happens just before the retirement's write transaction."""
+    rotate_secret(run, KIND)
+    open_transaction = Ledger._open_transaction
+
+    def rotate_before_write(ledger, *arguments, **keywords):
+        if keywords.get("shared_lock") is False:
+            monkeypatch.undo()
+            rotate_secret(run, KIND, keeps_previous=True)
+        return open_transaction(ledger, *arguments, **keywords)
+
+    monkeypatch.setattr(Ledger, "_open_transaction", rotate_before_write)
+    retire_previous_values(run, KIND)
+    assert_only_the_stored_secret_is_valid(run)
+
+
+def test_rotation_during_another_is_refused(run, monkeypatch):
+    create_value = rotation._create_value
+
+    def rotate_after_creation(*arguments):
+        monkeypatch.undo()
+        value = create_value(*arguments)
+        with pytest.raises(ConfigurationError, match="another process"):
+            rotate_secret(run, KIND)
+        return value
+
+    monkeypatch.setattr(rotation, "_create_value", rotate_after_creation)
+    rotate_secret(run, KIND)
+    assert_only_the_stored_secret_is_valid(run)
+
+
+@pytest.mark.parametrize("is_token_taken", [False, True])
+def test_phone_of_an_earlier_run_can_be_revoked_before_it_returns(ledger, is_token_taken):
+    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
+    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
+    if is_token_taken:
+        ledger.enrol_phone(b"reinstalled", token_id=b"token")
+    for _ in range(2):
+        ledger.revoke_phone(b"absent")
+    policy = ledger.read_enrolment_policy()
+    assert policy.revoked_phones == [
+        RevokedPhone(phone_id=b"absent", token_id=None if is_token_taken else b"token")
+    ]
+    assert absent not in policy.former_phones
+    assert ledger.enrol_phone(b"absent").is_revoked
+    with pytest.raises(ConfigurationError, match="no such phone"):
+        ledger.revoke_phone(b"misspelled")
+
+
+def test_phone_that_missed_a_run_can_be_revoked(run):
+    with run.open_ledger() as ledger:
+        ledger.enrol_phone(b"absent")
+    for name in ("second", "third"):
+        seal_run(run)
+        arguments = (run.path.with_name(name), run.bundle.manifest.settings, run.server_configuration.store)
+        run = initialize_run(
+            *arguments, shard_urls=run.bundle.shard_urls, previous=_read_previous_run(run.path)
+        )
+    with run.open_ledger() as ledger:
+        ledger.revoke_phone(b"absent")
+        assert [(entry.phone_id, entry.is_revoked) for entry in ledger.list_revocations()] == [
+            (b"absent", True)
+        ]
