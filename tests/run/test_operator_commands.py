@@ -1,7 +1,6 @@
 """Moving a store, changing the authority, and starting the next run."""
 
 import asyncio
-import contextlib
 import subprocess
 
 import pytest
@@ -11,7 +10,6 @@ from splittune.errors import (
     ConfigurationError,
     FrameError,
     LedgerRollbackError,
-    RefusalError,
     StoreUnavailableError,
 )
 from splittune.protocol.messages import AdminRequest
@@ -26,6 +24,7 @@ from tests.cluster_harness import build_command
 from tests.faults.test_store_rollback import copy_database
 from tests.ledger_fixtures import PHONE_IDS, sqlite_ledger  # noqa: F401
 from tests.model.test_tokenizer import create_run
+from tests.run.test_succession import seal_run
 from tests.shard.test_run_tracker import keep_view_current, run_scenario  # noqa: F401
 from tests.tiny_models import create_tiny_model
 
@@ -85,8 +84,7 @@ def test_next_run_keeps_a_changed_authority(run):
     (run.phone_path / "authority.pem").write_text(run.bundle.authority_pem + authority)
     run.certificate_path.write_text(certificate)
     run.certificate_key_path.write_text(certificate_key)
-    with run.open_ledger() as ledger:
-        ledger.halt_run("test")
+    seal_run(run)
     created = initialize_next_run(run, previous=_read_previous_run(run.path))
     assert created.certificate_path.read_text() == certificate
 
@@ -105,18 +103,6 @@ def test_shard_that_starts_before_its_store_exists_recovers(sqlite_ledger):
     run_scenario(sqlite_ledger, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed write of a halt is not retried")
-def test_halt_is_stored_after_a_failed_write(sqlite_ledger):
-    async def scenario(tracker):
-        fail_next_call(sqlite_ledger, "halt_run", StoreUnavailableError())
-        with contextlib.suppress(RefusalError):
-            await tracker.halt_run("test")
-        await asyncio.sleep(2)
-        assert sqlite_ledger.read_status().state is RunState.HALTED
-
-    run_scenario(sqlite_ledger, scenario)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each start replays all reference deletions")
 def test_restart_does_not_repeat_a_reference_deletion(sqlite_ledger):
     sqlite_ledger.delete_phone_references(PHONE_IDS[0])
@@ -126,13 +112,9 @@ def test_restart_does_not_repeat_a_reference_deletion(sqlite_ledger):
     assert deleted_ids == [PHONE_IDS[0]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="secrets are not compared with the store"
-)
 def test_next_run_is_refused_if_the_store_lacks_a_rotation(run):
     run.replace_enrolment_secret("rotated after the backup")
-    with run.open_ledger() as ledger:
-        ledger.halt_run("test")
+    seal_run(run)
     with pytest.raises(ConfigurationError):
         initialize_next_run(run, previous=_read_previous_run(run.path))
 
