@@ -26,7 +26,7 @@ The period is unknown during the first epoch, so a slow first epoch behaves as F
 phones resident. The index therefore remembers when it last saw phones that it does not hold (at most
 100,000). The first phone to return reveals the period before a resident phone has been displaced.
 
-The period is not persisted. A restart estimates it from the spread of the directories' write times. That
+The period was not persisted at first (bug-reference-eviction.md). A restart estimated it from the spread of the directories' write times. That
 underestimates it when the resident phones are a small share of a scan that visits phones in turn; the cost
 is then at most the hits of one epoch. This case was reasoned, not measured.
 

@@ -339,3 +339,62 @@ def test_directories_of_other_programs_are_not_indexed(tmp_path, name):
     path.write_bytes(bytes(100_000))
     ReferenceCache(tmp_path, 50_000).close()
     assert path.exists()
+
+
+@pytest.mark.parametrize("first_index", [0, 1000])
+def test_deleted_directory_frees_the_budget_of_phones_that_do_not_return(tmp_path, cache, first_index):
+    phone_count = fill_cache(cache)
+    shutil.rmtree(tmp_path)
+    phone_id, batch_id, root_digest = build_identity(first_index, 1)
+    assert cache.store_reference(phone_id, batch_id, Reference(digest=root_digest), KEY)
+    assert_index_matches_disk(cache, tmp_path)
+    assert all(visit_batch(cache, 2000 + index)[1] for index in range(phone_count - 1))
+
+
+def set_write_time(directory, phone_index, write_time):
+    os.utime(directory / build_identity(phone_index)[0].hex(), (write_time, write_time))
+
+
+def test_restart_keeps_the_age_of_references_and_infers_no_absence_from_it(tmp_path, cache, clock):
+    phone_count = fill_cache(cache)
+    for index in range(phone_count):
+        set_write_time(tmp_path, index, 0 if index == 7 else 20 * 86_400)
+    restarted = ReferenceCache(tmp_path, BUDGET_BYTES, clock)
+    restarted.wait_until_idle()
+    assert restarted.collect_metrics()["reference_overdue_seconds"] == 120
+    assert [index for index in range(phone_count) if not load_reference(restarted, index)] == [7]
+
+
+def test_restart_keeps_the_longest_absence_and_its_expiry(tmp_path, cache, clock):
+    for _ in range(2):
+        clock.now += 1000
+        visit_batch(cache, 0)
+        visit_batch(cache, 1)
+    clock.now += 1500
+    visit_batch(cache, 2)
+    restarted = ReferenceCache(tmp_path, BUDGET_BYTES, clock)
+    assert restarted.collect_metrics()["reference_overdue_seconds"] == 2000
+    clock.now += 501
+    visit_batch(restarted, 3)
+    assert restarted.collect_metrics()["reference_overdue_seconds"] == 120
+
+
+def test_downtime_is_not_an_absence(tmp_path, cache):
+    phone_count = fill_cache(cache)
+    for index in range(phone_count):
+        set_write_time(tmp_path, index, 0)
+    restarted = ReferenceCache(tmp_path, BUDGET_BYTES)
+    restarted.wait_until_idle()
+    assert all(load_reference(restarted, index) for index in range(phone_count))
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EROFS])
+def test_cache_opens_on_a_failing_disk(tmp_path, monkeypatch, error_number):
+    def raise_error(*arguments, **keywords):
+        raise OSError(error_number, os.strerror(error_number))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "mkdir", raise_error)
+        cache = ReferenceCache(tmp_path / "references", BUDGET_BYTES)
+        assert visit_batch(cache, 0) == (False, False)
+    assert visit_batch(cache, 0) == (False, True)

@@ -1,6 +1,7 @@
 """The encrypted, byte-budgeted reference cache of a shard or a phone."""
 
 import itertools
+import math
 import threading
 import time
 from collections import deque
@@ -10,11 +11,12 @@ from pathlib import Path
 from splittune.codec.interface import Reference
 from splittune.references.directory import DISK_FULL_ERRORS, CacheDirectory
 from splittune.references.file_format import decrypt_reference, encrypt_reference
-from splittune.references.index import CacheIndex
+from splittune.references.index import MIN_OVERDUE_SECONDS, CacheIndex
 
 MAX_FILE_BYTES = 1 << 30
 MAX_INLINE_REBUILD_PHONE_COUNT = 4
 PHONE_LOCK_COUNT = 64
+ABSENCE_SAVE_INTERVAL_SECONDS = 60.0
 
 _COUNTER_NAMES = (
     "reference_hits_total",
@@ -47,6 +49,15 @@ class ReferenceCache:
         self._trash: deque[tuple[Path, int]] = deque()
         self._worker: threading.Thread | None = None
         self._is_closed = False
+        self._clock = clock
+        self._open_time = clock()
+        self._absence_file_lock = threading.Lock()
+        self._absence_save_time = -math.inf
+        self._saved_overdue_seconds = MIN_OVERDUE_SECONDS
+        self._has_absence_file = False
+        if absence := self._directory.read_absence():
+            self._index.restore_longest_absence(*absence)
+            self._record_absence_file()
         if not any(itertools.islice(self._directory.list_phones(), MAX_INLINE_REBUILD_PHONE_COUNT, None)):
             self._rebuild_index()
         self._start_worker_if_needed()
@@ -62,8 +73,9 @@ class ReferenceCache:
             self._counters[f"reference_{outcome}_total"] += 1
             self._index.record_visit(phone_id)
             is_resident = self._index.get_phone_bytes(phone_id) > 0
-        if reference is None and is_resident:
-            # The file may have been deleted or truncated from outside, which invalidates the byte count.
+        # A file that was deleted or truncated from outside invalidates the byte count. A hit of a phone that
+        # the rebuild has not reached keeps it from being dated back to its last write.
+        if is_resident == (reference is None):
             with self._get_phone_lock(phone_id):
                 self._scan_phone(phone_id)
         return reference
@@ -71,11 +83,13 @@ class ReferenceCache:
     def store_reference(self, phone_id: bytes, batch_id: bytes, reference: Reference, key: bytes) -> bool:
         """Return whether the reference was stored. If not, the batch's older reference is deleted too."""
         content = encrypt_reference(reference, phone_id, batch_id, key)
+        self._release_deleted_phones()
         with self._get_phone_lock(phone_id):
             with self._lock:
                 self._index.record_visit(phone_id)
             self._index_phone(phone_id)
             is_stored = self._write_file(phone_id, batch_id, content)
+        self._save_absence_if_due()
         self._start_worker_if_needed()
         return is_stored
 
@@ -124,6 +138,38 @@ class ReferenceCache:
     def _get_phone_lock(self, phone_id: bytes) -> threading.Lock:
         return self._phone_locks[hash(phone_id) % PHONE_LOCK_COUNT]
 
+    def _release_deleted_phones(self) -> None:
+        """Stop charging for directories that were deleted from outside. A visit corrects its own phone."""
+        while True:
+            with self._lock:
+                phone_id = self._index.get_longest_absent_phone()
+            if phone_id is None or not self._directory.is_phone_missing(phone_id):
+                return
+            with self._get_phone_lock(phone_id):
+                self._scan_phone(phone_id)
+
+    def _save_absence_if_due(self) -> None:
+        """Keep the period of the scan for a restart. A phone's own cache has one owner, and needs none."""
+        with self._absence_file_lock:
+            with self._lock:
+                overdue_seconds = self._index.overdue_seconds
+                is_due = overdue_seconds != self._saved_overdue_seconds or (
+                    overdue_seconds > MIN_OVERDUE_SECONDS
+                    and self._clock() >= self._absence_save_time + ABSENCE_SAVE_INTERVAL_SECONDS
+                )
+                if not is_due or self._index.phone_count < 2:
+                    return
+                absence = self._index.get_longest_absence()
+                self._record_absence_file()
+            self._directory.write_absence(absence)
+
+    def _record_absence_file(self) -> None:
+        self._absence_save_time = self._clock()
+        self._saved_overdue_seconds = self._index.overdue_seconds
+        if not self._has_absence_file:
+            self._has_absence_file = True
+            self._index.used_bytes += self._directory.compute_cost(1)
+
     # The caller of the next five methods holds the phone's lock.
 
     def _scan_phone(self, phone_id: bytes) -> None:
@@ -132,7 +178,7 @@ class ReferenceCache:
             self._index.record_scan(phone_id, byte_count)
 
     def _index_phone(self, phone_id: bytes) -> None:
-        if not self._index.get_phone_bytes(phone_id):
+        if not self._index.get_phone_bytes(phone_id) or self._directory.is_phone_missing(phone_id):
             self._scan_phone(phone_id)
 
     def _reserve_file(self, phone_id: bytes, size_bytes: int, is_replacement: bool) -> bool:
@@ -224,16 +270,19 @@ class ReferenceCache:
     def _rebuild_index(self) -> None:
         # The listing is complete before the scan, because directories are renamed while it runs.
         write_times = dict(self._directory.list_phones())
-        for phone_id in sorted(write_times, key=write_times.__getitem__):
+        # Phones cannot return while the process is down, so ages count up to the latest write only.
+        clock_offset = self._open_time - max(write_times.values(), default=0)
+        for phone_id in sorted(write_times, key=write_times.__getitem__, reverse=True):
             if self._is_closed:
                 return
             with self._get_phone_lock(phone_id):
-                self._index_phone(phone_id)
+                if self._index.get_phone_bytes(phone_id):
+                    continue
+                self._scan_phone(phone_id)
+                with self._lock:
+                    if self._index.get_phone_bytes(phone_id):
+                        self._index.restore_visit(phone_id, write_times[phone_id] + clock_offset)
         for path in self._directory.list_trash():
             self._directory.delete_tree(path)
         with self._lock:
-            # The spread of the write times is a lower bound of the scan's period, which was not persisted.
-            self._index.record_absence(
-                max(write_times.values(), default=0) - min(write_times.values(), default=0)
-            )
             self._index.is_complete = True

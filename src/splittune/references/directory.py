@@ -9,9 +9,14 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from splittune.errors import ConfigurationError
+from splittune.files import DECODE_ERRORS, replace_file
 
 DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
+DISK_FAILURE_ERRORS = (*DISK_FULL_ERRORS, errno.EIO, errno.EROFS)
+ABSENCE_FILE_NAME = "absence.json"
 MIN_BLOCK_BYTES = 4096
 ENTRY_BYTES = 256
 """Charged for each name, to cover the growth of its parent directory."""
@@ -33,7 +38,7 @@ class CacheDirectory:
             self._block_bytes = max(MIN_BLOCK_BYTES, os.statvfs(path).f_frsize)
             self.root_bytes = self.compute_cost(path.stat().st_size)
         except OSError as error:
-            if error.errno not in DISK_FULL_ERRORS:
+            if error.errno not in DISK_FAILURE_ERRORS:
                 raise ConfigurationError(f"cannot use {path} for references: {error.strerror}") from None
         self.phone_overhead_bytes = self.compute_cost(1)
 
@@ -83,6 +88,26 @@ class CacheDirectory:
             path.parent.rmdir()
             freed_bytes += self.phone_overhead_bytes
         return freed_bytes
+
+    def is_phone_missing(self, phone_id: bytes) -> bool:
+        """False also if the disk fails to tell."""
+        try:
+            (self._path / phone_id.hex()).stat()
+        except OSError as error:
+            return isinstance(error, FileNotFoundError)
+        return False
+
+    def read_absence(self) -> tuple[float, float] | None:
+        """Return the result of `CacheIndex.get_longest_absence` that was last written, if it is readable."""
+        try:
+            content = (self._path / ABSENCE_FILE_NAME).read_bytes()
+            return msgspec.json.decode(content, type=tuple[float, float])
+        except (OSError, *DECODE_ERRORS):
+            return None
+
+    def write_absence(self, absence: tuple[float, float]) -> None:
+        with contextlib.suppress(OSError):
+            replace_file(self._path / ABSENCE_FILE_NAME, msgspec.json.encode(absence), is_durable=False)
 
     def scan_phone(self, phone_id: bytes) -> int:
         """Return the cost of a phone's directory, after deleting the partial files of a crash."""

@@ -67,6 +67,22 @@ class CacheIndex:
             self._longest_absence_seconds = max(self._longest_absence_seconds, absence_seconds)
             self._longest_absence_expiry = now + self.overdue_seconds
 
+    def get_longest_absence(self) -> tuple[float, float]:
+        """Return the longest absence, and the seconds until it expires."""
+        return self._longest_absence_seconds, max(0.0, self._longest_absence_expiry - self._clock())
+
+    def restore_longest_absence(self, absence_seconds: float, remaining_seconds: float) -> None:
+        self._longest_absence_seconds = absence_seconds
+        self._longest_absence_expiry = self._clock() + remaining_seconds
+
+    def restore_visit(self, phone_id: bytes, visit_time: float) -> None:
+        """Date a resident phone's last visit before those of all other resident phones."""
+        self._resident_visit_times[phone_id] = visit_time
+        self._resident_visit_times.move_to_end(phone_id, last=False)
+
+    def get_longest_absent_phone(self) -> bytes | None:
+        return next(iter(self._resident_visit_times), None)
+
     def record_disk_full(self) -> None:
         self._disk_full_deadline = self._clock() + DISK_FULL_PRESSURE_SECONDS
 
