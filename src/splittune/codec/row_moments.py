@@ -10,7 +10,7 @@ class RowMoments:
 
     def __init__(self) -> None:
         self._row_count = 0
-        self._centre = self._row_sum = self._product_sum = torch.tensor(0.0)
+        self._centre = self._row_sum = self._product_sum = torch.tensor(0.0, dtype=torch.float32)
         self.bos_rows: list[torch.Tensor] = []
 
     def add_rows(self, tensor: torch.Tensor) -> None:

@@ -50,7 +50,10 @@ class LoraAttention:
         """Probe with random rows, since biases, weights and norms can each make the projections large."""
         architecture = self._architecture
         rows = torch.randn(
-            _PROBE_ROW_COUNT, architecture.hidden_size, generator=torch.Generator().manual_seed(0)
+            _PROBE_ROW_COUNT,
+            architecture.hidden_size,
+            generator=torch.Generator().manual_seed(0),
+            dtype=torch.float32,
         )
         normalize = load_optional_norm(weights, block_prefix, architecture.names.attention_norm, backend)
         projected = self._input.forward(normalize(rows.to(backend.device))[0].to(backend.matrix_dtype))

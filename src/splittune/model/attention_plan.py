@@ -130,7 +130,7 @@ def _build_mask(slot_positions: torch.Tensor) -> torch.Tensor:
     bin_width = slot_positions.shape[2]
     device = slot_positions.device
     # Row c of `later` hides the columns after c, and row c of `earlier` hides the columns up to c.
-    hidden = torch.full((bin_width, bin_width), -torch.inf, device=device)
+    hidden = torch.full((bin_width, bin_width), -torch.inf, device=device, dtype=torch.float32)
     later = hidden.triu(1)
     earlier = hidden.tril()
     mask = functional.embedding(torch.arange(bin_width, device=device) - slot_positions, earlier).add_(later)
@@ -141,5 +141,5 @@ def _build_mask(slot_positions: torch.Tensor) -> torch.Tensor:
 def _build_rotation(slot_positions: torch.Tensor, frequencies: tuple[float, ...]) -> torch.Tensor:
     device = slot_positions.device
     positions = torch.arange(slot_positions.shape[2], device=device)
-    angles = positions[:, None] * upload_tensor(torch.tensor(frequencies), device)
+    angles = positions[:, None] * upload_tensor(torch.tensor(frequencies, dtype=torch.float32), device)
     return torch.complex(angles.cos(), angles.sin())[slot_positions]

@@ -65,7 +65,9 @@ def _find_bos_inputs(spec: ModelSpec) -> list[torch.Tensor]:
     row_norms = []
     for index in range(spec.block_count):
         block = BlockStack(spec, checkpoint, range(index, index + 1), layout, backend)
-        hidden, _ = block.forward(hidden, plan, torch.zeros(layout.value_count), keeps_state=False)
+        hidden, _ = block.forward(
+            hidden, plan, torch.zeros(layout.value_count, dtype=torch.float32), keeps_state=False
+        )
         row_norms.append(hidden[:2].norm(dim=1).tolist())
     peak_norm = max(bos_norm for bos_norm, _ in row_norms)
     last_index = next(index for index, (bos_norm, _) in enumerate(row_norms) if bos_norm >= peak_norm / 2)

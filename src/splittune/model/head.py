@@ -69,7 +69,10 @@ class OutputHead:
         self._backend = backend
         self._vocabulary_size = weights.architecture.vocabulary_size
         sections = torch.arange(self._vocabulary_size).split(_LOAD_ROW_COUNT)
-        row_sum = sum((self._read_rows(section).float().sum(0) for section in sections), torch.tensor(0.0))
+        row_sum = sum(
+            (self._read_rows(section).float().sum(0) for section in sections),
+            torch.tensor(0.0, dtype=torch.float32),
+        )
         mean_row = row_sum / self._vocabulary_size
         self._row_multiple = weights.architecture.row_multiple
         self._mean_row = mean_row.to(backend.device)

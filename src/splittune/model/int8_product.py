@@ -76,7 +76,7 @@ class Int8Product:
         random_generator = np.random.default_rng(0)
         self._block_size = 4 ** (round(math.log2(math.gcd(column_count, _MAX_BLOCK_SIZE))) // 2)
         self._signs = random_generator.choice(np.array([-1, 1], np.float32), column_count)
-        self._zero_center = torch.zeros(column_count)
+        self._zero_center = torch.zeros(column_count, dtype=torch.float32)
         self._zero_point = _NATIVE_ZERO_POINT if has_native_int8() else _UNSATURATED_ZERO_POINT
         self._offsets = np.full(column_count, self._zero_point + 0.5, np.float32)
         levels, scales = self._quantize_matrix(weight, self._zero_center)
@@ -124,7 +124,7 @@ class Int8Product:
         self, matrix: torch.Tensor, center: torch.Tensor
     ) -> tuple[torch.Tensor, torch.Tensor]:
         levels = torch.empty(matrix.shape, dtype=torch.uint8)
-        scales = torch.empty(len(matrix))
+        scales = torch.empty(len(matrix), dtype=torch.float32)
         _quantize_rows(
             matrix.to(torch.bfloat16).contiguous().view(torch.uint16).numpy(),
             center.numpy(),

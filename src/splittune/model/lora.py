@@ -50,7 +50,9 @@ class ProjectionStacking:
             indices += [module_cells[:, :hidden_size].flatten(), module_cells[:, up_columns].T.flatten()]
         self.indices = torch.cat(indices).to(backend.device).expand(block_count, -1)
         """[block, value]: the cell of each of a block's first values, since attention inputs come first."""
-        self.scales = torch.full((self.shape[2],), spec.lora_scale, device=backend.device)
+        self.scales = torch.full(
+            (self.shape[2],), spec.lora_scale, device=backend.device, dtype=torch.float32
+        )
         self.scales[:hidden_size] = 1
         self.lora_scale = spec.lora_scale
         self.layout = layout

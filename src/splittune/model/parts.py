@@ -114,7 +114,7 @@ class PhoneModel:
         if not self.spec.architecture.is_narrow:
             return
         row_multiple = self.spec.architecture.row_multiple
-        adapters = torch.zeros(self.spec.phone_layout.value_count)
+        adapters = torch.zeros(self.spec.phone_layout.value_count, dtype=torch.float32)
         max_token_count = min(max_token_count, _MAX_PRECOMPILED_TOKEN_COUNT)
         for row_count in range(row_multiple, max_token_count + 2 * row_multiple, row_multiple):
             batch = build_token_batch([[0] * 4] * (row_count // 2 - 1))

@@ -7,6 +7,7 @@ from splittune.codec.weights.package import PackageWeights, read_model_spec, rea
 from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
+from splittune.model.backend import use_default_arithmetic
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import flag_boundary_tokens, load_tokenizer
 from splittune.phone.client.transport import create_client_context
@@ -17,6 +18,7 @@ DECODED_DIRECTORY_NAME = "decoded"
 
 
 class PhoneRuntime:
+    @use_default_arithmetic()
     def __init__(
         self,
         bundle: PhoneBundle,

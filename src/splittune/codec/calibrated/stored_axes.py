@@ -35,7 +35,7 @@ class ReflectedAxes:
     def _multiply_factors(self, scales: np.ndarray) -> np.ndarray:
         reader = SymbolReader(self.stream)
         size = scales.shape[1]
-        matrix = torch.eye(size)
+        matrix = torch.eye(size, dtype=torch.float32)
         read_reflections(reader, size).reflect_rows(matrix)
         matrix *= torch.from_numpy(scales)
         read_reflections(reader, size).reflect_rows(matrix)

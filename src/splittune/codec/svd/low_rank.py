@@ -55,7 +55,9 @@ def compute_truncated_svd(matrix: torch.Tensor, rank: int) -> TruncatedSvd:
     """
     rank = min(rank, *matrix.shape)
     width = min(rank + _OVERSAMPLING, *matrix.shape)
-    basis = torch.randn(matrix.shape[0], width, generator=torch.Generator().manual_seed(0))
+    basis = torch.randn(
+        matrix.shape[0], width, generator=torch.Generator().manual_seed(0), dtype=torch.float32
+    )
     for _ in range(_POWER_ITERATION_COUNT):
         basis = torch.linalg.qr((matrix @ (basis.T.to(matrix.dtype) @ matrix).T).float()).Q
     projection = (basis.T.to(matrix.dtype) @ matrix).double()
@@ -75,7 +77,7 @@ def quantize_factors(matrix: torch.Tensor, svd: TruncatedSvd, rank: int) -> LowR
     gain_levels = torch.round(_GAIN_LEVELS_PER_OCTAVE * singular_values.log2()).int().numpy()
     right = torch.round(svd.right_vectors[:rank] / _compute_gains(gain_levels)[:, None]).int().numpy()
     basis = _scale_right_factor(right, gain_levels)
-    gram = (basis @ basis.T).double() + 1e-3 * torch.eye(len(basis))
+    gram = (basis @ basis.T).double() + 1e-3 * torch.eye(len(basis), dtype=torch.float32)
     left = torch.linalg.solve(gram, (matrix @ basis.T).double(), left=False)
     return LowRankFactors(left.round().clamp(-_MAX_SYMBOL, _MAX_SYMBOL).int().numpy(), gain_levels, right)
 

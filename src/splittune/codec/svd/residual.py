@@ -48,7 +48,11 @@ class Residual:
 
 
 def _compute_offsets(dither: np.ndarray | None, shape: tuple[int, ...]) -> torch.Tensor:
-    return torch.zeros(1).expand(shape) if dither is None else torch.from_numpy(scale_dither(dither))
+    return (
+        torch.zeros(1, dtype=torch.float32).expand(shape)
+        if dither is None
+        else torch.from_numpy(scale_dither(dither))
+    )
 
 
 def _compute_row_steps(step_levels: np.ndarray, row_samples: np.ndarray) -> torch.Tensor:
@@ -67,7 +71,7 @@ def _select_remainder_rows(levels: np.ndarray, row_samples: np.ndarray) -> tuple
     """Return the indexes of the rows that have a remainder, and their steps as a column."""
     row_levels = torch.from_numpy(levels[row_samples])
     rows = torch.nonzero(row_levels)[:, 0]
-    return rows, 1 - (row_levels[rows, None] - 1) / _MAX_REFINEMENT_COUNT
+    return rows, 1 - (row_levels[rows, None] - 1).float() / _MAX_REFINEMENT_COUNT
 
 
 def _select_rank(scaled: torch.Tensor, svd: TruncatedSvd, is_dithered: bool) -> int:

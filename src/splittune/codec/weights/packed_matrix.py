@@ -84,7 +84,7 @@ class PackedMatrix:
             os.pread(self._descriptor, end - start, start)
             for start, end in zip(run_starts.tolist(), run_ends.tolist(), strict=True)
         )
-        rows = torch.empty(len(indices), len(mean_row))
+        rows = torch.empty(len(indices), len(mean_row), dtype=torch.float32)
         _expand_rows(
             np.frombuffer(data, np.uint8),
             sizes.cumsum(),

@@ -9,6 +9,7 @@ from pathlib import Path
 from splittune.config.loading import Settings
 from splittune.config.phone import PhoneSettings
 from splittune.errors import ConfigurationError, DataError
+from splittune.model.backend import use_default_arithmetic
 from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
@@ -101,6 +102,7 @@ def train_phone(
             observer.report_task("training", fraction)
 
     with (
+        use_default_arithmetic(),
         lock_phone_directory(directory),
         open_session(
             runtime,
