@@ -133,3 +133,11 @@ def test_step_that_waits_for_a_slot_is_not_granted_after_a_pause(tmp_path):
 
         with pytest.raises(RefusalError, match="run_paused"):
             future.result()
+
+
+def test_step_is_admitted_if_each_share_is_below_one_token(tmp_path):
+    values = SETTINGS | {"training.in_flight_token_count": 1}
+    with start_harness(tmp_path, values, shard_count=2, has_aggregator=False) as harness:
+        for url in harness.shard_urls:
+            with ManualPhone(harness, url) as phone:
+                assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants

@@ -85,10 +85,12 @@ class TokenReservation:
 
     def claim_tokens(self, share_token_count: int, admitted_token_count: int) -> int:
         """Return the claim for the next renewal. A smaller claim applies at once."""
-        self._claimed_token_count = max(share_token_count, admitted_token_count)
+        claimed_token_count = max(share_token_count, admitted_token_count)
+        # A share below one token is claimed as 0, and must still let a step run alone.
+        self._claimed_token_count = max(claimed_token_count, 1)
         self._stored_token_count = min(self._stored_token_count, self._claimed_token_count)
         self.token_count = min(self.token_count, self._claimed_token_count)
-        return self._claimed_token_count
+        return claimed_token_count
 
     def confirm_claim(self, unclaimed_token_count: int) -> None:
         """Call after a renewal, with the fleet's limit less the claims of all other shards."""
