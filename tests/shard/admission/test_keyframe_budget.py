@@ -121,3 +121,31 @@ def test_window_limit_holds_for_any_order_of_events(events):
     for start, _ in records:
         window = [byte_count for time, byte_count in records if start <= time <= start + 10]
         assert sum(window) <= 100_000 or len(window) == 1
+
+
+def complete_phone_step(budget, phone_id, byte_count, now):
+    budget.reserve_bytes("step", 100, phone_id)
+    budget.record_bytes("step", byte_count, now)
+    budget.release_bytes("step", now, completed=True)
+
+
+@pytest.mark.parametrize("typical_phone_count", [1, 19])
+def test_one_phone_does_not_raise_the_estimate_of_others(typical_phone_count):
+    budget = create_budget()
+    for index in range(19):
+        complete_phone_step(budget, b"%d" % (index % typical_phone_count), 1000, 0.0)
+    complete_phone_step(budget, b"uncompressed", 10_000, 0.0)
+    assert count_reservations(budget, 100, 20.0) == 86
+    assert budget.has_capacity(64, 20.0, b"0") and not budget.has_capacity(64, 20.0, b"uncompressed")
+
+
+def test_estimate_follows_two_phones_and_returns_after_they_leave():
+    counts = []
+    for now in (1.0, 100.0):
+        budget = create_budget()
+        for phone_id in (b"first", b"second"):
+            complete_phone_step(budget, phone_id, 10_000, 0.0)
+        for index in range(18):
+            complete_phone_step(budget, b"%d" % index, 1000, now)
+        counts.append(count_reservations(budget, 100, 200.0))
+    assert counts == [10, 86]

@@ -11,10 +11,15 @@ _MIN_SAMPLE_COUNT = 3
 _ESTIMATE_MARGIN = 1.1
 # Bytes are also reserved while their step runs, so the queue advances more slowly than the share.
 _WAIT_MARGIN = 1.2
+# Limit on the ratio of the costliest phone to the second one, above which its cost applies only to itself.
+_MAX_COST_RATIO = 2.0
+_MAX_PHONE_COUNT = 64
+_MAX_COST_AGE_SECONDS = 60.0
 
 
 @dataclasses.dataclass(slots=True)
 class _Reservation:
+    phone_id: bytes
     token_count: int
     remaining_bytes: int
     recorded_bytes: int = 0
@@ -32,6 +37,25 @@ class _SizeClass:
 
     sample_count: int = 0
     max_bytes_per_token: float = 0.0
+    """Of the recent phones, except for a single outlier."""
+    phone_costs: dict[bytes, tuple[float, float]] = dataclasses.field(default_factory=dict)
+    """Each recent phone's maximum bytes per token, and the time of its last step. Oldest first."""
+
+    def get_phone_cost(self, phone_id: bytes) -> float:
+        return self.phone_costs[phone_id][0] if phone_id in self.phone_costs else 0.0
+
+    def record_cost(self, phone_id: bytes, bytes_per_token: float, now: float) -> None:
+        self.sample_count += 1
+        bytes_per_token = max(bytes_per_token, self.get_phone_cost(phone_id))
+        entries = [
+            (other_id, (cost, step_time))
+            for other_id, (cost, step_time) in self.phone_costs.items()
+            if other_id != phone_id and now - step_time <= _MAX_COST_AGE_SECONDS
+        ]
+        self.phone_costs = dict([*entries, (phone_id, (bytes_per_token, now))][-_MAX_PHONE_COUNT:])
+        costs = sorted(cost for cost, _ in self.phone_costs.values())
+        has_outlier = len(costs) > 1 and costs[-1] > _MAX_COST_RATIO * costs[-2]
+        self.max_bytes_per_token = costs[-2 if has_outlier else -1]
 
 
 class KeyframeBudget:
@@ -71,8 +95,8 @@ class KeyframeBudget:
         self._expire_buckets(now)
         return self._window_bytes
 
-    def has_capacity(self, token_count: int, now: float) -> bool:
-        step_bytes = self._estimate_bytes(token_count)
+    def has_capacity(self, token_count: int, now: float, phone_id: bytes = b"") -> bool:
+        step_bytes = self._estimate_bytes(token_count, phone_id)
         if step_bytes > self._limit_bytes:
             # Such a step never fits, so it gets a window to itself.
             return not self._reserved_bytes and now - self._last_reserved_record_at > self._window_seconds
@@ -83,10 +107,10 @@ class KeyframeBudget:
         window_fraction = min(self._estimate_bytes(token_count) / self._limit_bytes, 1.0)
         return _WAIT_MARGIN * window_fraction * self._window_seconds
 
-    def reserve_bytes(self, ticket: Hashable, token_count: int) -> None:
+    def reserve_bytes(self, ticket: Hashable, token_count: int, phone_id: bytes = b"") -> None:
         """Reserve bytes for all keyframes of a step for which `has_capacity` is true."""
-        estimated_bytes = self._estimate_bytes(token_count)
-        self._reservations[ticket] = _Reservation(token_count, estimated_bytes)
+        estimated_bytes = self._estimate_bytes(token_count, phone_id)
+        self._reservations[ticket] = _Reservation(phone_id, token_count, estimated_bytes)
         self._reserved_bytes += estimated_bytes
 
     def record_bytes(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
@@ -112,11 +136,10 @@ class KeyframeBudget:
             self._reserved_bytes -= reservation.remaining_bytes
             if completed and reservation.recorded_bytes and reservation.token_count:
                 size_class = self._size_classes[reservation.token_count.bit_length()]
-                size_class.sample_count += 1
                 bytes_per_token = reservation.recorded_bytes / reservation.token_count
-                size_class.max_bytes_per_token = max(size_class.max_bytes_per_token, bytes_per_token)
+                size_class.record_cost(reservation.phone_id, bytes_per_token, now)
 
-    def _estimate_bytes(self, token_count: int) -> int:
+    def _estimate_bytes(self, token_count: int, phone_id: bytes = b"") -> int:
         bit_length = token_count.bit_length()
         own_class = self._size_classes[bit_length]
         is_measured = own_class.sample_count >= _MIN_SAMPLE_COUNT
@@ -130,7 +153,8 @@ class KeyframeBudget:
             if size_class.sample_count >= _MIN_SAMPLE_COUNT
         ]
         estimated_bytes = min([token_count * self._initial_bytes_per_token, *bounds])
-        return math.ceil(max(estimated_bytes, token_count * own_class.max_bytes_per_token))
+        min_bytes_per_token = max(own_class.max_bytes_per_token, own_class.get_phone_cost(phone_id))
+        return math.ceil(max(estimated_bytes, token_count * min_bytes_per_token))
 
     @property
     def _limit_bytes(self) -> float:

@@ -176,7 +176,8 @@ class AdmissionQueue:
                 codes[slot] = RefusalCode.TOO_MANY_PHONES
                 has_predecessor = True
             elif slot.sends_keyframes and (
-                are_keyframes_blocked or not self._keyframes.has_capacity(slot.token_count, now)
+                are_keyframes_blocked
+                or not self._keyframes.has_capacity(slot.token_count, now, slot.phone_id)
             ):
                 codes[slot] = RefusalCode.KEYFRAME_BUDGET
                 are_keyframes_blocked = True
@@ -235,7 +236,7 @@ class AdmissionQueue:
         self.active_phone_count += not phone.admitted_token_count
         phone.admitted_token_count += slot.token_count
         if slot.sends_keyframes:
-            self._keyframes.reserve_bytes(slot, slot.token_count)
+            self._keyframes.reserve_bytes(slot, slot.token_count, slot.phone_id)
         self._rate.record_admission(slot.token_count, slot.sends_keyframes)
         positions = [
             self._get_phone(other).position
