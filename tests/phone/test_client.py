@@ -11,11 +11,12 @@ from splittune.config.data import SampleSettings
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.byte_budget import ByteBudget
-from splittune.phone.client.transport import Connection, Link
+from splittune.phone.client.transport import Connection, Link, create_client_context
 from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.phone.workers import Workers
 from splittune.protocol.messages import Enrolment, JoinReply, Message, ShardAddress, encode_message
+from tests.phone.test_transport import AUTHORITY, start_server
 
 SHARDS = [ShardAddress(str(index), f"https://shard-{index}.test") for index in range(6)]
 HINT_SECONDS = 0.5
@@ -48,7 +49,7 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
 
 def run_with_client(send_requests, max_bytes=None):
     runtime = SimpleNamespace(
-        ssl_context=None,
+        ssl_context=create_client_context(AUTHORITY[0]),
         settings=SimpleNamespace(samples=SampleSettings()),
         spec=SimpleNamespace(hidden_size=8, phone_layout=SimpleNamespace(value_count=8)),
     )
@@ -120,3 +121,16 @@ def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path,
     monkeypatch.setattr(shard_client, "PROBE_RESERVATION_TIMEOUT_SECONDS", 0.1)
     with pytest.raises(ShardUnreachableError, match=message):
         run_with_client(send_request, max_bytes)
+
+
+def test_probe_fits_its_reservation_with_a_large_certificate(tmp_path):
+    hosts = ["127.0.0.1", *(f"shard-{index:03}.train.keyboard.example" for index in range(300))]
+
+    async def send_requests(client):
+        await client.send_request(url, "join", Message(), Message, token="")
+        client.close_connections()
+        return await client.send_request(url, "ping", Message(), Message, token="")
+
+    with start_server(tmp_path, hosts) as server:
+        url = f"https://127.0.0.1:{server.server_port}"
+        assert run_with_client(send_requests, max_bytes=20_000_000) == Message()

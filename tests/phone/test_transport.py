@@ -86,9 +86,9 @@ def server(tmp_path):
 
 
 @contextlib.contextmanager
-def start_server(directory):
+def start_server(directory, hosts=("127.0.0.1",)):
     paths = (directory / "certificate.pem", directory / "key.pem")
-    for path, pem in zip(paths, issue_server_certificate(*AUTHORITY, ["127.0.0.1"]), strict=True):
+    for path, pem in zip(paths, issue_server_certificate(*AUTHORITY, list(hosts)), strict=True):
         path.write_text(pem)
     with Server(create_server_context(*paths)) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()

@@ -9,21 +9,11 @@ from splittune.errors import ByteLimitError
 HEAD_BYTES = 768
 """Upper bound on the HTTP heads of a request and its reply."""
 HANDSHAKE_BYTES = 5120
-"""Upper bound on a proxy tunnel and a TLS handshake with a post-quantum key share."""
+"""A proxy tunnel and a TLS handshake with a post-quantum key share and a small certificate."""
 RECORD_OVERHEAD_DIVISOR = 128
 """A TLS record adds 22 bytes, so this allows for records of 2,816 bytes."""
 MIN_REPLY_BYTES = 512
 """Enough for a refusal, and for the reply to `ping`, `update` or `leave`."""
-
-
-def count_wire_bytes(body_bytes: int, needs_handshake: bool) -> int:
-    """Return an upper bound on the ciphertext of a request and reply whose bodies total `body_bytes`."""
-    record_overhead_bytes = body_bytes // RECORD_OVERHEAD_DIVISOR
-    return body_bytes + record_overhead_bytes + HEAD_BYTES + needs_handshake * HANDSHAKE_BYTES
-
-
-PROBE_BYTES = count_wire_bytes(MIN_REPLY_BYTES, needs_handshake=True) + HEAD_BYTES
-"""What a liveness probe reserves. A request that may use `control_bytes` leaves up to this unreserved."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,6 +30,7 @@ class ByteBudget:
         self.is_limited = max_bytes is not None
         self.control_bytes = 0
         """Kept from the requests of steps, for liveness probes and the session's last update."""
+        self._handshake_bytes = HANDSHAKE_BYTES
         self._unspent_bytes = sys.maxsize if max_bytes is None else max_bytes
         self._reserved_bytes = 0
         self._released = asyncio.Event()
@@ -49,6 +40,16 @@ class ByteBudget:
         """What steps may still spend, including the reservations of open requests."""
         return max(self._unspent_bytes - self.control_bytes, 0)
 
+    def count_wire_bytes(self, body_bytes: int, needs_handshake: bool) -> int:
+        """Return an upper bound on the ciphertext of a request and reply whose bodies total `body_bytes`."""
+        record_overhead_bytes = body_bytes // RECORD_OVERHEAD_DIVISOR
+        return body_bytes + record_overhead_bytes + HEAD_BYTES + needs_handshake * self._handshake_bytes
+
+    def record_exchange(self, body_bytes: int, spent_bytes: int) -> None:
+        """Measure the handshake, whose certificate has any size. The HTTP heads remain in it as a margin."""
+        overhead_bytes = spent_bytes - body_bytes - body_bytes // RECORD_OVERHEAD_DIVISOR
+        self._handshake_bytes = max(self._handshake_bytes, overhead_bytes)
+
     async def reserve_bytes(
         self, request_bytes: int, max_reply_bytes: int, *, needs_handshake: bool, step_count: int | None
     ) -> Reservation:
@@ -57,14 +58,15 @@ class ByteBudget:
         The reply gets an equal share among `step_count` steps, or at least half of that share if the open
         requests leave less. None marks a request that may use `control_bytes`.
         """
-        fixed_bytes = count_wire_bytes(request_bytes, needs_handshake)
+        fixed_bytes = self.count_wire_bytes(request_bytes, needs_handshake)
+        max_probe_bytes = self.count_wire_bytes(MIN_REPLY_BYTES, needs_handshake=True) + HEAD_BYTES
         while True:
             spare_bytes = (self._unspent_bytes if step_count is None else self.step_bytes) - fixed_bytes
             if spare_bytes < MIN_REPLY_BYTES:
                 raise ByteLimitError(f"a request of {request_bytes} bytes would exceed max_bytes")
-            probe_bytes = min(PROBE_BYTES, spare_bytes // 2) if step_count is None else 0
+            probe_bytes = min(max_probe_bytes, spare_bytes // 2) if step_count is None else 0
             share_bytes = max((spare_bytes - probe_bytes) // (step_count or 1), MIN_REPLY_BYTES)
-            share_bytes = min(share_bytes, count_wire_bytes(max_reply_bytes, needs_handshake=False))
+            share_bytes = min(share_bytes, self.count_wire_bytes(max_reply_bytes, needs_handshake=False))
             granted_bytes = min(share_bytes, spare_bytes - self._reserved_bytes)
             if granted_bytes >= max(share_bytes // 2, MIN_REPLY_BYTES):
                 self._reserved_bytes += fixed_bytes + granted_bytes

@@ -165,6 +165,7 @@ class ShardClient:
         except BaseException:
             connection.abort()
             raise
+        self.budget.record_exchange(len(body) + len(reply[1]), connection.total_bytes - start_bytes)
         self._idle_connections[url].append(connection)
         return reply
 

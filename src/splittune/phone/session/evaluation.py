@@ -66,6 +66,7 @@ async def evaluate_candidates(
             )
             result = await compute(functools.partial(_compute_result, runtime, batch, output))
             await context.call_shard("evaluation/report", result, Message)
+        context.state.progress.exceeded_budget = None
         on_report()
 
 

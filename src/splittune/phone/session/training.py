@@ -19,7 +19,7 @@ from splittune.errors import (
     ShardUnreachableError,
 )
 from splittune.model.batch import build_token_batch
-from splittune.phone.client.byte_budget import MIN_REPLY_BYTES, count_wire_bytes
+from splittune.phone.client.byte_budget import MIN_REPLY_BYTES
 from splittune.phone.client.retry_policy import RetryPolicy, is_fatal_for_join, requires_join
 from splittune.phone.context import SessionContext
 from splittune.phone.history import JoinEvent
@@ -271,7 +271,7 @@ class TrainingSession:
         budget = context.client.budget
         if budget.is_limited and not budget.control_bytes:
             body_bytes = await self._outbox.estimate_update_bytes() + 2 * MIN_REPLY_BYTES
-            budget.control_bytes = count_wire_bytes(body_bytes, needs_handshake=True)
+            budget.control_bytes = budget.count_wire_bytes(body_bytes, needs_handshake=True)
 
     async def _leave_run(self) -> None:
         """Send the remaining updates, the last one with `leave`."""
