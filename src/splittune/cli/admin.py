@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
+from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from splittune.run.directory import RunDirectory
@@ -43,6 +44,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparser.add_argument("hosts", nargs="+", metavar="HOST", help="every host that runs a shard")
     subparser.set_defaults(run_action=_renew_certificate)
 
+    subparser = subparsers.add_parser("update-enrolment", help="write enrolment.json from an edited phone/")
+    subparser.set_defaults(run_action=_update_enrolment)
+
     subparser = subparsers.add_parser("set-store", help="use another store, to which the ledger was restored")
     subparser.add_argument("url", metavar="URL")
     subparser.set_defaults(run_action=_set_store)
@@ -68,8 +72,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     from splittune.run.directory import RunDirectory
+    from splittune.run.phone_files import synchronize_authority
 
-    arguments.run_action(RunDirectory(arguments.run_directory), arguments)
+    run = RunDirectory(arguments.run_directory)
+    print_warnings(synchronize_authority(run))
+    arguments.run_action(run, arguments)
 
 
 def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
@@ -89,8 +96,20 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
 def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.run.initialization import renew_certificate
 
+    if run.certificate_path.exists() and not run.uses_own_authority():
+        raise ConfigurationError(
+            f"{run.certificate_path} is from another authority than {run.authority_key_path}; renew it with "
+            "that authority's tools. To use the run's own authority instead, delete the certificate first"
+        )
     renew_certificate(run, run.bundle.authority_pem, arguments.hosts)
     print(f"Copy {run.certificate_path.parent} to the shards, and restart them one at a time")
+
+
+def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.phone_files import update_enrolment_file
+
+    update_enrolment_file(run)
+    print(f"Give phones {run.enrolment_path} or {run.phone_path}")
 
 
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:

@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from splittune.cli import options
+from splittune.cli.output import print_warnings
 from splittune.processes import configure_allocator
 
 
@@ -24,6 +25,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     configure_allocator()
 
     from splittune.run.directory import RunDirectory
+    from splittune.run.phone_files import synchronize_authority
     from splittune.shard.process import ShardOptions, run_shard
 
     shard_options = ShardOptions(
@@ -37,4 +39,6 @@ def run_command(arguments: argparse.Namespace) -> None:
         settings=settings.shard,
         compute=settings.compute,
     )
-    run_shard(RunDirectory(arguments.run_directory), shard_options)
+    run = RunDirectory(arguments.run_directory)
+    print_warnings(synchronize_authority(run))
+    run_shard(run, shard_options)

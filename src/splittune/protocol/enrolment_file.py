@@ -1,5 +1,6 @@
 """The small file from which a phone with an empty disk fetches everything else."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -51,9 +52,17 @@ def require_http_url(url: str) -> None:
 def require_enrolment_url(url: str) -> None:
     """The file names the servers that phones trust, so only a loopback address may serve it without TLS."""
     require_http_url(url.partition("?")[0])
+    if not re.fullmatch(r"[!-~]+", url):
+        raise ConfigurationError(f"the URL is {url!r}; percent-encode its spaces and non-ASCII characters")
     parts = urlsplit(url)
     if parts.scheme != "https" and parts.hostname not in LOCAL_HOSTS:
         raise ConfigurationError(f"the enrolment file's URL is {url!r}; it must start with https://")
+
+
+def require_no_credentials(url: str) -> None:
+    """Phones would receive the URL's user information, and omit it from their requests."""
+    if "@" in urlsplit(url).netloc:
+        raise ConfigurationError("the URL has a user name or password, which phones do not send; remove it")
 
 
 def write_enrolment_file(path: Path, bundle: PhoneBundle, package_urls: Sequence[str]) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -83,6 +83,14 @@ def find_authority(authorities_pem: str, key_pem: str) -> x509.Certificate | Non
     return next((authority for authority in authorities if authority.public_key() == public_key), None)
 
 
+def is_issued_by(certificate_path: Path, authority: x509.Certificate) -> bool:
+    try:
+        x509.load_pem_x509_certificate(certificate_path.read_bytes()).verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True
+
+
 def create_server_context(certificate_path: str | Path, key_path: str | Path) -> ssl.SSLContext:
     """Return a TLS 1.3 context. The certificate file holds the server's certificate, then any chain."""
 
@@ -103,6 +111,13 @@ def create_server_context(certificate_path: str | Path, key_path: str | Path) ->
     except OSError as error:
         raise ConfigurationError(f"cannot read the TLS key {key_path}: {error.strerror}") from error
     return context
+
+
+def require_loadable_authority(authority_pem: str) -> None:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=authority_pem)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise ConfigurationError(f"authority.pem has no certificate, or a malformed one: {error}") from error
 
 
 def require_accepted_certificate(server_context: ssl.SSLContext, authority_pem: str, host_name: str) -> None:

@@ -12,9 +12,10 @@ import msgspec
 
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.errors import ConfigurationError
-from splittune.files import DECODE_ERRORS, get_partial_path, replace_file, sync_directory
+from splittune.files import DECODE_ERRORS, get_partial_path, read_text_file, replace_file, sync_directory
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
+from splittune.run.certificates import find_authority, is_issued_by
 from splittune.store.ledger import Ledger
 from splittune.store.relocation import StoreCopy, move_run
 
@@ -68,6 +69,10 @@ class RunDirectory:
     @property
     def authority_key_path(self) -> Path:
         return self.path / "admin" / "authority_key.pem"
+
+    @property
+    def removed_keys_path(self) -> Path:
+        return self.path / "admin" / "removed_keys.pem"
 
     @property
     def token_key_path(self) -> Path:
@@ -137,6 +142,13 @@ class RunDirectory:
     def write_server_configuration(self, configuration: ServerConfiguration) -> None:
         content = msgspec.json.format(msgspec.json.encode(configuration)) + b"\n"
         replace_file(self.server_configuration_path, content)
+
+    def uses_own_authority(self) -> bool:
+        """Return whether `admin/authority_key.pem` signed the certificate that the shards use."""
+        if not self.authority_key_path.exists():
+            return False
+        authority = find_authority(self.bundle.authority_pem, read_text_file(self.authority_key_path))
+        return authority is not None and is_issued_by(self.certificate_path, authority)
 
     def replace_shard_urls(self, urls: Sequence[str]) -> "RunDirectory":
         """Change the shards that phones ask first, and return the directory read anew."""

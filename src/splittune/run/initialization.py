@@ -19,7 +19,7 @@ from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_adapter
 from splittune.model.spec import inspect_model
 from splittune.processes import release_free_memory, select_thread_count
-from splittune.protocol.enrolment_file import require_http_url, write_enrolment_file
+from splittune.protocol.enrolment_file import require_http_url, require_no_credentials, write_enrolment_file
 from splittune.protocol.manifest import (
     FILES_DIRECTORY_NAME,
     PhoneBundle,
@@ -66,7 +66,7 @@ def _install_certificates(
     """Write the shards' certificate and key, and return the certificate that phones trust."""
     if supplied is None and previous is not None:
         old = previous.directory
-        if previous.uses_own_authority():
+        if old.uses_own_authority():
             replace_file(run.authority_key_path, old.authority_key_path.read_bytes())
             renew_certificate(run, old.bundle.authority_pem, [*host_names, *previous.list_host_names()])
             return old.bundle.authority_pem
@@ -106,6 +106,7 @@ def initialize_run(
     host_names = list(dict.fromkeys([*(parse_shard_url(url).host for url in shard_urls), *extra_host_names]))
     for url in package_urls:
         require_http_url(url)
+        require_no_credentials(url)
     if previous is None:
         spec = inspect_model(settings.model)
         start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())

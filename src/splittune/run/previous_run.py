@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 
 from splittune.codec.weights.builder import ModelFiles
 from splittune.codec.weights.package_files import PROFILE_FILE
@@ -15,10 +14,8 @@ from splittune.config.loading import Settings, flatten_table
 from splittune.config.model import ModelSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
-from splittune.files import read_text_file
 from splittune.model.spec import ModelSpec
 from splittune.protocol.enrolment_file import read_enrolment_file
-from splittune.run.certificates import find_authority
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import read_public_key
@@ -64,21 +61,6 @@ class PreviousRun:
         certificate = x509.load_pem_x509_certificate(self.directory.certificate_path.read_bytes())
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         return [str(name.value) for name in names]
-
-    def uses_own_authority(self) -> bool:
-        """Return whether `admin/authority_key.pem` signed the certificate that the shards use."""
-        run = self.directory
-        if not run.authority_key_path.exists():
-            return False
-        authority = find_authority(run.bundle.authority_pem, read_text_file(run.authority_key_path))
-        if authority is None:
-            return False
-        certificate = x509.load_pem_x509_certificate(run.certificate_path.read_bytes())
-        try:
-            certificate.verify_directly_issued_by(authority)
-        except (ValueError, TypeError, InvalidSignature):
-            return False
-        return True
 
     def list_manifest_digests(self) -> dict[str, str]:
         """Return the next manifest's `previous_runs`."""

@@ -1,7 +1,7 @@
 """Operator actions on a run."""
 
 from splittune.errors import ConfigurationError, FrameError
-from splittune.protocol.enrolment_file import require_enrolment_url
+from splittune.protocol.enrolment_file import require_enrolment_url, require_no_credentials
 from splittune.protocol.messages import AdminRequest, Message
 from splittune.shard.store_client import StoreClient
 from splittune.store.records import RunState
@@ -19,6 +19,7 @@ async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Messa
         elif request.action == "announce-next-run":
             if request.target:
                 require_enrolment_url(request.target)
+                require_no_credentials(request.target)
             await store.call_ledger(ledger.announce_next_run, request.target)
         elif request.action == "drain-shard":
             await store.call_ledger(ledger.drain_shard, request.target)
