@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 import torch
 
+from splittune.config.model import ModelSettings
 from splittune.errors import RefusalCode
+from splittune.model.spec import inspect_model
 from splittune.protocol import messages
 from splittune.protocol.messages import Receipt, Refusal, encode_message
 from splittune.protocol.refusals import REFUSAL_RULES
@@ -16,6 +18,7 @@ from splittune.store.records import Stream
 from tests.cluster_harness import create_messages, start_harness
 from tests.polling import wait_until
 from tests.protocol import minimal_client
+from tests.tiny_models import FAMILIES, LLAMA_VARIANTS, create_tiny_model
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs/reference/protocol.md"
 
@@ -118,3 +121,13 @@ def test_every_refusal_is_documented_with_its_status():
     assert {code: int(status) for code, status in rows} == {
         code: rule.http_status for code, rule in REFUSAL_RULES.items()
     }
+
+
+@pytest.mark.parametrize("family", [*FAMILIES, *LLAMA_VARIANTS])
+def test_lora_modules_are_documented_in_order(tmp_path, family):
+    directory = create_tiny_model(family, tmp_path)
+    [cell] = re.findall(rf"^\| [^|]*`{family}`[^|]*\| (.+) \|$", DOCUMENT_PATH.read_text(), re.MULTILINE)
+    for targets, pattern in (("default", r"\*\*`([\w.]+)`"), ("all-linear", r"`([\w.]+)`")):
+        spec = inspect_model(ModelSettings(name=str(directory), cut_block=1, lora_targets=targets))
+        modules = [module.partition(".0.")[2] for module in spec.phone_layout.modules]
+        assert modules == re.findall(pattern, cell)

@@ -74,7 +74,7 @@ class ClusterSettings:
     evaluating_phones: int | None = None
     """Held-out users that `simulate` runs as evaluating phones.
 
-    Default: as many as cost 1 to 2% of the traffic, or none if those are too few to form a group.
+    Default: as many as evaluate 0.35% of the trained tokens, or none if those are too few to form a group.
     """
     estimate_planned_tokens: bool = True
     """If `training.planned_token_count` is not set, `simulate` sets it from the data."""

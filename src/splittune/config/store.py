@@ -14,7 +14,10 @@ class StoreSettings:
     url: str = field(default="sqlite:///store.sqlite", repr=False)
     """`sqlite:///PATH`, or a libpq URL that lists every member: `postgresql://user@a:5432,b:5432/name`."""
     declared_durable: bool = False
-    """Accept a remote PostgreSQL server without a synchronous standby, such as one on replicated storage."""
+    """Skip the checks of PostgreSQL's durability, as for a server on replicated storage.
+
+    They refuse `fsync = off`, and a remote or proxied server without a synchronous standby.
+    """
     timeout_seconds: float = 5.0
     """Deadline of one transaction. After it, the outcome is unknown and the connection is replaced."""
     lease_seconds: float = 5.0

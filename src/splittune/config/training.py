@@ -46,7 +46,10 @@ class TrainingSettings:
     phone_round_token_count: int | None = None
     """Tokens that close a round of the phone stream. By default half of the measured admitted tokens."""
     round_timeout_seconds: float = 60.0
-    """A round that is not full closes this long after its first update."""
+    """A round that is not full closes this long after its first update.
+
+    In a private run, it closes at most this long after the latest step.
+    """
     computing_token_count: int | None = None
     """Fleet-wide limit on tokens in gradient passes or being committed.
 
