@@ -75,3 +75,34 @@ def test_unknown_former_shards_add_no_revocation(phone, harness):
     shard_ids = tuple(f"shard-{index}" for index in range(1, 100))
     phone.leave(LeaveReason.SESSION_ENDED, former_shard_ids=shard_ids)
     assert [entry.shard_id for entry in harness.ledger.list_revocations(start_index)] == ["shard-1"]
+
+
+def test_restart_applies_only_the_orders_that_the_shard_has_missed(phone, harness):
+    with ManualPhone(harness) as other_phone:
+        harness.ledger.delete_phone_references(phone.phone_id)
+        wait_until(lambda: not list_batch_ids(phone, 1))
+        harness.stop_shard(1)
+        for owner in (phone, other_phone):
+            get_reference_directory(owner, 1).mkdir()
+            (get_reference_directory(owner, 1) / f"{BATCH_IDS[0].hex()}.ref").write_bytes(b"reference")
+        harness.ledger.delete_phone_references(other_phone.phone_id)
+
+        harness.start_shard(1)
+        wait_until(lambda: not list_batch_ids(other_phone, 1))
+        harness.stop_shard(1)
+        harness.start_shard(1)
+        harness.wait_for_shards(2)
+        assert list_batch_ids(phone, 1) == BATCH_IDS[:1]
+
+
+def test_shard_deletes_the_references_of_another_run(tmp_path):
+    with start_harness(tmp_path / "first", {"codec.name": "none"}, has_aggregator=False) as first:
+        first.stop_shard(0)
+    path = first.get_shard_directory(0) / "references" / bytes(16).hex() / f"{BATCH_IDS[0].hex()}.ref"
+    path.parent.mkdir()
+    path.write_bytes(b"reference")
+    with start_harness(tmp_path / "second", {"codec.name": "none"}, has_aggregator=False) as second:
+        second.stop_shard(0)
+        second.start_shard(0, None, "--state-dir", first.get_shard_directory(0))
+        second.wait_for_shards(1)
+        wait_until(lambda: not list_files(path.parents[1]), timeout_seconds=30)

@@ -38,7 +38,7 @@ async def wait_for_condition(condition):
             await asyncio.sleep(0.005)
 
 
-def run_scenario(ledger, scenario, delete_references=lambda phone_id: None, **options):
+def run_scenario(ledger, scenario, delete_references=lambda orders: None, **options):
     async def run_with_tracker():
         tracker = RunTracker(
             StoreClient(ledger), AggregatorClient(ledger, b"key"), delete_references, **options
@@ -120,7 +120,11 @@ def test_shard_obeys_the_revocations_for_itself_and_for_all_shards(sqlite_ledger
     async def scenario(tracker):
         assert tracker.revoked_phone_ids == {PHONE_IDS[2]}
 
-    run_scenario(sqlite_ledger, scenario, deleted_ids.append)
+    run_scenario(
+        sqlite_ledger,
+        scenario,
+        lambda orders: deleted_ids.extend(order.phone_id for order in orders.values()),
+    )
     assert deleted_ids == [PHONE_IDS[0], PHONE_IDS[2]]
 
 

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from splittune.codec.interface import Reference
-from splittune.references.cache import ReferenceCache
+from splittune.shard.reference_storage import ReferenceStorage
 from splittune.shard.step.references import StepReferences
 from tests.cluster_harness import list_files
 
@@ -15,7 +15,7 @@ def test_step_that_ends_after_a_revocation_leaves_no_reference(tmp_path, is_revo
     phone_id = bytes(16)
     bundle = mock.Mock()
     bundle.manifest.profile_digest = ""
-    cache = ReferenceCache(tmp_path, 10**8)
+    cache = ReferenceStorage(tmp_path, 10**8, b"run")
     references = StepReferences(bundle, cache, 10, {phone_id} if is_revoked else set())
     attempt = SimpleNamespace(
         phone_id=phone_id,

@@ -58,7 +58,10 @@ class ReferenceCache:
         if absence := self._directory.read_absence():
             self._index.restore_longest_absence(*absence)
             self._record_absence_file()
-        if not any(itertools.islice(self._directory.list_phones(), MAX_INLINE_REBUILD_PHONE_COUNT, None)):
+        if not any(
+            any(itertools.islice(list_directories(), MAX_INLINE_REBUILD_PHONE_COUNT, None))
+            for list_directories in (self._directory.list_phones, self._directory.list_trash)
+        ):
             self._rebuild_index()
         self._start_worker_if_needed()
 
@@ -106,10 +109,11 @@ class ReferenceCache:
                 self._count_eviction(trash[1])
             self._start_worker_if_needed()
 
-    def delete_phone(self, phone_id: bytes) -> None:
-        """Delete a phone's references before returning."""
+    def delete_phone(self, phone_id: bytes) -> bool:
+        """Delete a phone's references before returning. Return False if the disk has refused."""
         if trash := self._remove_phone(phone_id):
             self._delete_trash(*trash)
+        return self._directory.is_phone_missing(phone_id)
 
     def collect_metrics(self) -> dict[str, float]:
         """Return cumulative counters (`_COUNTER_NAMES`) and gauges."""

@@ -12,7 +12,6 @@ from splittune.codec.weights.shard_model import load_shard_model
 from splittune.processes import count_usable_cores
 from splittune.protocol.messages import ShardAddress
 from splittune.protocol.shard_url import parse_shard_url
-from splittune.references.cache import ReferenceCache
 from splittune.run.directory import RunDirectory
 from splittune.run.keyring import Keyring
 from splittune.shard.admission.capacity import (
@@ -37,6 +36,7 @@ from splittune.shard.drain import DrainState
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.evaluation.service import EvaluationService
 from splittune.shard.options import ShardOptions
+from splittune.shard.reference_storage import ReferenceStorage
 from splittune.shard.routing import Router
 from splittune.shard.run_gate import RunGate
 from splittune.shard.run_tracker import RunTracker
@@ -77,8 +77,8 @@ class ShardComponents:
         self._signer = self._keyring.signer
         self._store = StoreClient(run.open_ledger())
         self.drain = DrainState()
-        self.reference_cache = ReferenceCache(
-            options.directory / "references", options.settings.reference_budget_bytes
+        self.reference_cache = ReferenceStorage(
+            options.directory, options.settings.reference_budget_bytes, run.bundle.run_id
         )
         self._aggregators = AggregatorClient(
             self._store.ledger,
@@ -88,7 +88,7 @@ class ShardComponents:
         self.tracker = RunTracker(
             self._store,
             self._aggregators,
-            self.reference_cache.delete_phone,
+            self.reference_cache.apply_orders,
             self._keyring.apply_rotations,
             watermark_path=options.directory / WATERMARK_FILE_NAME,
         )

@@ -17,7 +17,7 @@ from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.store_client import StoreClient
 from splittune.shard.watermark import WatermarkFile
 from splittune.store.polling import RoundPace
-from splittune.store.records import AdapterVersion, RunState, RunView, ShardLease, Stream
+from splittune.store.records import AdapterVersion, Revocation, RunState, RunView, ShardLease, Stream
 from splittune.store.rotations import Rotation
 
 MAX_FLEET_RENEWALS_PER_SECOND = 50
@@ -52,7 +52,7 @@ class RunTracker:
         self,
         store: StoreClient,
         aggregators: AggregatorClient,
-        delete_references: Callable[[bytes], None],
+        delete_references: Callable[[dict[int, Revocation]], None],
         apply_rotations: Callable[[tuple[Rotation, ...]], None] = lambda rotations: None,
         watermark_path: Path | None = None,
     ) -> None:
@@ -205,18 +205,21 @@ class RunTracker:
         for stream, number in view.version_numbers.items():
             await self._reconcile_version(stream, number, earlier_numbers.get(stream, 0), is_refresh)
         if view.revocation_count > self._revocation_count:
-            for entry in await self._call_ledger(self._ledger.list_revocations, self._revocation_count):
-                if entry.is_revoked:
-                    self.revoked_phone_ids.add(entry.phone_id)
-                if entry.shard_id in (None, lease.shard_id):
-                    await asyncio.to_thread(self._delete_references, entry.phone_id)
-                self._revocation_count += 1
+            await self._apply_revocations(lease.shard_id)
         if view.run_state is not RunState.HALTED:
             stamps = {stream: (version.number, version.digest) for stream, version in self._versions.items()}
             self._watermark.record_view(view, stamps)
         self.view = view
         self._view_time = start_time
         self._first_view_time = min(self._first_view_time, time.monotonic())
+
+    async def _apply_revocations(self, shard_id: str) -> None:
+        entries = await self._call_ledger(self._ledger.list_revocations, self._revocation_count)
+        self.revoked_phone_ids.update(entry.phone_id for entry in entries if entry.is_revoked)
+        indexed_entries = enumerate(entries, self._revocation_count)
+        if orders := {index: entry for index, entry in indexed_entries if entry.shard_id in (None, shard_id)}:
+            self._delete_references(orders)
+        self._revocation_count += len(entries)
 
     async def _check_watermark(self, view: RunView) -> None:
         self._watermark.require_counts(view)
