@@ -16,6 +16,7 @@ from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.phone.workers import Workers
 from splittune.protocol.messages import Enrolment, JoinReply, Message, ShardAddress, encode_message
+from tests.phone.test_dialing import resolve_to
 from tests.phone.test_transport import AUTHORITY, start_server
 
 SHARDS = [ShardAddress(str(index), f"https://shard-{index}.test") for index in range(6)]
@@ -134,3 +135,15 @@ def test_probe_fits_its_reservation_with_a_large_certificate(tmp_path):
     with start_server(tmp_path, hosts) as server:
         url = f"https://127.0.0.1:{server.server_port}"
         assert run_with_client(send_requests, max_bytes=20_000_000) == Message()
+
+
+def test_join_uses_the_second_address_after_a_server_error(tmp_path, monkeypatch):
+    async def join_twice(client):
+        with pytest.raises(ShardUnreachableError, match="503"):
+            await client.send_request("https://127.0.0.1", "join", Message(), Message, token="")
+        return await client.send_request("https://127.0.0.1", "join", Message(), Message, token="")
+
+    with start_server(tmp_path) as failing_server, start_server(tmp_path) as server:
+        failing_server.status = 503
+        resolve_to(monkeypatch, [failing_server.server_address, server.server_address])
+        assert run_with_client(join_twice) == Message()

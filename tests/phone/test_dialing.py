@@ -70,7 +70,7 @@ def test_slow_lookup_is_outside_the_timeout_and_is_not_repeated(monkeypatch, lis
 
 def test_cached_address_that_fails_is_looked_up_again(monkeypatch, listener, silent_address):
     resolve_to(monkeypatch, [listener.getsockname()])
-    address_cache = {(HOST, 443): (socket.AF_INET, silent_address)}
+    address_cache = {(HOST, 443): [(socket.AF_INET, silent_address)]}
     with pytest.raises(TimeoutError):
         open_socket(HOST, 443, timeout_seconds=0.1, address_cache=address_cache)
     with open_socket(HOST, 443, timeout_seconds=30, address_cache=address_cache) as connected:
@@ -87,12 +87,13 @@ def test_ipv6_address_connects():
 
 
 @contextlib.contextmanager
-def serve_proxy_reply(listener, reply):
+def serve_proxy_reply(listener, reply, delay_seconds=0.0):
     """Yield the future of the request that the proxy receives."""
 
     def answer_request():
         with listener.accept()[0] as client:
             request = client.recv(4096)
+            time.sleep(delay_seconds)
             client.sendall(reply)
         return request
 
@@ -137,3 +138,10 @@ def test_unusable_proxy_url_is_refused(monkeypatch, url):
     monkeypatch.setenv("HTTPS_PROXY", url)
     with pytest.raises(ConfigurationError, match="HTTPS_PROXY"):
         open_socket(HOST, 443, 30)
+
+
+def test_slow_lookup_of_the_proxy_is_outside_the_timeout(monkeypatch, listener):
+    resolve_to(monkeypatch, [listener.getsockname()])
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy.test:3128")
+    with serve_proxy_reply(listener, b"HTTP/1.1 200 OK\r\n\r\n", delay_seconds=0.5):
+        open_socket(HOST, 443, timeout_seconds=0.1).close()

@@ -31,6 +31,11 @@ class FileHandler(http.server.BaseHTTPRequestHandler):
         fault = server.faults.pop(0) if server.faults and len(content) > 100_000 else None
         if self.path.startswith("/corrupt") and len(content) > 100_000:
             fault = "corrupt"
+        if self.path.startswith("/truncated"):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"{}" if len(content) > 100_000 else content)
+            return
         if isinstance(fault, int):
             self.send_response(fault)
             self.send_header("Location", f"/moved{self.path}")
@@ -361,3 +366,12 @@ def test_enrolment_file_is_fetched_from_a_url_but_not_over_a_remote_cleartext_li
     ).is_complete
     with pytest.raises(ConfigurationError, match="must start with https://"):
         download_phone_package("http://runs.test/next.json", tmp_path / "b")
+
+
+def test_wrong_bytes_of_one_server_do_not_exclude_the_other(tmp_path, server, run):
+    enrolment = json.loads(run.enrolment_path.read_text())
+    enrolment["package_urls"].insert(0, f"http://127.0.0.1:{server.server_port}/truncated")
+    run.enrolment_path.write_text(json.dumps(enrolment))
+    result = download_phone_package(run.enrolment_path, tmp_path / "phone", timeout_seconds=30)
+    assert read_tree(tmp_path / "phone") == read_tree(run.phone_path)
+    assert result.downloaded_bytes < 2 * count_package_bytes(run)

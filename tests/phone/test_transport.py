@@ -12,6 +12,7 @@ import pytest
 from splittune.errors import ByteLimitError, CertificateError, ConfigurationError, ShardUnreachableError
 from splittune.phone.client.transport import Connection, Link, create_client_context
 from splittune.run.certificates import create_authority, create_server_context, issue_server_certificate
+from tests.phone.test_dialing import resolve_to
 from tests.polling import wait_until
 
 AUTHORITY = create_authority()
@@ -39,7 +40,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return
         if self.path == "/blocked":
             self.server.unblocked.wait()
-        self.send_response_only(429 if self.path == "/refuse" else 200)
+        self.send_response_only(429 if self.path == "/refuse" else self.server.status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -50,6 +51,7 @@ class Server(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.socket = context.wrap_socket(self.socket, server_side=True)
         self.context = context
+        self.status = 200
         self.requests = []
         self.unblocked = threading.Event()
         self.connection_closed = threading.Event()
@@ -301,3 +303,17 @@ def test_line_break_in_a_credential_is_refused(server, connection):
     with pytest.raises(ConfigurationError, match="printable ASCII"):
         post_request(connection, authorization="Bearer secret\r\nOther: header")
     assert server.requests == []
+
+
+@pytest.fixture
+def silent_listener():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield listener
+
+
+def test_next_request_avoids_an_address_that_accepts_tcp_and_is_silent(monkeypatch, server, silent_listener):
+    resolve_to(monkeypatch, [silent_listener.getsockname(), server.server_address])
+    with create_connection(443) as connection:
+        with pytest.raises(ShardUnreachableError, match="timed out"):
+            post_request(connection, timeout_seconds=0.2)
+        assert post_request(connection) == (200, b"body")

@@ -1,6 +1,7 @@
 """The directory of a download, and what the download remembers between calls."""
 
 import contextlib
+import hashlib
 import time
 from pathlib import Path
 
@@ -30,6 +31,8 @@ class _DownloadState(msgspec.Struct):
     source_urls: dict[str, set[str]] = {}
     """The servers that have contributed to each partial file, by digest."""
     wasted_transfers: list[_WastedTransfer] = []
+    mixed_digests: set[str] = set()
+    """Files that mismatched with bytes from several servers. Each server then fills its own partial file."""
 
 
 class PackageDirectory:
@@ -46,7 +49,11 @@ class PackageDirectory:
     def get_path(self, entry: FileEntry) -> Path:
         return self._bundle.files.directory / entry.digest
 
-    def get_partial_path(self, entry: FileEntry) -> Path:
+    def get_partial_path(self, entry: FileEntry, url: str) -> Path:
+        if entry.digest in self._state.mixed_digests:
+            return self.get_path(entry).with_suffix(
+                f".{hashlib.sha256(url.encode()).hexdigest()[:16]}.partial"
+            )
         return self.get_path(entry).with_suffix(".partial")
 
     def record_source(self, entry: FileEntry, url: str) -> None:
@@ -61,10 +68,18 @@ class PackageDirectory:
         self._state.wasted_transfers.append(_WastedTransfer(url, entry.digest, cause, time.time()))
         self._write_state()
 
-    def discard_partial_file(self, entry: FileEntry, cause: str) -> None:
-        for url in self._state.source_urls.pop(entry.digest, ()):
-            self.record_wasted_transfer(entry, url, cause)
-        self.get_partial_path(entry).unlink()
+    def discard_partial_file(self, entry: FileEntry, url: str, cause: str) -> None:
+        """Count a digest mismatch against a server only if it has sent all of the bytes."""
+        path = self.get_partial_path(entry, url)
+        urls = self._state.source_urls.pop(entry.digest, set())
+        if entry.digest in self._state.mixed_digests:
+            urls = {url}
+        if len(urls) > 1:
+            self._state.mixed_digests.add(entry.digest)
+            self._write_state()
+        elif urls:
+            self.record_wasted_transfer(entry, urls.pop(), cause)
+        path.unlink()
 
     def count_wasted_transfers(self, url: str) -> int:
         return sum(transfer.url == url for transfer in self._state.wasted_transfers)
@@ -92,7 +107,8 @@ class PackageDirectory:
         write_phone_bundle(self._bundle)
         listed_entries = set(self._bundle.manifest.files.values())
         for entry in self._state.entries | listed_entries:
-            self.get_partial_path(entry).unlink(missing_ok=True)
+            for path in self._bundle.files.directory.glob(f"{entry.digest}*.partial"):
+                path.unlink()
             if entry not in listed_entries:
                 self.get_path(entry).unlink(missing_ok=True)
         self._state_path.unlink()

@@ -18,11 +18,13 @@ from splittune.protocol.shard_url import LOCAL_HOSTS
 ATTEMPT_DELAY_SECONDS = 0.25
 """Time after which the next address is tried beside the earlier ones. RFC 8305 recommends this value."""
 MAX_PROXY_REPLY_BYTES = 2048
+TUNNEL_TIMEOUT_SECONDS = 20.0
+"""A proxy resolves the name before it answers, and a resolver waits 5 s for each of up to three servers."""
 
 Address = tuple[socket.AddressFamily, Any]
 """An address family and a socket address."""
-AddressCache = dict[tuple[str, int], Address]
-"""The address that last accepted a connection, by host and port."""
+AddressCache = dict[tuple[str, int], list[Address]]
+"""By host and port. The address that last accepted a connection is first, and the last to fail is last."""
 
 
 def open_socket(
@@ -36,8 +38,8 @@ def open_socket(
 ) -> socket.socket:
     """Connect to `host`, through the proxy of `scheme` unless `NO_PROXY` excludes it. Raises OSError.
 
-    `timeout_seconds` applies to each address, and not to name resolution, which has the system's timeouts.
-    `add_bytes` receives the bytes exchanged with a proxy. Only HTTPS is tunnelled.
+    `timeout_seconds` applies to each address, and not to name resolution, which has the system's timeouts,
+    or to a proxy's answer. `add_bytes` receives the bytes exchanged with a proxy. Only HTTPS is tunnelled.
     """
     address_cache = {} if address_cache is None else address_cache
     proxy = find_proxy(scheme, host, port)
@@ -51,6 +53,19 @@ def open_socket(
         connected.close()
         raise
     return connected
+
+
+def demote_address(address_cache: AddressCache, socket_address: Any) -> bool:
+    """Make later connections try the host's other addresses first. Return whether it has any."""
+    has_alternative = False
+    for key, addresses in list(address_cache.items()):
+        others = [address for address in addresses if address[1] != socket_address]
+        if not others:
+            address_cache.pop(key, None)
+        elif len(others) < len(addresses):
+            address_cache[key] = sorted(addresses, key=lambda address: address not in others)
+            has_alternative = True
+    return has_alternative
 
 
 def find_proxy(scheme: str, host: str, port: int) -> urllib.parse.SplitResult | None:
@@ -88,6 +103,7 @@ def _open_tunnel(
     if authorization := format_proxy_authorization(proxy):
         lines.append(f"Proxy-Authorization: {authorization}")
     request = "\r\n".join([*lines, "", ""]).encode()
+    connected.settimeout(TUNNEL_TIMEOUT_SECONDS)
     connected.sendall(request)
     add_bytes(len(request), 0)
     reply = b""
@@ -101,17 +117,15 @@ def _open_tunnel(
 
 
 def _connect_host(host: str, port: int, timeout_seconds: float, address_cache: AddressCache) -> socket.socket:
-    if cached := address_cache.get((host, port)):
-        addresses = [cached]
-    else:
-        addresses = [
-            (entry[0], entry[4]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        ]
+    addresses = address_cache.get((host, port)) or [
+        (entry[0], entry[4]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    ]
     try:
-        connected, address_cache[host, port] = _race_addresses(addresses, timeout_seconds)
+        connected, peer = _race_addresses(addresses, timeout_seconds)
     except OSError:
         address_cache.pop((host, port), None)
         raise
+    address_cache[host, port] = sorted(addresses, key=lambda address: address != peer)
     connected.settimeout(timeout_seconds)
     return connected
 

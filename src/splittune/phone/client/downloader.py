@@ -129,7 +129,7 @@ class Downloader:
 
         if cause := package.find_exclusion_cause(entry, source.url):
             raise DownloadError(cause, is_retryable=False)
-        partial_path = package.get_partial_path(entry)
+        partial_path = package.get_partial_path(entry, source.url)
         with partial_path.open("ab") as file:
             resumed_bytes = file.tell()
             initial_downloaded_bytes = self.downloaded_bytes
@@ -145,7 +145,7 @@ class Downloader:
             os.fsync(file.fileno())
         if not entry.matches_file(partial_path):
             cause = "the content does not match its digest"
-            package.discard_partial_file(entry, cause)
+            package.discard_partial_file(entry, source.url, cause)
             raise DownloadError(cause, is_retryable=resumed_bytes > 0)
         partial_path.replace(package.get_path(entry))
 

@@ -85,6 +85,8 @@ class FileSource:
             connection = self._get_connection(f"{parts.scheme}://{parts.netloc}")
             try:
                 with connection.stream_reply(target, headers, self._timeout_seconds) as response:
+                    if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                        connection.avoid_address()
                     if response.status not in _REDIRECT_STATUSES:
                         self._require_success(response, redirect_count)
                         yield response

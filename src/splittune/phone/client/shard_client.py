@@ -7,6 +7,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from http import HTTPStatus
 from typing import Any
 
 from splittune.codec.frames import get_max_frame_bytes
@@ -165,6 +166,9 @@ class ShardClient:
         except BaseException:
             connection.abort()
             raise
+        if path == "join" and reply[0] >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            # The URL may name several shards.
+            connection.avoid_address()
         self.budget.record_exchange(len(body) + len(reply[1]), connection.total_bytes - start_bytes)
         self._idle_connections[url].append(connection)
         return reply

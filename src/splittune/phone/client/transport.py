@@ -14,7 +14,13 @@ from typing import Any, TypeVar
 from urllib3.util.ssltransport import SSLTransport
 
 from splittune.errors import ByteLimitError, CertificateError, ConfigurationError, ShardUnreachableError
-from splittune.phone.client.dialing import AddressCache, find_proxy, format_proxy_authorization, open_socket
+from splittune.phone.client.dialing import (
+    AddressCache,
+    demote_address,
+    find_proxy,
+    format_proxy_authorization,
+    open_socket,
+)
 from splittune.protocol.shard_url import parse_shard_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
@@ -205,6 +211,7 @@ class HttpConnection:
         self._connect_timeout_seconds = connect_timeout_seconds
         self._socket: _MeteredSocket | None = None
         self._stream: SSLTransport | _MeteredSocket | None = None
+        self._peer_address: Any = None
         self._is_aborted = False
         self._is_in_request = False
         self._close_lock = threading.RLock()
@@ -276,6 +283,8 @@ class HttpConnection:
         except BaseException as error:
             # Also after an interrupt: the next request must never read this request's reply.
             self.close()
+            if isinstance(error, OSError | http.client.HTTPException) and not self._is_aborted:
+                self.avoid_address()
             if isinstance(error, ssl.SSLCertVerificationError):
                 raise _build_certificate_error(self.url, error) from error
             if isinstance(error, OSError | http.client.HTTPException):
@@ -296,6 +305,11 @@ class HttpConnection:
                 self._socket.close()
             self._socket = None
             self._stream = None
+
+    def avoid_address(self) -> None:
+        """Call after a failure of the server. If its host has another address, the next request uses that."""
+        if demote_address(self._link.address_cache, self._peer_address):
+            self.close()
 
     def abort(self) -> None:
         """Make the current request, and every later one, fail before it sends another byte."""
@@ -330,6 +344,7 @@ class HttpConnection:
 
     def _connect_socket(self) -> None:
         self.close()
+        self._peer_address = None
         connected = open_socket(
             self._host,
             self._port,
@@ -343,6 +358,7 @@ class HttpConnection:
             self._stream = self._socket if self._scheme == "http" else None
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was cancelled")
+        self._peer_address = self._socket.getpeername()
         for name, value in _TCP_OPTIONS.items():
             if hasattr(socket, name):
                 self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
