@@ -66,9 +66,15 @@ def compute_log_interval(uptime_seconds: float) -> float:
     return min(uptime_seconds / 3600, MAX_LOG_INTERVAL_SECONDS)
 
 
-def append_metrics(path: Path, metrics: dict[str, float]) -> None:
+def compute_run_tag(run_id: bytes) -> int:
+    """Return the number that names a run in a metrics log, all of whose values are numbers."""
+    return int.from_bytes(run_id[:6])
+
+
+def append_metrics(path: Path, metrics: dict[str, float], run_id: bytes) -> None:
     """Append one JSON line, unless the disk is full. Counters start from zero when the process restarts."""
-    line = json.dumps({"format_version": METRICS_FORMAT_VERSION, "time": round(time.time(), 3), **metrics})
+    header = {"format_version": METRICS_FORMAT_VERSION, "run_tag": compute_run_tag(run_id)}
+    line = json.dumps({**header, "time": round(time.time(), 3), **metrics})
     with contextlib.suppress(OSError), path.open("a") as file:
         file.write(line + "\n")
 

@@ -1,15 +1,18 @@
 """Each check of `verify` passes on a correct run, and catches a planted violation."""
 
+import shutil
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from splittune.audit.findings import MAX_EXAMPLE_COUNT, Check
+from splittune.audit.verification import verify_run
 from splittune.errors import ConfigurationError
 from splittune.phone import history
 from splittune.store import schema
 from splittune.store.records import Stream
-from tests.audit.recorded_run import STEP_COUNT, RecordedRun
+from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
 from tests.ledger_fixtures import PHONE_IDS, execute_statement
 
 CHECKS = set(Check) - {Check.PARTICIPATION_LIMITED}
@@ -96,6 +99,62 @@ def test_lines_that_a_crash_left_incomplete_are_skipped(run):
     for path in (run.get_history_path(0), run.directory / "shard" / "metrics.jsonl"):
         with path.open("ab") as file:
             file.write(b'{"event":"gra\n\0\0\0')
+    assert not run.verify().violation_counts
+
+
+def test_history_with_any_lost_events_passes(run):
+    path = run.get_history_path(0)
+    lines = path.read_bytes().splitlines(keepends=True)
+    for start in range(len(lines)):
+        for end in (start + 1, start + 5, len(lines)):
+            path.write_bytes(b"".join(lines[:start] + lines[end:]))
+            findings = run.verify()
+            assert not findings.violation_counts, (start, end, findings.examples)
+    path.write_bytes(b"".join(lines[:3]))
+    assert "Not checked: 9 updates in gaps" in run.verify().format_report()
+
+
+def test_session_that_lost_its_dataset_event_is_not_compared_with_the_earlier_one(run):
+    run.edit_event("dataset", 0, batch_sizes={"00": [11, 110], "01": [10, 100], "02": [1, 1]})
+    assert run.verify().violation_counts
+    run.edit_event("join", 0, follows_gap=True)
+    assert not run.verify().violation_counts
+
+
+def test_records_of_another_run_are_skipped(run):
+    run.append_metrics(3, 1)
+    metrics_path = run.directory / "shard" / "metrics.jsonl"
+    metrics_path.write_text(metrics_path.read_text().replace("{", '{"run_tag": 1, '))
+    shutil.copytree(run.get_history_path(0).parent, run.directory / "phones" / "old")
+    run.edit_event("grant", 0, version_digest="00")
+    run.edit_event("receipt", 0, attempt_id="ff")
+
+    def verify(has_previous_run):
+        return verify_run(
+            run.ledger, SETTINGS, [run.directory], allows_subset=False, has_previous_run=has_previous_run
+        )
+
+    assert Check.ACKNOWLEDGED_SAVED in verify(False).violation_counts
+    assert not verify(True).violation_counts
+    run.edit_event("start", 0, run_id="ff")
+    assert (verify(False).foreign_history_count, verify(False).violation_counts) == (1, {})
+    run.edit_event("start", 0, run_id=run.ledger.run_id.hex())
+    assert Check.ACKNOWLEDGED_SAVED in verify(True).violation_counts
+
+
+def test_stray_record_does_not_hide_the_histories_below_it(run):
+    (run.directory / "metrics.jsonl").touch()
+    assert run.verify().covered_phone_count == 3
+
+
+def test_history_that_is_erased_during_the_check_passes(run, monkeypatch):
+    iterate_updates = run.ledger.iterate_updates
+
+    def iterate_after_withdrawal():
+        run.get_history_path(0).unlink()
+        return iterate_updates()
+
+    monkeypatch.setattr(run.ledger, "iterate_updates", iterate_after_withdrawal)
     assert not run.verify().violation_counts
 
 

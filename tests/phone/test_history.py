@@ -32,6 +32,7 @@ def test_full_storage_loses_only_the_events_that_did_not_fit(tmp_path, monkeypat
             writer.record_event(FailureEvent(request=request, url=""))
     start, failure = read_history(path)
     assert (type(start), failure.request) == (StartEvent, "complete")
+    assert (start.follows_gap, failure.follows_gap) == (False, True)
 
 
 def test_join_of_format_1_is_converted(tmp_path):

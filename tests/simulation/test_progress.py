@@ -29,7 +29,7 @@ def create_status(token_count, phone_count=5, reported_token_count=500):
 def write_log(directory):
     """Write the log of a shard that crashed in the middle of a line, and restarted."""
     path = directory / "a" / METRICS_FILE_NAME
-    path.parent.mkdir()
+    path.parent.mkdir(parents=True)
     gauges = {"active_phones": 4}
 
     def append_sample(row_count):
@@ -40,7 +40,7 @@ def write_log(directory):
             "refusals_total:ahead_of_run": row_count,
             "refusals_total:malformed": 0,
         }
-        append_metrics(path, counters | gauges)
+        append_metrics(path, counters | gauges, bytes(16))
 
     for row_count in (0, 50, 70):
         append_sample(row_count)
@@ -104,3 +104,4 @@ def test_reported_plans_replace_a_wrong_estimate_of_the_tokens(
 def test_timeline_sums_counters_across_a_restart(tmp_path):
     assert build_timeline([write_log(tmp_path)]).sum_counters()["acknowledged_rows_total"] == 100
     assert build_timeline([]) is None
+    assert build_timeline([write_log(tmp_path / "other")], b"another run") is None

@@ -16,7 +16,7 @@ class Check(enum.Enum):
     ACKNOWLEDGED_SAVED = "every acknowledged step and phone update is in the ledger, as its receipt names it"
     RESUMED_FROM_LATEST = "every phone resumed with all its acknowledged steps"
     NOT_HALTED = "the run is not halted"
-    SAVED_WAS_SENT = "every update in the ledger is one that its phone sent"
+    SAVED_WAS_SENT = "every update in the ledger is the one that its phone recorded"
     ONCE_PER_EPOCH = "every step is one whole batch, and no batch is saved twice in an epoch"
     ALL_EPOCHS_SAVED = "every phone that finished has all epochs of all its batches in the ledger"
     STEPS_COVERED_ONCE = "every phone update covers saved steps that no other one covers"
@@ -47,6 +47,9 @@ class Findings:
     round_counts: Counter[Stream] = field(default_factory=Counter)
     covered_update_count: int = 0
     """Shard updates of the phones that have a history."""
+    unrecorded_update_count: int = 0
+    """Updates of those phones, in either stream, that fall into a gap of their histories."""
+    foreign_history_count: int = 0
     audited_shard_count: int = 0
     """Shards whose metrics were found."""
     audit_count: int = 0
@@ -82,6 +85,8 @@ class Findings:
                 f"Histories: {self.covered_phone_count:,} of {self.phone_count:,} phones, with "
                 f"{self.covered_update_count:,} updates and {self.hinted_refusal_count:,} hinted refusals. "
                 f"Largest activation error: {self.max_activation_error:.4g}.",
+                f"Not checked: {self.unrecorded_update_count:,} updates in gaps of histories, and "
+                f"{self.foreign_history_count:,} histories of other runs.",
                 f"Shard metrics: {self.audited_shard_count:,} shards, with {self.audit_count:,} audits.",
                 f"Violations: {self.violation_counts.total():,}.",
             ]

@@ -26,12 +26,14 @@ class _RecordedAttempt:
     """In format 1, the attempt carried the updates of both streams."""
     min_shard_version_number: int
     """The highest that the phone had seen when the attempt was granted."""
-    commit: history.CommitEvent | None = None
 
 
 @dataclass(kw_only=True)
 class PhoneChecker:
-    """Call `check_history` for each of the phone's histories, then `check_updates`."""
+    """Call `check_history` for each of the phone's histories, then `check_updates`.
+
+    A power loss, a full disk or an old directory removes events, so only a contradiction is a violation.
+    """
 
     phone_id: bytes
     settings: RunSettings
@@ -39,6 +41,7 @@ class PhoneChecker:
     ledger: LedgerReader
     find_digest: Callable[[Stream, int], bytes | None]
     _attempts: dict[str, _RecordedAttempt] = field(default_factory=dict)
+    _commits: dict[str, history.CommitEvent] = field(default_factory=dict)
     _sent_updates: dict[str, history.PhoneUpdateEvent] = field(default_factory=dict)
     _acknowledged_steps: set[tuple[int, str]] = field(default_factory=set)
     _acknowledged_update_ids: set[str] = field(default_factory=set)
@@ -46,6 +49,8 @@ class PhoneChecker:
     _highest_numbers: Counter[Stream] = field(default_factory=Counter)
     _join: history.JoinEvent | None = None
     _dataset: history.DatasetEvent | None = None
+    _is_dataset_current: bool = True
+    """False if the event with the session's batches may be lost."""
     _is_finished: bool = False
     """Whether the last session ended with all epochs of all its batches saved."""
     _is_run_closed: bool = False
@@ -54,6 +59,9 @@ class PhoneChecker:
         try:
             for event in history.read_history(path):
                 self._check_event(event)
+        except FileNotFoundError:
+            # The phone has withdrawn, or joined the next run, since the histories were listed.
+            return
         except (msgspec.ValidationError, ValueError, OSError) as error:
             self.findings.add_violation(Check.HISTORIES_READABLE, f"{path}: {error}")
 
@@ -78,12 +86,16 @@ class PhoneChecker:
 
     def _check_event(self, event: history.AnyEvent) -> None:
         self.findings.item_counts[Check.HISTORIES_READABLE] += 1
+        if event.follows_gap:
+            self._is_dataset_current = False
         match event:
             case history.StartEvent():
                 if event.format_version > history.HISTORY_FORMAT_VERSION:
                     raise ValueError(f"format version {event.format_version}; upgrade splittune")
                 self._format_version = event.format_version
+                self._is_dataset_current = event.format_version == 1
             case history.DatasetEvent():
+                self._is_dataset_current = True
                 self._dataset = event
                 self._is_finished = False
             case history.JoinEvent():
@@ -101,7 +113,7 @@ class PhoneChecker:
             case history.RefusalEvent():
                 self._check_refusal(event)
             case history.ExitEvent():
-                self._is_finished |= event.is_finished
+                self._is_finished |= event.is_finished and self._is_dataset_current
 
     def _check_version(self, stream: Stream, number: int, digest: str | None, min_number: int) -> None:
         name = f"{stream} version {number}"
@@ -141,15 +153,14 @@ class PhoneChecker:
     def _check_commit(self, event: history.CommitEvent) -> None:
         name = f"step {event.step_index}"
         phone_reference = (event.reference_version, event.reference_digest)
-        shard_reference = None
+        self._commits[event.attempt_id] = event
         if attempt := self._attempts.get(event.attempt_id):
-            attempt.commit = event
             shard_reference = (attempt.grant.shard_reference_version, attempt.grant.shard_reference_digest)
-        self._record_result(
-            Check.SAME_REFERENCE,
-            shard_reference == phone_reference,
-            f"{name} was encoded against {phone_reference}, and decoded against {shard_reference}",
-        )
+            self._record_result(
+                Check.SAME_REFERENCE,
+                shard_reference == phone_reference,
+                f"{name} was encoded against {phone_reference}, and decoded against {shard_reference}",
+            )
         error_bound = self.settings.codec.error_bound
         self._record_result(
             Check.ERROR_BOUND,
@@ -157,7 +168,7 @@ class PhoneChecker:
             f"{name} has error {event.activation_error:.4g}; at most {error_bound:g}",
         )
         self.findings.max_activation_error = max(self.findings.max_activation_error, event.activation_error)
-        if self._dataset is not None:
+        if self._dataset is not None and self._is_dataset_current:
             counts = (event.sample_count, event.token_count)
             batch_counts = self._dataset.batch_sizes.get(event.batch_id)
             self._record_result(
@@ -211,12 +222,15 @@ class PhoneChecker:
     def _check_step_origins(self, rows: PhoneRows) -> None:
         """Each step must be an attempt that the phone sent, on a reference that an earlier epoch built."""
         built_references: set[tuple[str, int]] = set()
+        unrecorded_batch_ids: set[str] = set()
+        acknowledged_ids = dict(self._acknowledged_steps)
         for step in sorted(rows.steps, key=lambda step: step.epoch_index):
             name = f"step {step.step_index}"
-            attempt = self._attempts.get(step.attempt_id.hex())
-            if attempt is None or (commit := attempt.commit) is None:
-                violation = f"it never sent attempt {step.attempt_id.hex()} of {name}"
-                self._record_result(Check.SAVED_WAS_SENT, False, violation)
+            attempt_id = step.attempt_id.hex()
+            if (commit := self._commits.get(attempt_id)) is None:
+                is_contradicted = acknowledged_ids.get(step.step_index, attempt_id) != attempt_id
+                self._record_missing_update(is_contradicted, f"attempt {attempt_id} of {name}")
+                unrecorded_batch_ids.add(step.batch_id.hex())
                 continue
             self._compare_fields(
                 name,
@@ -226,12 +240,14 @@ class PhoneChecker:
                 sample_count=(step.sample_count, commit.sample_count),
                 token_count=(step.token_count, commit.token_count),
             )
-            self._record_result(
-                Check.VERSIONS_INCREASE,
-                step.version_number >= attempt.min_shard_version_number,
-                f"{name} used shard version {step.version_number} after {attempt.min_shard_version_number}",
-            )
-            if commit.reference_version:
+            if attempt := self._attempts.get(attempt_id):
+                min_number = attempt.min_shard_version_number
+                self._record_result(
+                    Check.VERSIONS_INCREASE,
+                    step.version_number >= min_number,
+                    f"{name} used shard version {step.version_number} after {min_number}",
+                )
+            if commit.reference_version and commit.batch_id not in unrecorded_batch_ids:
                 self._record_result(
                     Check.SAME_REFERENCE,
                     (commit.batch_id, commit.reference_version) in built_references,
@@ -239,20 +255,31 @@ class PhoneChecker:
                 )
             built_references.add((commit.batch_id, commit.reference_version + 1))
 
+    def _record_missing_update(self, is_contradicted: bool, name: str) -> None:
+        if is_contradicted:
+            self._record_result(Check.SAVED_WAS_SENT, False, f"it never sent {name}")
+        else:
+            self.findings.unrecorded_update_count += 1
+
     def _check_phone_update_origins(self, rows: PhoneRows) -> None:
+        covered_indexes = {
+            index
+            for update_id in self._acknowledged_update_ids & self._sent_updates.keys()
+            for index in self._sent_updates[update_id].step_indexes
+        }
         for update in rows.phone_updates:
             update_id = update.attempt_id.hex()
             attempt = self._attempts.get(update_id)
             if sent := self._sent_updates.get(update_id):
                 sent_fields = (min(sent.step_indexes), sent.token_count, sent.version_number)
-            elif attempt and attempt.commit and attempt.format_version == 1:
+            elif attempt and update_id in self._commits and attempt.format_version == 1:
                 sent_fields = (
                     attempt.grant.step_index,
-                    attempt.commit.token_count,
+                    self._commits[update_id].token_count,
                     attempt.grant.version_number,
                 )
             else:
-                self._record_result(Check.SAVED_WAS_SENT, False, f"it never sent phone update {update_id}")
+                self._record_missing_update(update.step_index in covered_indexes, f"phone update {update_id}")
                 continue
             step_index, token_count, version_number = sent_fields
             self._compare_fields(

@@ -25,8 +25,9 @@ from splittune.audit.step_checks import (
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS
+from splittune.monitoring import compute_run_tag
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
-from splittune.report.records import find_record_files
+from splittune.report.records import find_record_files, is_foreign_history, read_history_run_id
 from splittune.store.evaluations import EvaluationLedger
 from splittune.store.reader import LedgerReader
 from splittune.store.records import RunState, Stream
@@ -40,10 +41,16 @@ class _AuditMetrics(msgspec.Struct):
     audits_total: int
     audit_violations_total: int
     audit_max_error: float
+    run_tag: int | None = None
 
 
 def verify_run(
-    ledger: EvaluationLedger, settings: RunSettings, directories: Sequence[Path], *, allows_subset: bool
+    ledger: EvaluationLedger,
+    settings: RunSettings,
+    directories: Sequence[Path],
+    *,
+    allows_subset: bool,
+    has_previous_run: bool = False,
 ) -> Findings:
     """Check the ledger, and the histories and shard metrics that are found under `directories`.
 
@@ -57,10 +64,14 @@ def verify_run(
     # The state comes first: if the run is sealed, no history can appear after the files are listed.
     status = ledger.read_status()
     for path in sorted(set(find_record_files(directories))):
-        if path.name == HISTORY_FILE_NAME:
-            histories[_read_phone_id(path)].append(path)
+        if path.name != HISTORY_FILE_NAME:
+            _check_audits(path, ledger.run_id, settings.codec.error_bound, findings)
+        elif _is_skipped(path, ledger, has_previous_run):
+            findings.foreign_history_count += 1
         else:
-            _check_audits(path, settings.codec.error_bound, findings)
+            histories[_read_phone_id(path)].append(path)
+    # A power loss can leave a history without the event that names its phone.
+    anonymous_count = len(histories.get(b"", ()))
     findings.item_counts[Check.NOT_HALTED] = 1
     if status.state is RunState.HALTED:
         findings.add_violation(Check.NOT_HALTED, f"the run is halted: {status.halt_reason}")
@@ -93,7 +104,9 @@ def verify_run(
         # A phone that withdraws is revoked, and erases its history.
         if requires_history and rows.phone_id not in histories and not _is_revoked(ledger, rows.phone_id):
             description = f"phone {rows.phone_id.hex()} has no history; to check a subset, pass --histories"
-            findings.add_violation(Check.SAVED_WAS_SENT, description)
+            anonymous_count -= 1
+            if anonymous_count < 0:
+                findings.add_violation(Check.SAVED_WAS_SENT, description)
         check_histories(rows, histories.pop(rows.phone_id, []))
     # Each of these is another phone, which had not joined when its history was first read.
     for path in histories.pop(b"", []):
@@ -118,6 +131,15 @@ def _check_exported_weights(ledger: EvaluationLedger, findings: Findings) -> Non
             findings.add_violation(Check.VERSION_CHAIN, str(error))
 
 
+def _is_skipped(path: Path, ledger: LedgerReader, has_previous_run: bool) -> bool:
+    """In a first run, unknown versions mean a loss. An unreadable history is reported later."""
+    with contextlib.suppress(ValueError, msgspec.ValidationError, OSError):
+        if (run_id := read_history_run_id(path)) is not None:
+            return run_id != ledger.run_id
+        return has_previous_run and is_foreign_history(path, ledger)
+    return False
+
+
 def _is_revoked(ledger: LedgerReader, phone_id: bytes) -> bool:
     record = ledger.read_phone(phone_id)
     return record is not None and record.is_revoked
@@ -132,7 +154,7 @@ def _read_phone_id(path: Path) -> bytes:
     return b""
 
 
-def _check_audits(path: Path, error_bound: float, findings: Findings) -> None:
+def _check_audits(path: Path, run_id: bytes, error_bound: float, findings: Findings) -> None:
     decoder = msgspec.json.Decoder(_AuditMetrics)
     previous_count = 0
     violation_count = 0
@@ -143,6 +165,8 @@ def _check_audits(path: Path, error_bound: float, findings: Findings) -> None:
             # A crash can leave a line incomplete.
             with contextlib.suppress(*DECODE_ERRORS):
                 metrics = decoder.decode(line)
+                if metrics.run_tag not in (None, compute_run_tag(run_id)):
+                    continue
                 has_restarted = metrics.audits_total < previous_count
                 findings.audit_count += metrics.audits_total - (0 if has_restarted else previous_count)
                 previous_count = metrics.audits_total

@@ -26,6 +26,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 run.bundle.manifest.settings,
                 directories or [run.path],
                 allows_subset=bool(directories),
+                has_previous_run=bool(run.bundle.manifest.previous_runs),
             )
     except LedgerRollbackError as error:
         print(f"FAILED  {error}")

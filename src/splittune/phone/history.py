@@ -26,6 +26,8 @@ class Event(msgspec.Struct, tag_field="event", kw_only=True, omit_defaults=True)
     uplink_bytes: int = 0
     """Counted at the socket since the previous event, as is `downlink_bytes`."""
     downlink_bytes: int = 0
+    follows_gap: bool = False
+    """The write of the previous event failed."""
 
 
 class StartEvent(Event, tag="start"):
@@ -33,6 +35,8 @@ class StartEvent(Event, tag="start"):
 
     format_version: int
     """Of the events up to the next `start`. In format 1, versions are those of the single stream."""
+    run_id: str | None = None
+    """Absent up to release 0.3.0."""
 
 
 class DatasetEvent(Event, tag="dataset"):
@@ -218,14 +222,15 @@ def build_refusal_event(request_name: str, refusal: RefusalError, request_bytes:
 class HistoryWriter:
     """Appends events from any thread, and adds their time and byte counts."""
 
-    def __init__(self, path: Path, link: Link) -> None:
+    def __init__(self, path: Path, link: Link, run_id: str | None = None) -> None:
         self._file = path.open("ab", buffering=0)
         self._path = path
         self._is_line_complete = False
+        self._has_lost_event = False
         self._link = link
         self._recorded_bytes = (link.uplink_bytes, link.downlink_bytes)
         self._lock = threading.Lock()
-        self.record_event(StartEvent(format_version=HISTORY_FORMAT_VERSION))
+        self.record_event(StartEvent(format_version=HISTORY_FORMAT_VERSION, run_id=run_id))
 
     def record_event(self, event: Event) -> None:
         with self._lock:
@@ -234,6 +239,7 @@ class HistoryWriter:
             event.uplink_bytes = total_bytes[0] - self._recorded_bytes[0]
             event.downlink_bytes = total_bytes[1] - self._recorded_bytes[1]
             self._recorded_bytes = total_bytes
+            event.follows_gap = self._has_lost_event
             # The first newline terminates a line that a crash or a failed write left incomplete.
             line = (b"" if self._is_line_complete else b"\n") + msgspec.json.encode(event) + b"\n"
             try:
@@ -241,6 +247,7 @@ class HistoryWriter:
             except OSError:
                 # Full storage must not stop training. The event is lost.
                 self._is_line_complete = False
+            self._has_lost_event = not self._is_line_complete
 
     def record_dataset(self, event: DatasetEvent) -> None:
         """Record the changes from what the file already says, so that a lost event affects no later one."""

@@ -10,8 +10,17 @@ import msgspec
 
 from splittune.errors import ConfigurationError, RefusalCode
 from splittune.files import DECODE_ERRORS
-from splittune.monitoring import METRICS_FILE_NAME
-from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
+from splittune.monitoring import METRICS_FILE_NAME, compute_run_tag
+from splittune.phone.history import (
+    HISTORY_FILE_NAME,
+    GrantEvent,
+    JoinEvent,
+    StartEvent,
+    read_history,
+)
+from splittune.phone.state.ownership import REFERENCES_DIRECTORY_NAME
+from splittune.store.reader import LedgerReader
+from splittune.store.records import Stream
 
 PACING_COUNTER_NAME = f"refusals_total:{RefusalCode.AHEAD_OF_RUN}"
 """Pacing is scheduling, not overload, so it is shown apart from the other refusals."""
@@ -23,10 +32,31 @@ def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
         if not directory.is_dir():
             raise ConfigurationError(f"{directory} is not a directory")
         for parent, child_names, file_names in os.walk(directory.resolve()):
-            for name in {HISTORY_FILE_NAME, METRICS_FILE_NAME}.intersection(file_names):
-                yield Path(parent, name)
-                # Below the state directory of a phone or a shard, most directories hold only references.
-                child_names[:] = {FORMER_HISTORIES_DIRECTORY_NAME}.intersection(child_names)
+            record_names = {HISTORY_FILE_NAME, METRICS_FILE_NAME}.intersection(file_names)
+            yield from (Path(parent, name) for name in record_names)
+            if record_names and REFERENCES_DIRECTORY_NAME in child_names:
+                child_names.remove(REFERENCES_DIRECTORY_NAME)
+
+
+def read_history_run_id(path: Path) -> bytes | None:
+    """Return None if the history names no run."""
+    run_ids = (event.run_id for event in read_history(path) if isinstance(event, StartEvent) and event.run_id)
+    return next(map(bytes.fromhex, run_ids), None)
+
+
+def is_foreign_history(path: Path, ledger: LedgerReader) -> bool:
+    """Return whether the ledger lacks the history's first version or, if it has none, its phone.
+
+    Version digests are bound to their run.
+    """
+    phone_id = None
+    for event in read_history(path):
+        if isinstance(event, JoinEvent):
+            phone_id = bytes.fromhex(event.phone_id)
+        elif isinstance(event, GrantEvent):
+            digest = ledger.read_version_digest(Stream.PHONE, event.version_number)
+            return digest is None or digest.hex() != event.version_digest
+    return phone_id is not None and ledger.read_phone(phone_id) is None
 
 
 @dataclass(frozen=True)
@@ -40,7 +70,9 @@ class MetricsSample:
 class MetricsLog:
     """Follows a shard's metrics log, across restarts of the shard."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, run_id: bytes | None = None) -> None:
+        """With `run_id`, the samples that name another run are skipped."""
+        self._run_tag = None if run_id is None else compute_run_tag(run_id)
         self._path = path
         self._offset = 0
         self._previous: dict[str, float] = {}
@@ -57,6 +89,8 @@ class MetricsLog:
                     sample_time = values["time"]
                 except (*DECODE_ERRORS, KeyError):
                     # A crash can leave a line incomplete.
+                    continue
+                if self._run_tag is not None and values.get("run_tag", self._run_tag) != self._run_tag:
                     continue
                 counters = {name: value for name, value in values.items() if "_total" in name}
                 has_restarted = any(counters.get(name, 0) < value for name, value in self._previous.items())

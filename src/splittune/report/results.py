@@ -13,7 +13,7 @@ from splittune.files import replace_file
 from splittune.model.spec import ModelSpec
 from splittune.model.task_pool import open_task_pool
 from splittune.monitoring import METRICS_FILE_NAME
-from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, read_history
+from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.report.comparison import SUMMARY_FILE_NAME
 from splittune.report.evaluation import Evaluator
 from splittune.report.held_out import (
@@ -25,7 +25,7 @@ from splittune.report.held_out import (
 )
 from splittune.report.page import ReportData, render_page
 from splittune.report.quality import get_federated_quality, measure_held_out_quality, read_initial_weights
-from splittune.report.records import find_record_files
+from splittune.report.records import find_record_files, is_foreign_history, read_history_run_id
 from splittune.report.rounds import summarize_rounds
 from splittune.report.summary import Summary, build_summary
 from splittune.report.timeline import build_timeline
@@ -36,13 +36,6 @@ from splittune.run.privacy_guarantee import read_privacy_guarantee
 from splittune.store.records import Stream
 
 REPORT_FILE_NAME = "report.html"
-
-
-def _is_foreign_history(path: Path, version_digests: set[str]) -> bool:
-    """Version digests are bound to their run."""
-    grants = (event for event in read_history(path) if isinstance(event, GrantEvent))
-    first_grant = next(grants, None)
-    return first_grant is not None and first_grant.version_digest not in version_digests
 
 
 def write_report(
@@ -88,11 +81,14 @@ def write_report(
                 on_progress("Evaluating", 0.7)
             curve = pending_curve.result()
             suggestions = pending_suggestions.result()
-    traffic = sum_histories(
-        path
-        for path in record_paths
-        if path.name == HISTORY_FILE_NAME and not _is_foreign_history(path, rounds[Stream.PHONE].digests)
-    )
+        history_paths = [
+            path
+            for path in record_paths
+            if path.name == HISTORY_FILE_NAME
+            and read_history_run_id(path) in (None, ledger.run_id)
+            and not is_foreign_history(path, ledger)
+        ]
+    traffic = sum_histories(history_paths)
     traffic.apply_shard_counts(shard_counts)
     summary = build_summary(
         run.bundle, spec, status, traffic, rounds, selection, quality, read_privacy_guarantee(run)
@@ -111,7 +107,9 @@ def write_report(
         training_losses=rounds[Stream.SHARD].losses,
         suggestions=suggestions,
         traffic=traffic,
-        timeline=build_timeline([path for path in record_paths if path.name == METRICS_FILE_NAME]),
+        timeline=build_timeline(
+            [path for path in record_paths if path.name == METRICS_FILE_NAME], run.bundle.run_id
+        ),
     )
     replace_file(output_directory / REPORT_FILE_NAME, render_page(data).encode())
     on_progress("Evaluating", 1.0)

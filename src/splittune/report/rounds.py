@@ -10,19 +10,16 @@ from splittune.store.records import RoundRecord
 class RoundHistory:
     losses: dict[int, float]
     """By round number."""
-    digests: set[str]
     mean_staleness: float
 
 
 def summarize_rounds(rounds: Iterable[RoundRecord]) -> RoundHistory:
     losses = {}
-    digests = set()
     staleness_sum = 0.0
     update_count = 0
     for record in rounds:
-        digests.add(record.digest.hex())
         staleness_sum += record.mean_staleness * record.update_count
         update_count += record.update_count
         if record.loss is not None:
             losses[record.number] = record.loss
-    return RoundHistory(losses=losses, digests=digests, mean_staleness=staleness_sum / max(update_count, 1))
+    return RoundHistory(losses=losses, mean_staleness=staleness_sum / max(update_count, 1))

@@ -28,12 +28,12 @@ class Timeline:
         return Counter({name: round(values.sum()) for name, values in self.increases.items()})
 
 
-def build_timeline(metrics_paths: Sequence[Path]) -> Timeline | None:
+def build_timeline(metrics_paths: Sequence[Path], run_id: bytes | None = None) -> Timeline | None:
     """Return None if the logs hold no sample. They are read twice, so that memory stays constant."""
     start = np.inf
     end = -np.inf
     for path in metrics_paths:
-        for sample in MetricsLog(path).read_new_samples():
+        for sample in MetricsLog(path, run_id).read_new_samples():
             start = min(start, sample.time)
             end = max(end, sample.time)
     if start > end:
@@ -42,7 +42,7 @@ def build_timeline(metrics_paths: Sequence[Path]) -> Timeline | None:
     interval_count = int((end - start) // interval_seconds) + 1
     increases = defaultdict[str, np.ndarray](lambda: np.zeros(interval_count))
     for path in metrics_paths:
-        for sample in MetricsLog(path).read_new_samples():
+        for sample in MetricsLog(path, run_id).read_new_samples():
             # A running shard may have logged more since the first pass.
             index = min(int((sample.time - start) // interval_seconds), interval_count - 1)
             for name, increase in sample.increases.items():

@@ -59,6 +59,7 @@ class Shard:
     def __init__(self, run: RunDirectory, options: ShardOptions) -> None:
         address = parse_shard_url(options.url)
         self._options = options
+        self._run_id = run.bundle.run_id
         self._port = options.listen_port or address.port
         self._ssl_context = create_server_context(run.certificate_path, run.certificate_key_path)
         require_accepted_certificate(self._ssl_context, run.bundle.authority_pem, address.host)
@@ -90,7 +91,7 @@ class Shard:
             )
             for task in pending:
                 task.cancel()
-        append_metrics(options.directory / METRICS_FILE_NAME, self._collect_metrics())
+        append_metrics(options.directory / METRICS_FILE_NAME, self._collect_metrics(), self._run_id)
         with contextlib.suppress(SplittuneError):
             await asyncio.to_thread(tracker.release_lease, shard_id)
         await runner.cleanup()
@@ -115,7 +116,7 @@ class Shard:
             now = time.monotonic()
             if now >= next_log_time:
                 next_log_time = now + compute_log_interval(now - start_time)
-                await asyncio.to_thread(append_metrics, path, self._metrics)
+                await asyncio.to_thread(append_metrics, path, self._metrics, self._run_id)
             await asyncio.sleep(METRICS_INTERVAL_SECONDS)
 
     def _collect_metrics(self) -> dict[str, float]:

@@ -42,7 +42,7 @@ def open_session(
     with contextlib.ExitStack() as stack:
         with report_storage_errors(directory):
             state = PhoneState(directory, runtime)
-            history = HistoryWriter(directory / HISTORY_FILE_NAME, link)
+            history = HistoryWriter(directory / HISTORY_FILE_NAME, link, runtime.bundle.manifest.run_id)
             stack.callback(history.close)
             references = BatchReferences(state, runtime.bundle, settings.reference_budget_bytes)
             stack.callback(references.close)
