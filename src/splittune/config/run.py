@@ -27,7 +27,12 @@ class RunSettings:
 
     @property
     def evaluation_token_count(self) -> int:
-        """Limit on an evaluating phone's batch, which holds at least one sample and at most one step."""
+        """Tokens that an evaluating phone sends at most."""
+        return min(self.evaluation.batch_token_count, self.samples.max_batch_token_count)
+
+    @property
+    def max_evaluation_token_count(self) -> int:
+        """The shard's limit on an evaluation's batch. The protocol lets a client send one whole sample."""
         token_count = max(self.evaluation.batch_token_count, self.samples.max_sample_tokens)
         return min(token_count, self.samples.max_batch_token_count)
 

@@ -28,12 +28,15 @@ _build_keyboard = functools.lru_cache(maxsize=1)(Keyboard)
 
 
 def select_evaluated_samples(samples: Iterable[Sample], max_token_count: int) -> list[Sample]:
-    """Return the first samples, so that new messages do not change the batch."""
-    selected = []
+    """Return the first samples, so that new messages do not change the batch.
+
+    A first sample of more than `max_token_count` tokens is truncated.
+    """
+    selected: list[Sample] = []
     for sample in samples:
+        if len(sample) - 1 > max_token_count:
+            return selected or [sample[: max_token_count + 1]]
         max_token_count -= len(sample) - 1
-        if max_token_count < 0:
-            break
         selected.append(sample)
     return selected
 

@@ -79,7 +79,10 @@ class EvaluationService:
         )
         return [
             PhoneRoute(
-                "evaluation/admit", EvaluationRequest, self.admit_phone, self.settings.evaluation_token_count
+                "evaluation/admit",
+                EvaluationRequest,
+                self.admit_phone,
+                self.settings.max_evaluation_token_count,
             ),
             PhoneRoute("evaluation/forward", EvaluationFrame, self.run_forward, max_frame_bytes),
             PhoneRoute("evaluation/report", EvaluationResult, self.save_result),
@@ -143,7 +146,7 @@ class EvaluationService:
     def _parse_layout(self, request: EvaluationRequest) -> BatchLayout:
         layout = BatchLayout(request.sample_row_counts)
         valid_counts = range(1, self.settings.samples.max_sample_tokens)
-        max_token_count = self.settings.evaluation_token_count
+        max_token_count = self.settings.max_evaluation_token_count
         if not 0 < layout.token_count <= max_token_count or any(
             count not in valid_counts for count in layout.sample_row_counts
         ):
