@@ -1,15 +1,17 @@
 """Child processes that run functions on their parent's memory, each under its own GIL."""
 
+import contextlib
 import gc
+import logging
 import os
 import pickle
-import queue
 import signal
 import socket
 import struct
+import threading
 import time
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.connection import wait
 from typing import Any, NoReturn, TypeVar
 
@@ -24,9 +26,11 @@ IDLE_SECONDS = 2.0
 """A worker that gets no call for this long returns its free heap to the system."""
 _LENGTH = struct.Struct("Q")
 
+logger = logging.getLogger(__name__)
+
 
 class WorkerExitError(SplittuneError):
-    """A worker cannot be replaced, because its parent has started threads since the fork."""
+    """All workers have exited. None is replaced, because their parent has started threads since the fork."""
 
 
 class ForkedWorkers:
@@ -38,15 +42,23 @@ class ForkedWorkers:
     def __init__(self, functions: Sequence[Callable[..., Any]], process_count: int) -> None:
         self._functions = functions
         # The most recently used worker has the warmest caches.
-        self._idle_connections = queue.LifoQueue[socket.socket]()
+        self._idle_connections: list[socket.socket] = []
+        self._process_ids: dict[socket.socket, int] = {}
+        """Of the workers that are not known to have exited."""
+        self._condition = threading.Condition()
         self._cpu_seconds: dict[socket.socket, float] = {}
         for _ in range(process_count):
             connection, worker_connection = socket.socketpair()
             self._cpu_seconds[connection] = 0.0
-            if os.fork() == 0:
+            if (process_id := os.fork()) == 0:
                 self._serve_calls(worker_connection)
             worker_connection.close()
-            self._idle_connections.put(connection)
+            self._process_ids[connection] = process_id
+            self._idle_connections.append(connection)
+
+    @property
+    def process_count(self) -> int:
+        return len(self._process_ids)
 
     @property
     def cpu_seconds(self) -> float:
@@ -54,19 +66,44 @@ class ForkedWorkers:
         return sum(self._cpu_seconds.values())
 
     def call_function(self, function: Callable[..., Result], *arguments: Any) -> Result:
-        """Wait for an idle worker, and call one of `functions` in it. Raises WorkerExitError."""
+        """Wait for an idle worker, and call one of `functions` in it. Raises WorkerExitError.
+
+        If the worker exits, another repeats the call, so the function must keep no state.
+        """
         request = _pickle_value((self._functions.index(function), arguments))
-        connection = self._idle_connections.get()
-        try:
-            _send_parts(connection, request)
-            result, error, self._cpu_seconds[connection] = _receive_value(connection)
-        except ConnectionError:
-            raise WorkerExitError("a worker process has exited; restart this server") from None
-        finally:
-            self._idle_connections.put(connection)
+        while True:
+            with contextlib.suppress(ConnectionError), self._acquire_worker() as connection:
+                _send_parts(connection, request)
+                result, error, self._cpu_seconds[connection] = _receive_value(connection)
+                break
         if error is not None:
             raise error
         return result
+
+    @contextlib.contextmanager
+    def _acquire_worker(self) -> Iterator[socket.socket]:
+        """A ConnectionError in the body removes the worker."""
+        with self._condition:
+            self._condition.wait_for(lambda: self._idle_connections or not self._process_ids)
+            if not self._process_ids:
+                raise WorkerExitError("all worker processes have exited")
+            connection = self._idle_connections.pop()
+        try:
+            yield connection
+        except ConnectionError:
+            connection.close()
+            process_id = self._process_ids.pop(connection)
+            logger.error("worker process %d has exited; this server is slower until it restarts", process_id)
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(process_id, 0)
+            raise
+        finally:
+            with self._condition:
+                if connection in self._process_ids:
+                    self._idle_connections.append(connection)
+                    self._condition.notify()
+                else:
+                    self._condition.notify_all()
 
     def _serve_calls(self, connection: socket.socket) -> NoReturn:
         try:

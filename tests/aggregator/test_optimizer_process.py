@@ -2,7 +2,9 @@ import subprocess
 import sys
 
 COMPARE_ROUNDS = """
+import sys
 import numpy as np
+import psutil
 from splittune.aggregator.optimizer_process import move_to_child_process
 from splittune.config.training import TrainingSettings
 from splittune.training.progress import RunProgress
@@ -20,12 +22,23 @@ def apply_rounds(optimizer):
 optimizer = StreamOptimizer(TrainingSettings(learning_rate=0.01), [(8, 2048), (6144, 8)] * 4)
 expected = apply_rounds(optimizer)
 move_to_child_process(optimizer)
-optimizer.map_matrices = None
+map_matrices, optimizer.map_matrices = optimizer.map_matrices, None
 assert expected.any() and np.array_equal(apply_rounds(optimizer), expected)
+if "--kill" in sys.argv:
+    optimizer.map_matrices = map_matrices
+    psutil.Process().children()[0].kill()
+    assert np.array_equal(apply_rounds(optimizer), expected)
 """
 
 
 def test_child_process_computes_the_same_weights_and_exits_with_its_parent():
     # Capturing the output waits for the child too, which inherits the pipes.
     result = subprocess.run([sys.executable, "-c", COMPARE_ROUNDS], capture_output=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+
+
+def test_parent_computes_the_same_weights_after_its_child_is_killed():
+    result = subprocess.run(
+        [sys.executable, "-c", COMPARE_ROUNDS, "--kill"], capture_output=True, timeout=120
+    )
     assert result.returncode == 0, result.stderr

@@ -1,6 +1,5 @@
 import multiprocessing
-import signal
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
 
 import psutil
@@ -37,13 +36,16 @@ def compare_passes(model_directory):
     model = ShardModel(spec, ComputeSettings(precision="float32"))
     local = LocalPasses(model, model.head, graph_budget_bytes=0)
     forked = ForkedPasses(model, model.head, 0, process_count=3, part_count=3, gradient_part_count=4)
+    forked_workers = psutil.Process().children()
     undivided = ForkedPasses(model, model.head, 2**30, process_count=1, part_count=1, gradient_part_count=1)
     version = SimpleNamespace(number=0, weights=0.05 * torch.randn(spec.shard_layout.value_count).numpy())
 
     too_long = PassInput(BatchLayout((300,)), torch.zeros(301, spec.hidden_size))
     with pytest.raises(ModelError, match="max_sample_tokens"):
         forked.compute_hidden(too_long, version)
-    for layout in LAYOUTS:
+    for index, layout in enumerate(LAYOUTS * 3):
+        if index >= len(LAYOUTS) and index % 2 and forked_workers:
+            forked_workers.pop().kill()
         rows, label_term = torch.randn(2, layout.row_count, spec.hidden_size)
         step = PassInput(layout, rows)
         actual, expected = (
@@ -56,6 +58,7 @@ def compare_passes(model_directory):
         )
         torch.testing.assert_close(actual, expected, rtol=1e-3, atol=1e-3)
     assert forked.worker_cpu_seconds > 0
+    assert not forked_workers
 
     layout = BatchLayout((100,) * 64)
     step = PassInput(layout, torch.randn(layout.row_count, spec.hidden_size))
@@ -93,14 +96,15 @@ def test_workers_ignore_sigterm_and_exit_with_their_shard(tmp_path):
 
 
 @requires_cores
-def test_shard_exits_without_its_workers_and_resumes_after_a_restart(tmp_path):
-    with ThreadPoolExecutor(1) as executor, start_harness(tmp_path, FORKING_SETTINGS) as harness:
+@pytest.mark.parametrize("survivor_count", [0, 1])
+def test_shard_continues_without_killed_workers(tmp_path, survivor_count):
+    with start_harness(tmp_path, FORKING_SETTINGS | {"phone.max_wait_seconds": 60}) as harness:
         shard = harness.cluster.processes["shard-0"]
-        for worker in psutil.Process(shard.pid).children():
+        # The last ones get the first calls.
+        for worker in psutil.Process(shard.pid).children()[survivor_count:]:
             worker.kill()
 
-        result = executor.submit(harness.train_phone, 0, create_messages(30))
+        assert harness.train_phone(0, create_messages(30)).is_finished
 
-        assert shard.wait() == -signal.SIGKILL
-        harness.start_shard(0)
-        assert result.result().is_finished
+        assert shard.poll() is None
+        wait_until(lambda: harness.read_metrics(0)[-1]["pass_processes"] == survivor_count)

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from splittune.forking import ForkedWorkers
+from splittune.forking import ForkedWorkers, WorkerExitError
 from splittune.processes import count_usable_cores
 from splittune.training.stream_optimizer import StreamOptimizer
 
@@ -32,7 +32,7 @@ def move_to_child_process(optimizer: StreamOptimizer) -> None:
     """
     if optimizer.value_count < MIN_VALUE_COUNT:
         return
-    # The pool starts its threads on first use, which is in the child.
+    # The pool starts its threads on first use, which is after the fork.
     thread_count = min(max(count_usable_cores() // 2, 1), MAX_THREAD_COUNT)
     optimizer.map_matrices = ThreadPoolExecutor(thread_count, "optimizer").map
     state_value_count = optimizer.covariance_value_count + MAX_VECTOR_COUNT * optimizer.value_count
@@ -43,7 +43,10 @@ def move_to_child_process(optimizer: StreamOptimizer) -> None:
         return _share_value(StreamOptimizer.apply_round(optimizer, *_copy_value(arguments, memory)), memory)
 
     def request_round(*arguments: Any) -> Any:
-        return _copy_value(workers.call_function(serve_round, _share_value(arguments, memory)), memory)
+        try:
+            return _copy_value(workers.call_function(serve_round, _share_value(arguments, memory)), memory)
+        except WorkerExitError:
+            return StreamOptimizer.apply_round(optimizer, *arguments)
 
     workers = ForkedWorkers([serve_round], 1)
     optimizer.apply_round = request_round  # type: ignore[assignment]

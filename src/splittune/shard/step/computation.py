@@ -44,6 +44,7 @@ class ComputeResources:
             metrics = dict[str, float](self._counters)
         metrics["model_cpu_seconds_total"] += self.passes.worker_cpu_seconds
         metrics["cpu_seconds_total"] = time.process_time() + self.passes.worker_cpu_seconds
+        metrics["pass_processes"] = self.passes.process_count
         return metrics
 
 

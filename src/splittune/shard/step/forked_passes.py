@@ -3,8 +3,6 @@
 A narrow model's operations are too short to share among threads: those wait for each other and for the GIL.
 """
 
-import logging
-import signal
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,8 +22,6 @@ MAX_HIDDEN_SIZE = 1024
 MIN_PROCESS_COUNT = 3
 """One process can use two cores."""
 MIN_PART_ROW_COUNT = 64
-
-logger = logging.getLogger(__name__)
 
 
 class ForkedPasses(LocalPasses):
@@ -54,6 +50,10 @@ class ForkedPasses(LocalPasses):
     @property
     def worker_cpu_seconds(self) -> float:
         return self._workers.cpu_seconds
+
+    @property
+    def process_count(self) -> int:
+        return self._workers.process_count
 
     def compute_hidden(self, step: PassInput, version: AdapterVersion) -> torch.Tensor:
         if self._is_local(step.cut_activation):
@@ -107,10 +107,7 @@ class ForkedPasses(LocalPasses):
             try:
                 return list(map(torch.from_numpy, self._workers.call_function(self._call_in_worker, *call)))
             except WorkerExitError:
-                # As if the signal had reached the shard: its phones move, and its supervisor restarts it.
-                logger.critical("a worker process was killed, so the shard exits")
-                signal.raise_signal(signal.SIGKILL)
-                raise
+                return method(layout, *tensors)
 
         map_calls = map if len(layouts) == 1 else self._executor.map
         return list(zip(*map_calls(compute_part, layouts, *arguments), strict=True))

@@ -75,6 +75,11 @@ class LocalPasses:
         """The processor time that passes have taken in other processes."""
         return 0.0
 
+    @property
+    def process_count(self) -> int:
+        """The number of other processes that compute passes."""
+        return 0
+
     def compute_hidden(self, step: PassInput, version: AdapterVersion) -> torch.Tensor:
         """Return the final hidden state."""
         forward_pass = self._run_forward(step, version)

@@ -1,0 +1,13 @@
+# One killed pass worker killed its shard (K20)
+
+Known from the design of the pass processes. The shard killed itself on purpose, since it cannot fork once it has
+threads. An aggregator likewise exited without its optimizer's child.
+
+**Fix.** The workers hold no state. A call whose worker has exited is repeated in another, and without any worker
+the server computes in its own threads. `pass_processes` counts a shard's workers that have not failed a call.
+
+**Tests.** `test_shard_continues_without_killed_workers`,
+`test_parts_in_workers_give_the_results_of_a_whole_pass` and
+`test_parent_computes_the_same_weights_after_its_child_is_killed`.
+
+**Cost.** The server is slower until its next restart: no worker is replaced.
