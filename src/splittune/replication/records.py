@@ -73,6 +73,11 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
         return (*self.voter_sets, self.proposal) if self.proposal else self.voter_sets
 
     @property
+    def is_established(self) -> bool:
+        """Whether the primary of `term` has installed a voter set, without which it confirms no commit."""
+        return all(voter_set.term == self.term for voter_set in self.voter_sets)
+
+    @property
     def standbys(self) -> frozenset[str]:
         return frozenset().union(*(voter_set.standbys for voter_set in self.all_sets))
 
@@ -135,6 +140,10 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """On the primary: the LSN that the standbys of the proposal must reach."""
     is_damaged: bool = False
     """The disk has data that no server can use. `origin` is that of an empty disk."""
+    is_unverified: bool = False
+    """The member is no standby whose files have matched those of the primary of `term`."""
+    primary_damage: str = ""
+    """On a standby: what the files of the primary of `term` lack."""
     suspected_membership: Membership | None = None
     """The membership under which this member's probes of the primary keep failing."""
     server_version: int | None = None

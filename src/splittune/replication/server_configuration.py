@@ -13,7 +13,13 @@ import psycopg
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication import rule
-from splittune.replication.credentials import REPLICATION_ROLE, TLS_OPTIONS, derive_password, write_tls_files
+from splittune.replication.credentials import (
+    REPLICATION_ROLE,
+    SUPERUSER_ROLE,
+    TLS_OPTIONS,
+    derive_password,
+    write_tls_files,
+)
 from splittune.replication.processes import (
     find_postgres_directory,
     find_postgres_version,
@@ -29,7 +35,10 @@ DETACHED_PARAMETERS = {
     "synchronous_standby_names": "ANY 1 (nobody)",
     "primary_conninfo": "",
     "primary_slot_name": "",
+    "default_transaction_read_only": "on",
+    "splittune.rejects_clients": "off",
 }
+KEEPALIVE_OPTIONS = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 3}
 _LIMIT_LABELS = {
     "max_connections": "max_connections",
     "max_worker_processes": "max_worker_processes",
@@ -40,8 +49,9 @@ _LIMIT_LABELS = {
 """The settings that may not be lower on a standby than on its primary, with their names in pg_controldata."""
 _MAX_CACHE_BYTES = 4 << 30
 _ACCESS_RULES = (
-    f"hostssl all all all scram-sha-256\nhostssl replication {REPLICATION_ROLE} all scram-sha-256\n"
+    f"hostssl all {{role}} all scram-sha-256\nhostssl replication {REPLICATION_ROLE} all scram-sha-256\n"
 )
+_ACCESS_FILE_NAME = "pg_hba.conf"
 _PASSWORD_FILE_NAME = "pgpass"
 
 
@@ -63,9 +73,7 @@ def build_replication_options(settings: MemberSettings, primary: MemberAddress) 
         "user": REPLICATION_ROLE,
         "passfile": settings.directory / _PASSWORD_FILE_NAME,
         "connect_timeout": 5,
-        "keepalives_idle": 5,
-        "keepalives_interval": 2,
-        "keepalives_count": 3,
+        **KEEPALIVE_OPTIONS,
         **TLS_OPTIONS,
     }
 
@@ -77,6 +85,12 @@ def build_role_parameters(
     parameters = DETACHED_PARAMETERS.copy()
     if state.role is Role.PRIMARY and (standbys := rule.select_counted_standbys(state.membership)):
         parameters["synchronous_standby_names"] = f"ANY 1 ({', '.join(sorted(standbys))})"
+    if state.role is Role.PRIMARY:
+        # Until a standby has compared its files, even a client's read could write damage to the WAL.
+        if state.membership.is_established:
+            parameters["default_transaction_read_only"] = "off"
+        else:
+            parameters["splittune.rejects_clients"] = "on"
     if state.role is Role.STANDBY:
         assert primary is not None
         options = build_replication_options(settings, primary) | {"application_name": state.incarnation}
@@ -86,6 +100,8 @@ def build_role_parameters(
 
 
 def write_role_parameters(settings: MemberSettings, role_parameters: dict[str, str]) -> None:
+    role = SUPERUSER_ROLE if role_parameters["splittune.rejects_clients"] == "on" else "all"
+    write_service_file(settings.directory / _ACCESS_FILE_NAME, _ACCESS_RULES.format(role=role).encode())
     write_service_file(settings.directory / "role.conf", _format_parameters(role_parameters).encode())
 
 
@@ -106,7 +122,7 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
         "listen_addresses": settings.listen_host,
         "port": settings.address.port,
         "unix_socket_directories": "",
-        "hba_file": write_service_file(directory / "pg_hba.conf", _ACCESS_RULES.encode()),
+        "hba_file": directory / _ACCESS_FILE_NAME,
         "ssl": "on",
         "ssl_cert_file": tls_files.certificate,
         "ssl_key_file": tls_files.key,

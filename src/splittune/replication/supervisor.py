@@ -15,7 +15,9 @@ from splittune.files import lock_directory, replace_file
 from splittune.monitoring import serve_monitoring
 from splittune.replication import rule
 from splittune.replication.commit_probe import CommitProbe, ProbeTarget
+from splittune.replication.comparison import ComparisonResult, ComparisonTarget, CopyComparison
 from splittune.replication.credentials import TlsFiles, build_store_url, write_tls_files
+from splittune.replication.data_directory import DamagedDataError
 from splittune.replication.diagnosis import FailureDiagnosis
 from splittune.replication.metrics import collect_member_metrics
 from splittune.replication.peers import PeerMonitor, StatePublisher
@@ -27,6 +29,7 @@ from splittune.replication.processes import (
 from splittune.replication.records import Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
+from splittune.replication.server_configuration import get_slot_name
 from splittune.replication.status import StoreStatus, describe_member, write_status
 from splittune.replication.transitions import advance_member, force_membership
 from splittune.replication.watchdog import Watchdog
@@ -66,6 +69,7 @@ class _Supervisor:
         self._probe = CommitProbe(settings)
         self._diagnosis = FailureDiagnosis(settings, self._watchdog.record_progress)
         self._server: Server | None = None
+        self._comparison: CopyComparison | None = None
         self._state = self._create_incarnation("")
 
     def run_incarnations(self) -> None:
@@ -126,6 +130,7 @@ class _Supervisor:
             server.stop_server(signal.SIGQUIT)
             raise
         finally:
+            self._select_comparison(None)
             server.data.cancel_clone()
             server.stop_server(signal.SIGINT)
 
@@ -146,6 +151,7 @@ class _Supervisor:
             logger.warning("forcing an election among %s", ", ".join(sorted(forced_incarnations)))
             state = force_membership(previous, forced_incarnations)
         primary = next((peer for peer in peer_states if peer.incarnation == state.term.candidate), None)
+        state = self._verify_files(state, primary, peer_states)
         server.apply_state(state, primary)
         if state == previous:
             return False
@@ -154,6 +160,34 @@ class _Supervisor:
         if describe_member(state) != describe_member(previous):
             logger.info("%s", describe_member(state))
         return True
+
+    def _verify_files(
+        self, state: MemberState, primary: MemberState | None, peer_states: list[MemberState]
+    ) -> MemberState:
+        """Compare a standby once in each term. Raises DamagedDataError if this member lacks data."""
+        for peer in peer_states:
+            if state.role is Role.PRIMARY and peer.term == state.term and peer.primary_damage:
+                raise DamagedDataError(peer.primary_damage)
+        if state.role is not Role.STANDBY or state.origin.synced_term != state.term:
+            if self._comparison and self._comparison.result != ComparisonResult():
+                self._select_comparison(None)
+            return replace(state, is_unverified=True, primary_damage="")
+        assert primary is not None
+        address = self._settings.members[primary.index]
+        self._select_comparison(ComparisonTarget(address, get_slot_name(state.term, state.index)))
+        assert self._comparison is not None
+        if (result := self._comparison.result) is None:
+            return replace(state, is_unverified=True, last_error=self._comparison.error or state.last_error)
+        if result.standby_damage:
+            raise DamagedDataError(result.standby_damage)
+        return replace(state, is_unverified=bool(result.primary_damage), primary_damage=result.primary_damage)
+
+    def _select_comparison(self, target: ComparisonTarget | None) -> None:
+        if self._comparison and self._comparison.target != target:
+            self._comparison.cancel()
+            self._comparison = None
+        if target and self._comparison is None:
+            self._comparison = CopyComparison(self._settings, target, self._peers.has_changed.set)
 
     def _find_suspected_membership(self) -> Membership | None:
         """Probe another member that is the primary, while it has the standbys to confirm a commit."""

@@ -58,7 +58,7 @@ def advance_member(
     suspecting = [member for member in (state, *peers) if member.suspected_membership == membership]
     is_primary_rejected = rule.has_quorum(membership, suspecting)
     if term_owner and term_owner.term == state.term and term_owner.branch and not is_primary_rejected:
-        return _follow_primary(state, server, term_owner)
+        return _follow_primary(state, server, term_owner, peers)
     if state.role not in (Role.DETACHED, Role.CANDIDATE) or state.end_lsn is None:
         return _detach(state)
     state = replace(state, has_voted=True)
@@ -124,18 +124,28 @@ def _has_better_candidate(state: MemberState, detached: Sequence[MemberState]) -
     )
 
 
-def _follow_primary(state: MemberState, server: ServerStatus, primary: MemberState) -> MemberState:
+def _awaits_comparison(primary: MemberState, peers: Sequence[MemberState]) -> bool:
+    """Return whether a peer is about to compare its files with a new primary, whose damage a clone copies."""
+    return not primary.membership.is_established and any(
+        peer.role is Role.STANDBY or (peer.end_lsn is not None and rule.can_stream(peer, primary))
+        for peer in peers
+        if peer.incarnation in primary.visible_peers and primary.incarnation in peer.visible_peers
+    )
+
+
+def _follow_primary(
+    state: MemberState, server: ServerStatus, primary: MemberState, peers: Sequence[MemberState]
+) -> MemberState:
     assert primary.branch is not None
     if primary.branch.start_lsn is None:
         return state
     if state.role is Role.CLONING:
         return replace(state, end_lsn=None) if server.is_cloning else _detach(state)
     is_wal_recycled = server.received_lsn is not None and server.received_lsn < primary.branch.oldest_lsn
-    if (
-        server.is_stalled
-        or is_wal_recycled
-        or (state.end_lsn is not None and not rule.can_stream(state, primary))
-    ):
+    needs_clone = state.end_lsn is not None and not rule.can_stream(state, primary)
+    if needs_clone and _awaits_comparison(primary, peers):
+        return state
+    if server.is_stalled or is_wal_recycled or needs_clone:
         return replace(state, role=Role.CLONING, end_lsn=None)
     if state.end_lsn is not None:
         origin = replace(state.origin, source_term=state.term, ancestor_terms=primary.origin.ancestor_terms)
@@ -156,7 +166,9 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
     standbys = frozenset(
         peer.incarnation
         for peer in peers
-        if peer.origin.synced_term == state.term and peer.incarnation in server.standby_lsns
+        if peer.origin.synced_term == state.term
+        and peer.incarnation in server.standby_lsns
+        and not peer.is_unverified
     )
     voter_set = VoterSet(term=state.term, standbys=standbys)
     proposal = voter_set if standbys and membership.voter_sets != (voter_set,) else None

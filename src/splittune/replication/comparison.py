@@ -1,0 +1,219 @@
+"""Compares a standby's files with its primary's, to find the damage that checksums miss.
+
+PostgreSQL takes a zeroed page or a short file for free space, and a zeroed block of `pg_xact` for aborted
+transactions. A primary would reuse that space, and its WAL would overwrite the intact copies.
+See journal/bug-zeroed-block-spreads.md.
+"""
+
+import contextlib
+import itertools
+import struct
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import psycopg
+
+from splittune.config.replicated_store import MemberAddress, MemberSettings
+from splittune.replication.credentials import build_superuser_options
+from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
+
+_POLL_SECONDS = 0.02
+_RETRY_SECONDS = 0.5
+_RECHECK_COUNT = 2
+_MAX_PAGE_COUNT = 1000
+"""The differences that are kept for each file."""
+_XID_COUNT = 1 << 32
+_XIDS_PER_SEGMENT = 1 << 20
+_PAGE_HEADER = struct.Struct("=III")
+"""The two halves of the page's LSN, and the bounds of its free space."""
+
+_HEADERS_QUERY = r"""
+    WITH directories AS (SELECT 'global' AS path UNION ALL SELECT 'base/' || pg_ls_dir('base')),
+    files AS MATERIALIZED (
+        SELECT path || '/' || name AS path FROM directories, pg_ls_dir(path, true, false) AS name
+        WHERE name ~ '^\d+(\.\d+)?$' AND (%(paths)s::text[] IS NULL OR path || '/' || name = ANY(%(paths)s))
+    )
+    SELECT path, (
+        SELECT string_agg(substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4), '' ORDER BY start, page)
+        FROM generate_series(0, (pg_stat_file(path, true)).size - 1, 1048576) AS start,
+            pg_read_binary_file(path, start, 1048576, true) AS chunk,
+            generate_series(0, length(chunk) - 8192, 8192) AS page
+    ) FROM files
+"""
+_CHECKPOINT_QUERY = """
+    SELECT (redo_lsn - '0/0')::bigint, oldest_xid::text::bigint, oldest_active_xid::text::bigint
+    FROM pg_control_checkpoint()
+"""
+
+
+class ComparisonTarget(NamedTuple):
+    address: MemberAddress
+    slot_name: str
+    """Only the primary of the standby's term has it."""
+
+
+class ComparisonResult(NamedTuple):
+    """Each field describes what that server's files lack, or is empty."""
+
+    primary_damage: str = ""
+    standby_damage: str = ""
+
+
+class Difference(NamedTuple):
+    """Part of a file that one server has and the other lacks."""
+
+    is_primary_damaged: bool
+    path: str
+    description: str
+    page_lsn: int = 0
+    """Of the other server's page. Zero for `pg_xact`."""
+
+
+def find_missing_pages(headers: bytes, reference_headers: bytes, redo_lsn: int) -> Iterator[tuple[int, int]]:
+    """Yield the index and LSN of each reference page before `redo_lsn` that is absent, zeroed or outdated."""
+    if headers == reference_headers:
+        return
+    pairs = zip(
+        _PAGE_HEADER.iter_unpack(headers.ljust(len(reference_headers), b"\0")),
+        _PAGE_HEADER.iter_unpack(reference_headers),
+        strict=False,
+    )
+    for index, (header, reference) in enumerate(pairs):
+        reference_lsn = reference[0] << 32 | reference[1]
+        # The LSN alone can differ, if two backends logged the page's hint bits at the same time.
+        if header[:2] < reference[:2] and reference_lsn <= redo_lsn and header[2] != reference[2]:
+            yield index, reference_lsn
+
+
+def parse_committed_xids(segment: bytes, start_index: int, end_index: int) -> int:
+    """Return a mask with one bit for each committed transaction of a `pg_xact` segment in the index range."""
+    statuses = int.from_bytes(segment, "little")
+    # A status has two bits, and is 1 for a commit.
+    low_bits = ((1 << 2 * end_index) - (1 << 2 * start_index)) // 3
+    return statuses & ~(statuses >> 1) & low_bits
+
+
+class CopyComparison:
+    """Compares this member's server with a primary, in a thread that repeats failed attempts."""
+
+    def __init__(
+        self, settings: MemberSettings, target: ComparisonTarget, on_result: Callable[[], None]
+    ) -> None:
+        self.target = target
+        self.result: ComparisonResult | None = None
+        self.error = ""
+        self._settings = settings
+        self._on_result = on_result
+        self._stop = threading.Event()
+        threading.Thread(target=self._run_attempts, daemon=True).start()
+
+    def cancel(self) -> None:
+        self._stop.set()
+
+    def _run_attempts(self) -> None:
+        while self.result is None and not self._stop.is_set():
+            try:
+                with self._connect(is_primary=True) as primary, self._connect(is_primary=False) as standby:
+                    self.result = self._compare_servers(primary, standby)
+            except psycopg.Error as error:
+                self.error = f"the comparison with the primary failed: {str(error).splitlines()[0]}"
+                self._stop.wait(_RETRY_SECONDS)
+        self._on_result()
+
+    def _connect(self, *, is_primary: bool, **overrides: str) -> psycopg.Connection[Any]:
+        options: dict[str, Any] = build_superuser_options(self._settings) | KEEPALIVE_OPTIONS | overrides
+        if is_primary:
+            options |= {"host": self.target.address.host, "port": self.target.address.port}
+        return psycopg.connect(**options, autocommit=True, options="-c jit=off -c statement_timeout=0")
+
+    def _compare_servers(
+        self, primary: psycopg.Connection[Any], standby: psycopg.Connection[Any]
+    ) -> ComparisonResult:
+        query = "SELECT FROM pg_replication_slots WHERE slot_name = %s"
+        if not primary.execute(query, [self.target.slot_name]).rowcount:
+            raise psycopg.OperationalError(f"the server has no slot {self.target.slot_name}")
+        differences = self._find_differences(primary, standby, None)
+        # One server truncates or deletes a file shortly before the other does.
+        for _ in range(_RECHECK_COUNT):
+            if differences:
+                self._stop.wait(_RETRY_SECONDS)
+                paths = sorted({difference.path for difference in differences})
+                differences &= self._find_differences(primary, standby, paths)
+        # `pg_xact` comes first: with its damage, a read of the catalogs would mark their rows as aborted.
+        descriptions = {
+            (bool(item.page_lsn), not item.is_primary_damaged, item.path): item.description
+            for item in sorted(differences, reverse=True)
+        }
+        for (is_relation, is_standby, path), description in sorted(descriptions.items()):
+            if not is_standby:
+                return ComparisonResult(primary_damage=f"{path} {description}")
+            if not (is_relation and self._is_dropped(standby, path)):
+                return ComparisonResult(standby_damage=f"{path} {description}")
+        return ComparisonResult()
+
+    def _find_differences(
+        self, primary: psycopg.Connection[Any], standby: psycopg.Connection[Any], paths: list[str] | None
+    ) -> set[Difference]:
+        """Compare `pg_xact`, and the relation files `paths` or else all, as of a new checkpoint."""
+        primary.execute("CHECKPOINT")
+        ((redo_lsn, oldest_xid, end_xid),) = primary.execute(_CHECKPOINT_QUERY)
+        ((checkpoint_lsn,),) = primary.execute("SELECT checkpoint_lsn FROM pg_control_checkpoint()")
+        while not standby.execute("SELECT WHERE pg_last_wal_replay_lsn() > %s", [checkpoint_lsn]).rowcount:
+            if self._stop.wait(_POLL_SECONDS):
+                raise psycopg.OperationalError("the comparison was cancelled")
+        standby.execute("CHECKPOINT")
+        ((standby_redo_lsn, _, _),) = standby.execute(_CHECKPOINT_QUERY)
+        if standby_redo_lsn < redo_lsn:
+            raise psycopg.OperationalError("the standby has not written the primary's checkpoint")
+
+        with ThreadPoolExecutor(2) as executor:
+            headers = list(executor.map(_read_headers, (primary, standby), (paths, paths)))
+        return _compare_commit_logs(primary, standby, oldest_xid, end_xid) | {
+            Difference(is_primary, path, f"lacks block {index}, which another member has", page_lsn)
+            for is_primary, (own_headers, other_headers) in ((True, headers), (False, headers[::-1]))
+            for path, reference in other_headers.items()
+            for index, page_lsn in itertools.islice(
+                find_missing_pages(own_headers.get(path, b""), reference, redo_lsn), _MAX_PAGE_COUNT
+            )
+        }
+
+    def _is_dropped(self, standby: psycopg.Connection[Any], path: str) -> bool:
+        """A primary deletes a relation's files only after a counted standby has confirmed the commit."""
+        directory, *database_oid, name = path.split("/")
+        if directory == "base":
+            with contextlib.suppress(psycopg.Error):
+                query = "SELECT datname FROM pg_database WHERE oid = %s::oid"
+                for (database,) in standby.execute(query, database_oid):
+                    with self._connect(is_primary=False, dbname=database) as connection:
+                        query = "SELECT WHERE pg_filenode_relation(0, %s::oid) IS NULL"
+                        return bool(connection.execute(query, [name.partition(".")[0]]).rowcount)
+        return False
+
+
+def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) -> dict[str, bytes]:
+    rows = connection.execute(_HEADERS_QUERY, {"paths": paths}, binary=True)
+    return {path: headers or b"" for path, headers in rows}
+
+
+def _compare_commit_logs(
+    primary: psycopg.Connection[Any], standby: psycopg.Connection[Any], oldest_xid: int, end_xid: int
+) -> set[Difference]:
+    """Compare the outcome of the transactions from `oldest_xid` to `end_xid`, which may have wrapped."""
+    end_xid = oldest_xid + (end_xid - oldest_xid) % _XID_COUNT
+    differences = set()
+    for first_xid in range(oldest_xid - oldest_xid % _XIDS_PER_SEGMENT, end_xid, _XIDS_PER_SEGMENT):
+        path = f"pg_xact/{first_xid % _XID_COUNT // _XIDS_PER_SEGMENT:04X}"
+        index_range = max(oldest_xid - first_xid, 0), min(end_xid - first_xid, _XIDS_PER_SEGMENT)
+        query = "SELECT coalesce(pg_read_binary_file(%s, 0, %s, true), '')"
+        primary_mask, standby_mask = (
+            parse_committed_xids(segment, *index_range)
+            for server in (primary, standby)
+            for (segment,) in server.execute(query, [path, _XIDS_PER_SEGMENT // 4], binary=True)
+        )
+        # Nearly all transactions commit, so random bytes also lower the count.
+        if primary_mask != standby_mask:
+            is_primary = primary_mask.bit_count() < standby_mask.bit_count()
+            differences.add(Difference(is_primary, path, "lacks commits that another member has"))
+    return differences

@@ -1,0 +1,185 @@
+"""Damage that checksums miss is found by a comparison, and reaches no intact copy."""
+
+import contextlib
+import os
+import random
+import struct
+
+import psycopg
+import pytest
+
+from splittune.replication.comparison import find_missing_pages, parse_committed_xids
+from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
+from tests.polling import wait_until
+from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
+from tests.replication.member_faults import get_data_path, list_set_aside_paths, read_own_state
+
+PAGE_BYTES = 8192
+ROW_COUNT = 1000
+
+
+def overwrite_last_block(path, content):
+    with path.open("r+b") as file:
+        file.seek(-PAGE_BYTES, os.SEEK_END)
+        file.write(content)
+
+
+DAMAGES = {
+    "zeroed_block": lambda path: overwrite_last_block(path, bytes(PAGE_BYTES)),
+    "truncated_file": lambda path: os.truncate(path, PAGE_BYTES),
+    "missing_file": lambda path: path.unlink(),
+    "zeroed_commit_log": lambda path: overwrite_last_block(
+        path.parents[2] / "pg_xact/0000",
+        (path.parents[2] / "pg_xact/0000").read_bytes()[:190].ljust(8192, b"\0"),
+    ),
+    "random_commit_log": lambda path: overwrite_last_block(
+        path.parents[2] / "pg_xact/0000", random.Random(0).randbytes(PAGE_BYTES)
+    ),
+}
+
+
+def connect_to_member(store, index):
+    options = build_superuser_options(store.members[index]) | {"dbname": CLIENT_DATABASE}
+    return psycopg.connect(**options, autocommit=True)
+
+
+def insert_rows(store):
+    """Return the path of the table's file."""
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        # Vacuum would log images of the pages, whose replay repairs them.
+        connection.execute("CREATE TABLE IF NOT EXISTS numbers (value int) WITH (autovacuum_enabled = off)")
+        for _ in range(100):
+            connection.execute("INSERT INTO numbers SELECT generate_series(1, %s)", [ROW_COUNT // 100])
+        return connection.execute("SELECT pg_relation_filepath('numbers')").fetchone()[0]
+
+
+def wait_for_replay(store):
+    primary, *standbys = find_roles(store)
+    lsn = run_query(store, primary, "SELECT pg_current_wal_lsn()")
+    wait_until(
+        lambda: all(run_query(store, i, f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'") for i in standbys)
+    )
+
+
+def write_checkpoints(store):
+    """Write all pages to all disks, so that no replay restores one."""
+    for index in find_roles(store):
+        run_query(store, index, "CHECKPOINT")
+        wait_for_replay(store)
+
+
+def count_rows_on_members(store):
+    wait_for_replay(store)
+    row_counts = []
+    for index in range(3):
+        with connect_to_member(store, index) as connection:
+            row_counts.append(connection.execute("SELECT count(*) FROM numbers").fetchone()[0])
+    return row_counts
+
+
+def assert_repair(store, index, inode):
+    store.restore_members()
+    insert_rows(store)
+    assert count_rows_on_members(store) == [2 * ROW_COUNT] * 3
+    assert inode in [path.stat().st_ino for path in list_set_aside_paths(store, index)]
+
+
+def lag_standby_and_kill_members(store, lagging, *indices):
+    senders = f"pg_stat_replication WHERE application_name ^@ 'member{lagging}'"
+    primary = store.find_primary()
+    with pause_processes(find_processes(store, lagging, "walreceiver")):
+        run_query(store, primary, f"SELECT pg_terminate_backend(pid, 5000) FROM {senders}")
+        run_query(store, primary, "SELECT pg_logical_emit_message(true, 'test', '')")
+        store.kill_member(*indices)
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("damage", ["zeroed_block", "missing_file", "random_commit_log"])
+def test_standby_that_returns_with_damage_is_cloned(store, damage):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    _, index, _ = find_roles(store)
+    store.kill_member(index)
+    DAMAGES[damage](get_data_path(store, index) / relative_path)
+    assert_repair(store, index, get_data_path(store, index).stat().st_ino)
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("damage", ["truncated_file", "zeroed_commit_log"])
+def test_damaged_member_with_the_newest_wal_serves_no_client(store, load, damage):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary = store.find_primary()
+    with pause_processes(find_processes(store, primary, "walsender")):
+        record = "pg_logical_emit_message(true, 'test', '')"
+        run_query(store, primary, f"SET synchronous_commit = local; SELECT {record}")
+        store.kill_member(0, 1, 2)
+    DAMAGES[damage](get_data_path(store, primary) / relative_path)
+    assert_repair(store, primary, get_data_path(store, primary).stat().st_ino)
+
+
+@pytest.mark.replicated_store
+def test_standby_that_is_damaged_while_it_runs_serves_no_client(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, damaged, other = find_roles(store)
+    DAMAGES["truncated_file"](get_data_path(store, damaged) / relative_path)
+    inode = get_data_path(store, damaged).stat().st_ino
+    lag_standby_and_kill_members(store, other, primary)
+    assert_repair(store, damaged, inode)
+
+
+@pytest.mark.replicated_store
+def test_table_whose_drop_waits_for_a_standby_is_no_damage(store):
+    insert_rows(store)
+    write_checkpoints(store)
+    primary, returning, counted = find_roles(store)
+    store.kill_member(returning)
+    wait_until(lambda: "," not in run_query(store, primary, "SHOW synchronous_standby_names"))
+    inode = get_data_path(store, returning).stat().st_ino
+    with (
+        contextlib.closing(connect_to_member(store, primary)) as connection,
+        pause_processes(find_processes(store, counted, "walreceiver")),
+    ):
+        connection.pgconn.send_query(b"DROP TABLE numbers")
+        store.restart_member(returning)
+        wait_until(lambda: read_own_state(store, returning).is_unverified)
+        wait_until(lambda: not read_own_state(store, returning).is_unverified)
+    assert get_data_path(store, returning).stat().st_ino == inode
+
+
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running primary is not compared")
+def test_file_that_is_truncated_under_the_primary_erases_no_copy(store):
+    insert_rows(store)
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        # The rewrite bypasses the cache, so the next query reads the disk.
+        connection.execute("VACUUM FULL numbers")
+        ((relative_path,),) = connection.execute("SELECT pg_relation_filepath('numbers')")
+    os.truncate(get_data_path(store, store.find_primary()) / relative_path, 0)
+    insert_rows(store)
+    assert max(count_rows_on_members(store)) == 2 * ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("page", "reference_page", "is_missing"),
+    [
+        (None, (50, 7), True),
+        ((0, 0), (50, 7), True),
+        ((40, 6), (50, 7), True),
+        ((40, 7), (50, 7), False),
+        ((60, 8), (50, 7), False),
+        ((0, 0), (101, 7), False),
+        (None, (0, 7), False),
+    ],
+)
+def test_page_is_missing_if_it_lacks_a_write_before_the_checkpoint(page, reference_page, is_missing):
+    headers, reference = (struct.pack("=III", 0, *item) if item else b"" for item in (page, reference_page))
+    assert list(find_missing_pages(headers, reference, redo_lsn=100)) == [(0, 50)] * is_missing
+
+
+def test_only_committed_transactions_in_the_range_are_compared():
+    # From the low bits: committed, aborted, in progress, sub-committed; then four that are committed.
+    segment = bytes([0b11_00_10_01, 0b01_01_01_01])
+    assert parse_committed_xids(segment, 0, 6) == 0b01_01_00_00_00_01
+    assert parse_committed_xids(segment, 5, 100) == 0b01_01_01_00 << 8
