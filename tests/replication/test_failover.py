@@ -12,6 +12,7 @@ import psutil
 import psycopg
 import pytest
 
+from splittune.replication.credentials import build_superuser_options
 from splittune.replication.processes import find_member_processes, signal_processes
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
@@ -128,6 +129,24 @@ def test_deposed_primary_that_resumes_beside_running_servers_gets_no_standby(sto
             store.resume_member(primary)
         assert not was_answered
         assert isinstance(commit.exception(), psycopg.OperationalError)
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_deposed_primary_with_a_paused_supervisor_is_not_selected_by_the_url(store, load, is_partitioned):
+    primary = store.find_primary()
+    # The standbys' connections stay open in a partition.
+    senders = find_processes(store, primary, "walsender") if is_partitioned else []
+    options = build_superuser_options(store.members[primary]) | {"target_session_attrs": "read-write"}
+
+    def is_skipped():
+        try:
+            psycopg.connect(**options).close()
+        except psycopg.OperationalError as error:
+            return "session is read-only" in str(error)
+
+    with pause_processes([find_supervisor(store, primary), *senders]):
+        wait_until(is_skipped, 60)
+        load.wait_for_commits()
 
 
 def test_primary_whose_server_hangs_is_replaced(store, load):

@@ -18,6 +18,7 @@ from psycopg.rows import namedtuple_row
 from splittune.config.replicated_store import MemberSettings
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.data_directory import prepare_standby_start
+from splittune.replication.fence import FenceSession
 from splittune.replication.processes import (
     find_postgres_directory,
     kill_member_processes,
@@ -25,7 +26,7 @@ from splittune.replication.processes import (
     start_program,
     summarize_errors,
 )
-from splittune.replication.server_configuration import write_configuration, write_role_parameters
+from splittune.replication.server_configuration import FENCE_PATH, write_configuration, write_role_parameters
 
 _SHUTDOWN_TIMEOUT_SECONDS = 10.0
 _SESSION_OPTIONS: dict[str, Any] = {
@@ -44,6 +45,7 @@ class Postmaster:
         self._settings = settings
         self._data_path = data_path
         self._connection: psycopg.Connection[Any] | None = None
+        self._fence_session: FenceSession | None = None
         self._log_lines: collections.deque[str] = collections.deque(maxlen=20)
         write_role_parameters(settings, role_parameters)
         configuration_path = write_configuration(settings, data_path)
@@ -90,12 +92,25 @@ class Postmaster:
             return
         write_role_parameters(self._settings, role_parameters)
         self._process.send_signal(signal.SIGHUP)
-        names, values = list(role_parameters), list(role_parameters.values())
+        # A fence can override this setting.
+        names = [name for name in role_parameters if name != "default_transaction_read_only"]
+        values = [role_parameters[name] for name in names]
         while self.run_query(_SETTINGS_QUERY, names).settings != values:
             time.sleep(0.005)
         # The postmaster accepts the next connection only after it has signalled all of its children.
         self._close_connection()
         self.role_parameters = role_parameters
+
+    @property
+    def is_fenced(self) -> bool:
+        return (self._settings.directory / FENCE_PATH).exists()
+
+    def maintain_fence_session(self) -> None:
+        if self._fence_session and self._fence_session.is_running:
+            return
+        if self._fence_session:
+            self._fence_session.close()
+        self._fence_session = FenceSession(self._settings, self.open_connection())
 
     def find_awaited_segment(self) -> str | None:
         """Return the WAL segment of the startup process, unless that process is busy or stopped."""
@@ -115,6 +130,8 @@ class Postmaster:
         kill_member_processes(self._data_path)
         self._process.wait()
         self._close_connection()
+        if self._fence_session:
+            self._fence_session.close()
 
     def kill_processes(self) -> None:
         """Kill the server without waiting. Any thread may call this."""

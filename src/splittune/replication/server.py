@@ -200,7 +200,7 @@ class Server:
         if row.has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
             raise DamagedDataError("a page of the data has an incorrect checksum")
         return self._build_status(
-            is_primary=True,
+            is_primary=not postmaster.is_fenced,
             lsn=row.lsn,
             oldest_lsn=parse_segment_lsn(row.segment),
             standby_lsns=row.standby_lsns or {},
@@ -245,6 +245,8 @@ class Server:
         with contextlib.suppress(psycopg.errors.ObjectInUse):
             postmaster.run_query(_DROP_LOST_SLOTS)
         postmaster.run_query(_CREATE_MISSING_SLOTS, slot_names)
+        if state.membership.is_established:
+            postmaster.maintain_fence_session()
 
     def _start_clone(self, state: MemberState, primary: MemberState) -> None:
         if primary.server_version not in (None, self.version):

@@ -52,6 +52,7 @@ _ACCESS_RULES = (
     f"hostssl all {{role}} all scram-sha-256\nhostssl replication {REPLICATION_ROLE} all scram-sha-256\n"
 )
 _ACCESS_FILE_NAME = "pg_hba.conf"
+FENCE_PATH = "postgres/fence.conf"
 _PASSWORD_FILE_NAME = "pgpass"
 
 
@@ -140,7 +141,9 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
         "include_if_exists 'local.conf'\n",
         _format_parameters(required),
         "include 'role.conf'\n",
+        f"include_if_exists '{FENCE_PATH}'\n",
     ]
+    (directory / FENCE_PATH).unlink(missing_ok=True)
     path = write_service_file(directory / "postgresql.conf", "".join(sections).encode())
     sections.append(_format_parameters(_find_raised_limits(programs, data_path, path)))
     return write_service_file(path, "".join(sections).encode())
