@@ -11,9 +11,11 @@ from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (
     describe_status,
+    find_postmaster,
     flip_byte,
     get_data_path,
     list_set_aside_paths,
+    read_own_state,
     wait_for_sole_standby,
 )
 
@@ -103,6 +105,25 @@ def test_error_in_local_conf_is_reported_and_causes_no_clone(store, load):
         path.unlink()
     store.wait_until_healthy()
     assert get_data_path(store, index).stat().st_ino == inode
+
+
+def test_running_members_ignore_a_staged_local_conf(store, load):
+    primary, standby, _ = find_roles(store)
+    paths = [member.directory / "local.conf" for member in store.members]
+    try:
+        for path in paths:
+            path.write_text("max_conections = 700")
+        store.kill_member(standby)
+        wait_for_sole_standby(store, load, primary)
+        assert "max_conections" not in describe_status(store, primary)
+        # The server that restarts under its supervisor keeps the member's settings too.
+        incarnation = read_own_state(store, primary).incarnation
+        find_postmaster(store, primary).kill()
+        wait_until(lambda: read_own_state(store, primary).incarnation != incarnation)
+        load.wait_for_commits()
+    finally:
+        for path in paths:
+            path.unlink()
 
 
 def test_clone_that_does_not_start_is_not_repeated(store, load):

@@ -79,6 +79,8 @@ class Server:
         write_password_file(settings)
         self.data = DataDirectory(settings, is_damaged=is_damaged)
         self.version = find_postgres_version(self.data.path)
+        self.has_started = False
+        """Whether the latest server of this incarnation accepted a connection."""
         self._settings = settings
         self._postmaster: Postmaster | None = None
         self._is_primary = False
@@ -101,6 +103,7 @@ class Server:
             elif self._is_primary:
                 self._last_status = self._observe_primary(self._postmaster)
             elif self._has_started(self._postmaster):
+                self.has_started = True
                 self._last_status = self._observe_standby(self._postmaster)
             else:
                 self._last_status = self._build_status()
@@ -126,6 +129,7 @@ class Server:
                 if state.role is Role.PRIMARY:
                     self._maintain_primary(self._postmaster, state)
             elif self.data.has_data:
+                self.has_started = False
                 self._postmaster = Postmaster(self._settings, self.data.path, parameters)
             if state.role is Role.CLONING:
                 assert primary is not None

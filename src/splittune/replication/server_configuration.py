@@ -52,6 +52,7 @@ _ACCESS_RULES = (
     f"hostssl all {{role}} all scram-sha-256\nhostssl replication {REPLICATION_ROLE} all scram-sha-256\n"
 )
 _ACCESS_FILE_NAME = "pg_hba.conf"
+_ACTIVE_LOCAL_FILE_NAME = "local.conf.active"
 FENCE_PATH = "postgres/fence.conf"
 _PASSWORD_FILE_NAME = "pgpass"
 
@@ -106,6 +107,13 @@ def write_role_parameters(settings: MemberSettings, role_parameters: dict[str, s
     write_service_file(settings.directory / "role.conf", _format_parameters(role_parameters).encode())
 
 
+def activate_local_configuration(settings: MemberSettings) -> None:
+    """The server reads a copy of `local.conf`, because it reloads its files at every change of role."""
+    path = settings.directory / "local.conf"
+    content = path.read_bytes() if path.exists() else b""
+    write_service_file(settings.directory / _ACTIVE_LOCAL_FILE_NAME, content)
+
+
 def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
     """Write the files with which a server starts on `data_path`, and return the path of the main one."""
     directory = settings.directory
@@ -138,7 +146,7 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
     sections = [
         importlib.resources.files("splittune.replication").joinpath("postgresql.conf").read_text(),
         _format_parameters(defaults),
-        "include_if_exists 'local.conf'\n",
+        f"include_if_exists '{_ACTIVE_LOCAL_FILE_NAME}'\n",
         _format_parameters(required),
         "include 'role.conf'\n",
         f"include_if_exists '{FENCE_PATH}'\n",

@@ -29,7 +29,7 @@ from splittune.replication.processes import (
 from splittune.replication.records import Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
-from splittune.replication.server_configuration import get_slot_name
+from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
 from splittune.replication.status import StoreStatus, describe_member, write_status
 from splittune.replication.transitions import advance_member, force_membership
 from splittune.replication.watchdog import Watchdog
@@ -112,6 +112,9 @@ class _Supervisor:
 
     def _run_incarnation(self, is_damaged: bool) -> None:
         self._settings.directory.mkdir(mode=0o755, exist_ok=True)
+        # After a failed start, the operator may have corrected the file.
+        if self._server is None or not self._server.has_started:
+            activate_local_configuration(self._settings)
         server = self._server = Server(self._settings, is_damaged=is_damaged)
         self._state = replace(self._state, term=server.data.term, server_version=server.version)
         next_probe_seconds = 0.0
