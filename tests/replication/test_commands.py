@@ -2,10 +2,12 @@
 
 import contextlib
 import dataclasses
+import os
 import re
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -61,6 +63,16 @@ def test_status_names_a_directory_without_a_member(tmp_path):
     result = run_store_command("status", tmp_path)
     assert result.returncode == 2
     assert f"no store member runs in --state-dir {tmp_path}" in result.stderr
+
+
+def test_status_of_a_member_ends_with_its_supervisor(store):
+    directory = store.members[0].directory
+    wait_until(lambda: "keeps 3 copies" in run_store_command("status", directory).stdout)
+    store.kill_member(0, 1, 2)
+    # The age of the file must not be what ends it.
+    os.utime(directory / "postgres/status.json", (time.time() + 600,) * 2)
+    result = run_store_command("status", directory)
+    assert (result.returncode, result.stdout) == (2, "")
 
 
 def test_store_ignores_the_libpq_settings_of_other_services(store, tmp_path, monkeypatch):

@@ -363,6 +363,24 @@ def test_disk_of_another_store_is_neither_promoted_nor_overwritten():
     assert model.disks[standby] == other_model.disks[standby]
 
 
+def test_forced_recovery_leaves_out_the_disk_of_another_store():
+    other_model, *_ = start_store(0)
+    other_model.kill_member(other_model.find_primary())
+    assert_full_recovery(other_model)
+    model, *_ = start_store(1)
+    for index in range(3):
+        model.kill_member(index)
+    model.disks[2] = copy.copy(other_model.disks[2])
+    model.restore_members()
+    assert not model.makes_progress()
+    own_state, *peer_states = (model.processes[index].state for index in range(3))
+    status = StoreStatus(addresses=["a", "b", "c"], own_state=own_state, peer_states=peer_states)
+    survivors = select_survivors(status)
+    assert [state.index for state in survivors] == [0, 1]
+    model.apply_state(force_membership(own_state, frozenset(state.incarnation for state in survivors)))
+    assert model.makes_progress()
+
+
 def restore_all_disks_from_a_backup(seed):
     """Return a store that continued from old disks, and a member with a snapshot of the abandoned history."""
     model, *_ = start_store(seed)

@@ -1,5 +1,6 @@
 """The operator's override of the rule: an election among members that are no quorum."""
 
+import itertools
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,15 @@ _REQUEST_PATH = "postgres/recovery_request.json"
 
 def select_survivors(status: StoreStatus) -> list[MemberState]:
     """Return the members that a forced election would include. Raises if none is needed or possible."""
-    survivors = [state for state in status.states if state.end_lsn is not None]
+    survivors = [
+        state
+        for state in status.states
+        if state.end_lsn is not None and not status.own_state.has_other_store(state)
+    ]
+    if any(first.has_other_store(second) for first, second in itertools.combinations(survivors, 2)):
+        raise ConfigurationError(
+            "the other members have disks of different stores; run this command on the one to recover"
+        )
     if rule.have_diverged(survivors):
         raise ConfigurationError(DIVERGENCE_MESSAGE)
     if status.list_copies() or rule.has_quorum(status.own_state.membership, survivors):

@@ -1,7 +1,9 @@
 """A member's view of the store. The supervisor writes it to disk every second, which also probes the disk."""
 
+import fcntl
 import time
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -15,6 +17,7 @@ DIVERGENCE_MESSAGE = (
     "start the members whose commits you give up with empty state directories"
 )
 _STATUS_PATH = "postgres/status.json"
+_LOCK_PATH = "postgres/status.lock"
 _MAX_AGE_SECONDS = 15.0
 
 
@@ -42,13 +45,35 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
         return errors[0] if errors and all(errors) else ""
 
 
-def write_status(directory: Path, status: StoreStatus) -> None:
-    write_service_file(directory / _STATUS_PATH, msgspec.json.encode(status), is_durable=True)
+class StatusWriter:
+    """Holds a lock that ends with the process, because the status file outlives it."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._lock_file: BinaryIO | None = None
+
+    def write_status(self, status: StoreStatus) -> None:
+        # The directory may have been replaced since the last call.
+        previous_file, self._lock_file = self._lock_file, (self._directory / _LOCK_PATH).open("a+b")
+        fcntl.flock(self._lock_file, fcntl.LOCK_SH)
+        if previous_file:
+            previous_file.close()
+        write_service_file(self._directory / _STATUS_PATH, msgspec.json.encode(status), is_durable=True)
+
+
+def _has_exited(directory: Path) -> bool:
+    """The supervisors of earlier releases have no lock file."""
+    try:
+        with (directory / _LOCK_PATH).open("rb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, FileNotFoundError):
+        return False
+    return True
 
 
 def read_status(directory: Path) -> StoreStatus:
     path = directory / _STATUS_PATH
-    if not path.exists() or time.time() - path.stat().st_mtime > _MAX_AGE_SECONDS:
+    if not path.exists() or time.time() - path.stat().st_mtime > _MAX_AGE_SECONDS or _has_exited(directory):
         raise ConfigurationError(
             f"no store member runs in --state-dir {directory}; name the directory of one running member"
         )

@@ -30,7 +30,7 @@ from splittune.replication.records import Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
 from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
-from splittune.replication.status import StoreStatus, describe_member, write_status
+from splittune.replication.status import StatusWriter, StoreStatus, describe_member
 from splittune.replication.transitions import advance_member, force_membership
 from splittune.replication.watchdog import Watchdog
 
@@ -66,6 +66,7 @@ class _Supervisor:
         self._watchdog = Watchdog(
             settings.stall_timeout_seconds, self._publisher.send_heartbeat, self._kill_stalled_server
         )
+        self._status_writer = StatusWriter(settings.directory)
         self._probe = CommitProbe(settings)
         self._diagnosis = FailureDiagnosis(settings, self._watchdog.record_progress)
         self._server: Server | None = None
@@ -107,7 +108,7 @@ class _Supervisor:
         self._state = self._create_incarnation(last_error)
         self._publisher.publish_state(self._state)
         with contextlib.suppress(OSError):
-            write_status(self._settings.directory, self._get_status())
+            self._status_writer.write_status(self._get_status())
         self._watchdog.record_progress()
 
     def _run_incarnation(self, is_damaged: bool) -> None:
@@ -125,7 +126,7 @@ class _Supervisor:
                 if self._advance_state(server):
                     continue
                 if time.monotonic() >= next_probe_seconds:
-                    write_status(self._settings.directory, self._get_status())
+                    self._status_writer.write_status(self._get_status())
                     server.probe_server()
                     next_probe_seconds = time.monotonic() + _DISK_PROBE_SECONDS
                 self._peers.has_changed.wait(_POLL_SECONDS)
