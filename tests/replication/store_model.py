@@ -259,10 +259,13 @@ class StoreModel:
     def _probe_primary(self, process):
         peer_states = list(process.peer_states.values())
         copies = StoreStatus(addresses=[], own_state=process.state, peer_states=peer_states).list_copies()
-        if len(copies) < rule.COPY_COUNT or process.state.role is Role.PRIMARY:
+        is_new = bool(copies) and not copies[0].membership.is_established
+        if (len(copies) < rule.COPY_COUNT and not is_new) or process.state.role is Role.PRIMARY:
             process.failed_probe_count = 0
             return None
         has_failed = process.probe_progress == len(self.confirmed_wal)
+        if is_new:
+            has_failed = copies[0].index == self.blocked_index
         process.failed_probe_count = max(0, process.failed_probe_count + (1 if has_failed else -3))
         process.probe_progress = len(self.confirmed_wal)
         return copies[0].membership if process.failed_probe_count > MAX_FAILED_PROBE_COUNT else None

@@ -85,6 +85,34 @@ def test_primary_with_a_corrupt_page_is_replaced(store, load):
     assert run_query(store, store.find_primary(), "SELECT value FROM pages") == 7
 
 
+def test_new_primary_with_a_corrupt_page_that_fails_every_clone_is_replaced(store, load):
+    primary, corrupt, empty = find_roles(store)
+    relative_path = run_query(
+        store, corrupt, "SELECT pg_relation_filepath('information_schema.sql_features')"
+    )
+    flip_byte(get_data_path(store, corrupt) / relative_path, 4000)
+    store.wipe_member(empty)
+    wait_for_sole_standby(store, load, primary)
+    with pause_processes(find_processes(store, primary, "walsender")):
+        run_query(
+            store, primary, "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'test', '')"
+        )
+        store.kill_member(primary)
+    store.restart_member(empty)
+    wait_until(lambda: "checksum" in describe_status(store, corrupt))
+    store.restart_member(primary)
+    assert store.find_primary() == primary
+
+
+@pytest.mark.parametrize("name", ["pg_filenode.map", "PG_VERSION"])
+def test_member_that_cannot_open_the_client_database_is_cloned(store, load, name):
+    primary = store.find_primary()
+    database_oid = run_query(store, primary, "SELECT oid FROM pg_database WHERE datname = 'splittune'")
+    inode = get_data_path(store, primary).stat().st_ino
+    os.truncate(get_data_path(store, primary) / f"base/{database_oid}" / name, 0)
+    wait_until(lambda: inode in [path.stat().st_ino for path in list_set_aside_paths(store, primary)], 90)
+
+
 def test_error_in_local_conf_is_reported_and_causes_no_clone(store, load):
     primary, index, _ = find_roles(store)
     inode = get_data_path(store, index).stat().st_ino

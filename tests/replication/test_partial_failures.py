@@ -8,7 +8,13 @@ import pytest
 
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
-from tests.replication.member_faults import describe_status, pause_postmaster, read_own_state, recycle_wal
+from tests.replication.member_faults import (
+    describe_status,
+    get_data_path,
+    pause_postmaster,
+    read_own_state,
+    recycle_wal,
+)
 
 pytestmark = pytest.mark.replicated_store
 
@@ -38,6 +44,48 @@ def test_primary_that_serves_no_new_client_is_replaced(store, load, inject_fault
     with inject_fault(store, primary):
         wait_until(lambda: has_promoted(store, standbys), FAILOVER_TIMEOUT_SECONDS)
         load.wait_for_commits()
+
+
+def test_new_primary_whose_port_is_blocked_is_replaced(store, load):
+    primary, blocked, lagging = find_roles(store)
+    with block_new_connections(store, blocked):
+        with pause_processes(find_processes(store, lagging, "walreceiver")):
+            senders = f"pg_stat_replication WHERE application_name ^@ 'member{lagging}'"
+            run_query(store, primary, f"SELECT pg_terminate_backend(pid, 5000) FROM {senders}")
+            load.wait_for_commits()
+            store.kill_member(primary)
+        wait_until(lambda: has_promoted(store, [blocked]))
+        store.restart_member(primary)
+        assert store.find_primary() != blocked
+        load.wait_for_commits()
+
+
+def test_primary_that_cannot_create_a_file_is_replaced(store, load):
+    primary, *standbys = find_roles(store)
+    database_oid = run_query(store, primary, "SELECT oid FROM pg_database WHERE datname = 'splittune'")
+    path = get_data_path(store, primary) / f"base/{database_oid}"
+    # As on a full disk, the WAL can still be written.
+    path.chmod(0o500)
+    try:
+        wait_until(lambda: has_promoted(store, standbys), FAILOVER_TIMEOUT_SECONDS)
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            path.chmod(0o700)
+
+
+def test_read_only_or_dropped_database_starts_no_election(store):
+    primary = store.find_primary()
+    term = wait_until(lambda: (state := read_own_state(store, primary)).branch and state.term)
+    try:
+        for statement in ("SET default_transaction_read_only = on", "RENAME TO renamed"):
+            run_query(store, primary, f"ALTER DATABASE splittune {statement}")
+            time.sleep(10)
+            assert read_own_state(store, primary).term == term
+    finally:
+        primary = store.find_primary()
+        with contextlib.suppress(psycopg.errors.InvalidCatalogName):
+            run_query(store, primary, "ALTER DATABASE renamed RENAME TO splittune")
+        run_query(store, primary, "ALTER DATABASE splittune RESET ALL")
 
 
 def test_primary_with_repeated_stalls_is_replaced(store, load):

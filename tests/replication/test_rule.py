@@ -238,6 +238,18 @@ def test_commits_continue_after_any_single_fault(fault):
         assert_full_recovery(model)
 
 
+@pytest.mark.parametrize("restarted_count", [1, 3])
+def test_new_primary_that_no_member_reaches_is_replaced(restarted_count):
+    for seed in range(30):
+        model, *indices = start_store(seed)
+        model.block_member(indices[1])
+        for index in indices[:restarted_count]:
+            model.kill_member(index)
+            model.start_member(index)
+        model.run_events(40)
+        assert model.makes_progress()
+
+
 def wait_for_promotion(model, deposed):
     """Return the index of the new primary, before it has confirmed a commit."""
     model.kill_member(deposed)

@@ -1,6 +1,7 @@
-"""Tests the primary as a client would: with a replicated commit through a new connection to its address."""
+"""Tests the primary as a client would: with a replicated commit in the clients' database, at its address."""
 
 import math
+import re
 import select
 import threading
 from typing import Any, NamedTuple, Self
@@ -8,7 +9,7 @@ from typing import Any, NamedTuple, Self
 import psycopg
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
-from splittune.replication.credentials import build_superuser_options
+from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
 from splittune.replication.records import Membership
 from splittune.replication.watchdog import StallTimer
 
@@ -22,6 +23,10 @@ _PROBE_STATEMENT = b"""
     FROM pg_stat_activity
     WHERE application_name = current_setting('application_name') AND wait_event = 'SyncRep'
 """
+# This extends a file, and commits rows of the catalogs. Unlike a permanent table, it is in no dump.
+_TABLE_STATEMENT = b"CREATE TEMPORARY TABLE probe ON COMMIT DROP AS SELECT 1 AS value;"
+_TABLE_WRITE_INTERVAL = 4
+"""Successful probes for each table write, which takes several KB of WAL."""
 
 
 class ProbeTarget(NamedTuple):
@@ -71,24 +76,42 @@ class CommitProbe:
         while not self._stop.wait(_PROBE_INTERVAL_SECONDS):
             if target := self._target:
                 try:
-                    self._commit_record(target.address)
+                    self._probe_target(target)
                 except (psycopg.Error, OSError) as error:
                     self._last_result = (target, str(error).partition("\n")[0])
                 else:
                     self._last_result = (target, "")
                     self._success_count += 1
 
-    def _commit_record(self, address: MemberAddress) -> None:
+    def _probe_target(self, target: ProbeTarget) -> None:
+        if not target.membership.is_established:
+            # A new primary can confirm no commit, but its standbys need a connection.
+            self._run_statement(target.address, b"SELECT 1")
+            return
+        writes_table = bool(self._last_result[1]) or self._success_count % _TABLE_WRITE_INTERVAL == 0
+        try:
+            statement = _TABLE_STATEMENT * writes_table + _PROBE_STATEMENT
+            self._run_statement(target.address, statement, dbname=CLIENT_DATABASE)
+        except psycopg.OperationalError as error:
+            # An operator may drop the database to restore a dump.
+            if not re.search(r"database \S+ (does not exist|is not currently accepting)", str(error)):
+                raise
+            self._run_statement(target.address, _PROBE_STATEMENT)
+
+    def _run_statement(self, address: MemberAddress, statement: bytes, **overrides: str) -> None:
         timeout_seconds = self._settings.peer_timeout_seconds
         options: dict[str, Any] = build_superuser_options(self._settings) | {
             "host": address.host,
             "port": address.port,
             "connect_timeout": math.ceil(timeout_seconds),
             "application_name": f"probe of {self._settings.get_member_name(self._settings.address)}",
+            # These override the settings of the clients' database.
+            "options": "-c default_transaction_read_only=off -c synchronous_commit=on -c statement_timeout=0",
+            **overrides,
         }
         connection = psycopg.connect(**options)
         try:
-            connection.pgconn.send_query(_PROBE_STATEMENT)
+            connection.pgconn.send_query(statement)
             while True:
                 while connection.pgconn.is_busy():
                     if not select.select([connection], [], [], timeout_seconds)[0]:

@@ -71,8 +71,8 @@ class Postmaster:
         self._log_thread.join(1.0)
         return f"PostgreSQL exited with status {status}: {summarize_errors(self._log_lines.copy())}"
 
-    def open_connection(self) -> psycopg.Connection[Any]:
-        options = build_superuser_options(self._settings) | _SESSION_OPTIONS
+    def open_connection(self, **overrides: Any) -> psycopg.Connection[Any]:
+        options = build_superuser_options(self._settings) | _SESSION_OPTIONS | overrides
         return psycopg.connect(**options, autocommit=True, row_factory=namedtuple_row)
 
     def run_query(self, query: str, *parameters: object) -> Any:

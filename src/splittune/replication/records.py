@@ -87,6 +87,8 @@ class Branch(msgspec.Struct, frozen=True, kw_only=True):
 
     parent_term: Term
     parent_end_lsn: int
+    parent_position: tuple[Term, int] | None = None
+    """The primary's `vote_position` before its promotion."""
     is_elected_by_voters: bool = False
     """If so, no commit of `parent_term` after `parent_end_lsn` was confirmed, whichever disks were old."""
     start_lsn: int | None = None
@@ -138,6 +140,8 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """Set on the primary."""
     barrier_lsn: int | None = None
     """On the primary: the LSN that the standbys of the proposal must reach."""
+    resigned_position: tuple[Term, int] | None = None
+    """On a primary that resigned before it could confirm a commit: its `parent_position`."""
     is_damaged: bool = False
     """The disk has data that no server can use. `origin` is that of an empty disk."""
     is_unverified: bool = False
@@ -168,6 +172,11 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
         assert self.end_lsn is not None
         return self.origin.synced_term, self.end_lsn
 
+    @property
+    def vote_position(self) -> tuple[Term, int]:
+        """The `log_position` up to which this member may hold confirmed commits."""
+        return self.resigned_position or self.log_position
+
     def has_other_store(self, peer: "MemberState") -> bool:
         """Return whether the two disks hold commits of different stores, whose terms are not comparable."""
         have_commits = NO_TERM not in (self.origin.synced_term, peer.origin.synced_term)
@@ -187,6 +196,7 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     oldest_lsn: int = 0
     standby_lsns: dict[str, int] = {}
     """The flushed LSN of each incarnation that streams from this server."""
+    has_corrupt_pages: bool = False
     is_cloning: bool = False
     is_stalled: bool = False
     """The server follows a primary, and replays nothing."""

@@ -6,6 +6,7 @@ to demote a primary, which writes a last record and votes only after it has repl
 """
 
 import contextlib
+import re
 import signal
 import time
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ import psycopg
 
 from splittune.config.replicated_store import MEMBER_COUNT, MemberSettings
 from splittune.replication import rule
+from splittune.replication.credentials import CLIENT_DATABASE
 from splittune.replication.data_directory import DamagedDataError, DataDirectory
 from splittune.replication.postmaster import Postmaster
 from splittune.replication.processes import find_postgres_version
@@ -33,6 +35,9 @@ _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
 _MISSING_WAL_TIMEOUT_SECONDS = 10.0
 _LOST_WAL_TIMEOUT_SECONDS = 3.0
 _DAMAGED_DATA_RETRY_SECONDS = 60.0
+
+_FILE_ERROR_PATTERN = re.compile(r"\bbase/\d+|files are incompatible")
+_TRANSIENT_ERROR_PATTERN = re.compile(r"Too many open|No space left|quota|memory|subdirectory|pg_internal")
 
 _WRITE_RECORD = "SELECT (pg_logical_emit_message(true, 'splittune', '') - '0/0')::bigint AS lsn"
 # The startup process waits in RecoveryRetrieveRetryInterval only after it has stopped the WAL receiver, and
@@ -70,6 +75,17 @@ _CREATE_MISSING_SLOTS = """
 
 class RestartRequest(Exception):
     """The incarnation ends although nothing has failed."""
+
+
+def _check_client_database(postmaster: Postmaster) -> None:
+    """Raise DamagedDataError if a file of the clients' database prevents connections to it."""
+    try:
+        # A lock on the database can delay the connection.
+        postmaster.open_connection(dbname=CLIENT_DATABASE, connect_timeout=2).close()
+    except psycopg.OperationalError as error:
+        message = " ".join(str(error).rpartition("FATAL:")[2].split())
+        if _FILE_ERROR_PATTERN.search(message) and not _TRANSIENT_ERROR_PATTERN.search(message):
+            raise DamagedDataError(f"the clients' database cannot be opened: {message}") from None
 
 
 class Server:
@@ -141,6 +157,8 @@ class Server:
             with contextlib.suppress(psycopg.Error), self._postmaster.open_connection() as connection:
                 if self._is_primary:
                     connection.execute(_WRITE_RECORD)
+            if self._postmaster.role_parameters["splittune.rejects_clients"] == "off":
+                _check_client_database(self._postmaster)
 
     def stop_server(self, shutdown_signal: signal.Signals) -> None:
         if self._postmaster:
@@ -208,6 +226,7 @@ class Server:
             lsn=row.lsn,
             oldest_lsn=parse_segment_lsn(row.segment),
             standby_lsns=row.standby_lsns or {},
+            has_corrupt_pages=row.has_corrupt_pages,
         )
 
     def _observe_standby(self, postmaster: Postmaster) -> ServerStatus:

@@ -194,10 +194,11 @@ class _Supervisor:
             self._comparison = CopyComparison(self._settings, target, self._peers.has_changed.set)
 
     def _find_suspected_membership(self) -> Membership | None:
-        """Probe another member that is the primary, while it has the standbys to confirm a commit."""
+        """Probe the primary, if it is another member and is new or has the standbys to confirm a commit."""
         copies = self._get_status().list_copies()
         target = None
-        if len(copies) >= rule.COPY_COUNT and self._state.role is not Role.PRIMARY:
+        is_new = bool(copies) and not copies[0].membership.is_established
+        if (is_new or len(copies) >= rule.COPY_COUNT) and self._state.role is not Role.PRIMARY:
             target = ProbeTarget(self._settings.members[copies[0].index], copies[0].membership)
         return copies[0].membership if self._probe.is_target_failing(target) else None
 

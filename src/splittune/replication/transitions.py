@@ -104,20 +104,32 @@ def _advance_election(state: MemberState, server: ServerStatus, peers: Sequence[
         role=Role.PRIMARY,
         origin=state.origin.begin_term(state.term),
         end_lsn=None,
+        resigned_position=None,
         membership=Membership(term=state.term, voter_sets=state.membership.all_sets),
         branch=Branch(
             parent_term=state.origin.source_term,
             parent_end_lsn=parent_end_lsn,
+            parent_position=state.vote_position,
             is_elected_by_voters=rule.has_all_voter_quorums(state.membership, supporters),
         ),
     )
 
 
 def _has_better_candidate(state: MemberState, detached: Sequence[MemberState]) -> bool:
-    """Return whether a peer with a newer WAL, or the same WAL and a lower index, reaches the same members."""
+    """Return whether a peer with a newer WAL, or the same WAL and a lower index, reaches the same members.
+
+    A member that has resigned stands only if no other can.
+    """
+
+    def rank_candidate(member: MemberState) -> tuple[bool, tuple[Term, int], int]:
+        is_preferred = member.resigned_position is None and all(
+            rule.has_all_commits(member, other) for other in detached if other.resigned_position
+        )
+        return is_preferred and not member.is_empty, member.log_position, -member.index
+
     incarnations = {member.incarnation for member in detached}
     return any(
-        (peer.log_position, -peer.index) > (state.log_position, -state.index)
+        rank_candidate(peer) > rank_candidate(state)
         and rule.has_all_commits(peer, state)
         and incarnations - {peer.incarnation} <= peer.visible_peers
         for peer in detached
@@ -146,10 +158,10 @@ def _follow_primary(
     if needs_clone and _awaits_comparison(primary, peers):
         return state
     if server.is_stalled or is_wal_recycled or needs_clone:
-        return replace(state, role=Role.CLONING, end_lsn=None)
+        return replace(state, role=Role.CLONING, end_lsn=None, resigned_position=None)
     if state.end_lsn is not None:
         origin = replace(state.origin, source_term=state.term, ancestor_terms=primary.origin.ancestor_terms)
-        return replace(state, role=Role.STANDBY, origin=origin, end_lsn=None)
+        return replace(state, role=Role.STANDBY, origin=origin, end_lsn=None, resigned_position=None)
     if state.role is Role.STANDBY and server.lsn >= primary.branch.start_lsn:
         return replace(state, origin=replace(state.origin, synced_term=state.term))
     return state
@@ -160,6 +172,10 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
     membership = state.membership
     if not server.is_primary or not rule.has_quorum(replace(membership, proposal=None), [state, *peers]):
         return _detach(state)
+    # No member can catch up from a primary that it cannot reach, or clone one that has a corrupt page.
+    is_unreachable = bool(peers) and all(peer.suspected_membership == membership for peer in peers)
+    if not membership.is_established and (is_unreachable or server.has_corrupt_pages):
+        return replace(_detach(state), resigned_position=state.branch.parent_position)
     start_lsn = state.branch.start_lsn or server.lsn
     state = replace(state, branch=replace(state.branch, start_lsn=start_lsn, oldest_lsn=server.oldest_lsn))
 
