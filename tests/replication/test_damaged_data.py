@@ -36,6 +36,9 @@ CORRUPTIONS = {
     "relation_map": lambda path: flip_byte(path / "global/pg_filenode.map", 12),
     "truncated_origin": lambda path: os.truncate(path / "splittune_origin.json", 20),
     "missing_origin": lambda path: (path / "splittune_origin.json").unlink(),
+    "missing_origin_and_term": lambda path: [
+        (path / name).unlink() for name in ("splittune_origin.json", "../term.json")
+    ],
     "term_number": raise_term_number,
 }
 
@@ -59,6 +62,13 @@ def test_store_restarts_with_one_corrupt_disk_and_keeps_its_data(store, load, co
     inode = data_path.stat().st_ino
     store.restore_members()
     assert list_set_aside_paths(store, index)[-1].stat().st_ino == inode
+
+
+def test_store_restarts_with_data_that_its_group_may_write(store, load):
+    store.kill_member(0, 1, 2)
+    for index in range(3):
+        get_data_path(store, index).chmod(0o2770)
+    store.restore_members()
 
 
 def test_status_names_a_corrupt_member_and_the_cause(store, load):

@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+import psutil
 import psycopg
 import pytest
 
@@ -110,6 +111,21 @@ def test_status_reports_failing_commits_while_no_election_is_possible(store, loa
         # The standby keeps serving the clients that have a connection.
         wait_until(lambda: read_own_state(store, standby).suspected_membership)
         load.wait_for_commits()
+
+
+def test_standby_whose_wal_sender_hangs_is_not_counted(store, load):
+    primary, stalled, _ = find_roles(store)
+    senders = f"pg_stat_replication WHERE application_name ^@ 'member{stalled}'"
+    with pause_processes([psutil.Process(run_query(store, primary, f"SELECT pid FROM {senders}"))]):
+
+        def is_counted():
+            return f"member{stalled}" in run_query(store, primary, "SHOW synchronous_standby_names")
+
+        wait_until(lambda: not is_counted(), 60)
+        # The standby attaches again after each failed clone.
+        for _ in range(50):
+            time.sleep(0.2)
+            assert not is_counted()
 
 
 def test_running_standby_is_cloned_once_its_wal_is_recycled(store, load):

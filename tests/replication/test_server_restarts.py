@@ -1,5 +1,6 @@
 """Servers that hang, crash or lose their data while their supervisors keep running."""
 
+import os
 import signal
 import subprocess
 
@@ -70,6 +71,19 @@ def test_standby_that_cannot_replay_the_wal_that_it_confirmed_has_no_vote(store,
         flip_byte(get_data_path(store, corrupt) / "pg_wal" / segment, int(offset))
     store.restart_member(outdated)
     assert load.count_new_commits(15) == 0
+
+
+def test_server_whose_start_is_paused_is_restarted(store, load):
+    _, index, _ = find_roles(store)
+    store.kill_member(index)
+    # The startup process reads this file before the server accepts connections, and blocks on a FIFO.
+    fifo_path = get_data_path(store, index) / "backup_label"
+    os.mkfifo(fifo_path, 0o644)
+    store.restart_member(index)
+    (startup,) = wait_until(lambda: find_processes(store, index, "startup"))
+    with pause_processes([startup]):
+        fifo_path.unlink()
+        wait_until(lambda: not startup.is_running(), 60)
 
 
 def test_standby_whose_postmaster_hangs_is_restarted(store, load):

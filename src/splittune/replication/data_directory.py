@@ -201,7 +201,7 @@ class DataDirectory:
             raise OSError(f"{self.path} needs PostgreSQL {data_version}, and {server_version} is installed")
         origin = _read_record(self.path / ORIGIN_FILE_NAME, LogOrigin)
         if origin is None:
-            if self.term.candidate not in ("", store_id):
+            if self.term.candidate not in ("", store_id) or not (self.path / "patroni.dynamic.json").exists():
                 raise DamagedDataError(f"{self.path / ORIGIN_FILE_NAME} is missing")
             # Release 0.1.0 stored no origin. Its terms are PostgreSQL's timelines.
             timelines = [int(segment.name[:8], 16) for segment in self.path.glob("pg_wal/" + "[0-9A-F]" * 24)]
@@ -218,6 +218,8 @@ def list_set_aside_data(directory: Path) -> list[Path]:
 
 def prepare_standby_start(data_path: Path) -> None:
     """Make the server start as a standby, with all its WAL and no replication slot of an earlier term."""
+    # PostgreSQL refuses a directory that its group may write, as some volume managers make it.
+    data_path.chmod(0o700)
     complete_timeline_segments(data_path)
     write_service_file(data_path / "standby.signal", b"")
     # The directory's lock excludes a second server, and after a reboot the process ID may be in use.

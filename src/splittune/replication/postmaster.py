@@ -121,6 +121,14 @@ class Postmaster:
                     return match[1]
         return None
 
+    @property
+    def has_paused_process(self) -> bool:
+        for process in self._list_processes():
+            with contextlib.suppress(psutil.Error):
+                if process.status() == psutil.STATUS_STOPPED:
+                    return True
+        return False
+
     def stop_processes(self, shutdown_signal: signal.Signals) -> None:
         """SIGINT first sends all WAL to the standbys. SIGQUIT stops at once."""
         self._process.send_signal(shutdown_signal)

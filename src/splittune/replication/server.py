@@ -106,6 +106,8 @@ class Server:
         self._last_status = ServerStatus(origin=self.data.origin)
         self._stall_timer = StallTimer()
         self._lost_wal_timer = StallTimer()
+        self._pause_timer = StallTimer()
+        self._standby_timers: dict[str, StallTimer] = {}
         self._replay_timeout_seconds = max(_MIN_REPLAY_TIMEOUT_SECONDS, 2 * settings.stall_timeout_seconds)
 
     def observe_status(self) -> ServerStatus:
@@ -212,6 +214,11 @@ class Server:
                 segment = postmaster.find_awaited_segment()
                 if segment and self._stall_timer.measure_stall(segment) > _MISSING_WAL_TIMEOUT_SECONDS:
                     raise DamagedDataError(f"the WAL from segment {segment} on is incomplete") from None
+                pause_seconds = self._pause_timer.measure_stall(
+                    postmaster.has_paused_process or time.monotonic()
+                )
+                if pause_seconds > self._settings.stall_timeout_seconds:
+                    raise TimeoutError(f"PostgreSQL's start was paused for {pause_seconds:.0f} s") from None
             # Any other reply comes from a server that has finished its start.
             elif "FATAL" in str(error) or self._stall_timer.measure_stall("") > self._replay_timeout_seconds:
                 raise
@@ -221,11 +228,18 @@ class Server:
         row = postmaster.run_query(_PRIMARY_QUERY)
         if row.has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
             raise DamagedDataError("a page of the data has an incorrect checksum")
+        # A WAL sender that hangs stays in pg_stat_replication. `probe_server` writes a record every second.
+        standby_lsns: dict[str, int] = row.standby_lsns or {}
+        self._standby_timers = {name: self._standby_timers.get(name) or StallTimer() for name in standby_lsns}
         return self._build_status(
             is_primary=not postmaster.is_fenced,
             lsn=row.lsn,
             oldest_lsn=parse_segment_lsn(row.segment),
-            standby_lsns=row.standby_lsns or {},
+            standby_lsns={
+                name: lsn
+                for name, lsn in standby_lsns.items()
+                if self._standby_timers[name].measure_stall(lsn) <= self._replay_timeout_seconds
+            },
             has_corrupt_pages=row.has_corrupt_pages,
         )
 
