@@ -44,6 +44,8 @@ _SELECT_DURABILITY = sa.text(
     "SELECT current_setting('synchronous_standby_names') AS standby_names, current_setting('fsync') AS fsync"
 )
 
+_READ_ONLY_ERRORS = (psycopg.errors.ActiveSqlTransaction, psycopg.errors.ReadOnlySqlTransaction)
+
 _TIMEOUT_LOCK_CLASS = int.from_bytes(b"sptn")
 """Each transaction holds a shared advisory lock of this class, whose key is its timeout in milliseconds."""
 
@@ -150,12 +152,12 @@ def move_host(parameters: dict[str, Any], host: str, port: int, *, to_front: boo
     return parameters | {"host": ",".join(m[0] for m in members), "port": ",".join(m[1] for m in members)}
 
 
-def describe_connection_error(error: psycopg.OperationalError) -> str:
-    """Return the failure of every host on one line. psycopg's first line is only that of the last host."""
-    cause = " ".join(str(error).rpartition("All failures were:")[2].split())
+def describe_connection_errors(errors: list[str]) -> str:
+    """Return the failure of every host on one line."""
+    cause = " ".join("; ".join(errors).split())
     if "certificate verify failed" in cause:
         cause += "; the authority is the url's sslrootcert, or else ~/.postgresql/root.crt"
-    return f"cannot connect to the store's primary: {cause.removeprefix('- ')}"
+    return f"cannot connect to the store's primary: {cause}"
 
 
 def _build_setup_statement(timeout_milliseconds: int) -> str:
@@ -164,6 +166,8 @@ def _build_setup_statement(timeout_milliseconds: int) -> str:
     A connection pooler may drop start-up options, and may run each transaction in another session.
     """
     settings = {
+        # This changes nothing, but fails if a pooler's server has become read-only.
+        "transaction_read_only": "off",
         "synchronous_commit": "on",
         "client_min_messages": "warning",
         "statement_timeout": timeout_milliseconds,
@@ -201,7 +205,7 @@ class PostgresqlDatabase(Database):
             "keepalives_idle": 2,
             "keepalives_interval": 1,
             **url_parameters,
-            "target_session_attrs": "read-write",
+            "target_session_attrs": "any",
             "client_encoding": "UTF8",
         }
         self.engine = sa.create_engine(
@@ -218,14 +222,34 @@ class PostgresqlDatabase(Database):
         )
         pipeline.enable_deferral(self.engine)
 
-    def _connect(self) -> psycopg.Connection[Any]:
+    def _connect_to_primary(self) -> psycopg.Connection[Any]:
+        """Ask each server for its role. libpq would trust the role that a pooler cached before a failover."""
         try:
-            # A generic plan that is prepared while a table is empty keeps scanning it as it grows.
-            connection = pipeline.PipelinedConnection.connect(
-                cursor_factory=_BinaryCursor, prepare_threshold=None, **self._parameters
-            )
+            attempts = psycopg.conninfo.conninfo_attempts(self._parameters)
         except psycopg.OperationalError as error:
-            raise StoreUnavailableError(describe_connection_error(error)) from None
+            raise StoreUnavailableError(describe_connection_errors([str(error)])) from None
+        errors = []
+        for attempt in attempts:
+            parameters: dict[str, Any] = dict(attempt)
+            with contextlib.ExitStack() as stack, _SocketDeadline(self._timeout_seconds, 1) as deadline:
+                try:
+                    # A generic plan that is prepared while a table is empty keeps scanning it as it grows.
+                    connection = pipeline.PipelinedConnection.connect(
+                        cursor_factory=_BinaryCursor, prepare_threshold=None, autocommit=True, **parameters
+                    )
+                    stack.callback(connection.close)
+                    deadline.watch_connection(connection)
+                    if connection.execute("SHOW transaction_read_only").fetchone() == ("off",):
+                        stack.pop_all()
+                        return connection
+                    cause = "session is read-only"
+                except psycopg.Error as error:
+                    cause = "the server did not respond" if deadline.has_expired else str(error)
+            errors.append(f"host {attempt.get('host', '')!r}, port {attempt.get('port', '')!r}: {cause}")
+        raise StoreUnavailableError(describe_connection_errors(errors))
+
+    def _connect(self) -> psycopg.Connection[Any]:
+        connection = self._connect_to_primary()
         server = self._thread_state.server = (connection.info.host, connection.info.port)
         self._parameters = move_host(self._parameters, *server, to_front=True)
         if deadline := getattr(self._thread_state, "deadline", None):
@@ -267,6 +291,9 @@ class PostgresqlDatabase(Database):
                 ) from None
             if isinstance(error.orig, psycopg.errors.LockNotAvailable):
                 self._terminate_stalled_transactions(LOCK_TIMEOUT_FRACTION)
+            if isinstance(error.orig, _READ_ONLY_ERRORS):
+                self.engine.dispose()
+                raise StoreUnavailableError("the store's server is no longer the primary") from None
             if not deadline.has_expired:
                 raise
             # A deposed primary, or one whose disk hangs, may still accept connections.
