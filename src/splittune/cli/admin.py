@@ -49,6 +49,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
     subparser = subparsers.add_parser("set-store", help="use another store, to which the ledger was restored")
     subparser.add_argument("url", metavar="URL")
+    subparser.add_argument(
+        "--old-store-lost", action="store_true", help="no server can use the run's latest store again"
+    )
     subparser.set_defaults(run_action=_set_store)
 
     subparser = subparsers.add_parser("rotate", help="replace a secret on all shards")
@@ -113,7 +116,7 @@ def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> Non
 
 
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
-    if source_error := run.replace_store_url(arguments.url):
+    if source_error := run.replace_store_url(arguments.url, is_old_store_lost=arguments.old_store_lost):
         print_warnings(
             [
                 f"The old store was neither compared with the new one nor closed ({source_error}). "

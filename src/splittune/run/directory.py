@@ -165,7 +165,7 @@ class RunDirectory:
             )
         write_phone_bundle(bundle)
 
-    def replace_store_url(self, url: str) -> str | None:
+    def replace_store_url(self, url: str, *, is_old_store_lost: bool = False) -> str | None:
         """Do `move_run` to the store at `url`, record the URL, and return the result of `move_run`."""
         store = dataclasses.replace(self.server_configuration.store, url=url)
         run_id = self.bundle.run_id
@@ -173,7 +173,7 @@ class RunDirectory:
             closing(StoreCopy(self.resolve_store(self.server_configuration.store), run_id)) as source,
             closing(StoreCopy(self.resolve_store(store), run_id)) as target,
         ):
-            source_error = move_run(source, target)
+            source_error = move_run(source, target, is_source_lost=is_old_store_lost)
         self.write_server_configuration(msgspec.structs.replace(self.server_configuration, store=store))
         return source_error
 

@@ -1,6 +1,7 @@
 """Moves a run to a copy of its store, so that only the copy accepts updates."""
 
 import contextlib
+import dataclasses
 import hashlib
 from collections.abc import Callable
 from typing import TypeVar
@@ -17,6 +18,7 @@ from splittune.store.transaction import MOVED_STATE_PREFIX, RunTransaction
 
 MAX_ATTEMPT_COUNT = 3
 """After a timeout on a deposed primary, the next attempt starts with another host."""
+MIN_TIMEOUT_SECONDS = 60.0
 
 Result = TypeVar("Result")
 Summary = dict[str, object]
@@ -28,7 +30,9 @@ class StoreCopy:
     def __init__(self, settings: StoreSettings, run_id: bytes) -> None:
         self._settings = settings
         self._run_id = run_id
-        self._database = open_database(settings)
+        # Counting the rows of a large run takes longer than a server's transaction.
+        timeout_seconds = max(settings.timeout_seconds, MIN_TIMEOUT_SECONDS)
+        self._database = open_database(dataclasses.replace(settings, timeout_seconds=timeout_seconds))
 
     def close(self) -> None:
         self._database.close()
@@ -49,35 +53,73 @@ class StoreCopy:
             return operation(transaction)
 
 
-def move_run(source: StoreCopy, target: StoreCopy) -> str | None:
+def move_run(source: StoreCopy, target: StoreCopy, *, is_source_lost: bool = False) -> str | None:
     """Close the run in `source` and open it in `target`, unless the two differ. Safe to repeat.
 
-    If `source` is lost, return the reason why it could not be read.
+    `is_source_lost` is the operator's statement that no server can use the run's latest store. If `source`
+    was not compared, return the reason.
     """
+    target.run_transaction(_require_constraints)
     target_summary = target.run_transaction(_read_summary)
-    try:
-        was_moved = source.run_transaction(_is_moved)
-    except (StoreUnavailableError, LedgerRollbackError) as error:
-        target.run_transaction(RunTransaction.require_run)
-        return str(error)
+    target_token_count = target.run_transaction(_count_tokens)
+    may_open_target = is_source_lost or not target.run_transaction(_is_moved)
 
     def close_source(transaction: RunTransaction) -> None:
         # With another copy of the run's directory, the move may be complete and the target in use.
         token_count = _count_tokens(transaction)
         if was_moved and token_count <= target_token_count:
             return
-        # A store that halted as an old backup may give way to a newer one.
-        if not (_read_state(transaction) is RunState.HALTED and token_count < target_token_count):
+        # A store that has rolled back may give way to a newer backup.
+        has_rolled_back = is_source_lost or _read_state(transaction) is RunState.HALTED
+        if not (has_rolled_back and token_count < target_token_count):
             _require_equal_summaries(_read_summary(transaction), target_summary)
         transaction.update_rows(schema.runs, state=MOVED_STATE_PREFIX + _read_state(transaction))
 
-    target_token_count = target.run_transaction(_count_tokens)
-    source.run_transaction(close_source)
+    source_error, was_moved = None, False
+    try:
+        was_moved = source.run_transaction(_is_moved)
+    except LedgerRollbackError as error:
+        source_error = str(error)
+    except StoreUnavailableError as error:
+        source_error = str(error)
+        if not is_source_lost:
+            raise ConfigurationError(
+                f"the old store can be neither compared with the new one nor closed ({error}). Make it "
+                "reachable and writable. If it is lost, add --old-store-lost, which gives up all that the "
+                "new store lacks"
+            ) from None
+    if (source_error or was_moved) and not may_open_target:
+        raise ConfigurationError(
+            "the run has moved out of the new store, and may be open in another; name that store. "
+            "If it is lost, or no store has the run open, add --old-store-lost"
+        )
+    if source_error is None:
+        source.run_transaction(close_source)
     # Both URLs may name one store, and a dump of a closed run restores as closed.
     target.run_transaction(
         lambda transaction: transaction.update_rows(schema.runs, state=_read_state(transaction).value)
     )
-    return None
+    return source_error
+
+
+def _require_constraints(transaction: RunTransaction) -> None:
+    """pg_restore creates the keys last, so an interrupted restore lacks some."""
+    inspector = sa.inspect(transaction.connection)
+    for table in _list_run_tables():
+        unique_count = sum(isinstance(constraint, sa.UniqueConstraint) for constraint in table.constraints)
+        if not (
+            inspector.has_table(table.name)
+            and inspector.get_pk_constraint(table.name)["constrained_columns"]
+            and len(inspector.get_unique_constraints(table.name)) >= unique_count
+        ):
+            raise ConfigurationError(
+                f"the new store lacks the table {table.name} or one of its keys; "
+                "restore the dump again, into an empty database"
+            )
+
+
+def _list_run_tables() -> list[sa.Table]:
+    return [table for table in schema.metadata.sorted_tables if "run_id" in table.columns]
 
 
 def _is_moved(transaction: RunTransaction) -> bool:
@@ -94,15 +136,12 @@ def _count_tokens(transaction: RunTransaction) -> int:
 
 
 def _read_summary(transaction: RunTransaction) -> Summary:
-    """Return values that every acknowledged write changes, without reading the tables of updates."""
-    phones, rounds, groups = schema.phones, schema.rounds, schema.unclaimed_groups
+    """Return values that every acknowledged write changes, and the row counts of the ledger's tables."""
+    phones, rounds = schema.phones, schema.rounds
     rotations = transaction.read_value(schema.runs, schema.runs.c.rotations)
     summary: Summary = {
         "acknowledged token count": _count_tokens(transaction),
         "phone count": transaction.read_value(phones, sa.func.count()),
-        "revocation count": transaction.read_value(schema.revocations, sa.func.count()),
-        "evaluation report count": transaction.read_value(schema.evaluation_reports, sa.func.count()),
-        "unclaimed group count": transaction.read_value(groups, sa.func.count()),
         "rotation digest": hashlib.sha256(rotations or b"").hexdigest()[:16],
         "next run URL": transaction.read_value(schema.runs, schema.runs.c.next_run_url),
         "cool-down start": transaction.read_value(schema.runs, schema.runs.c.cool_down_start_token_count),
@@ -114,6 +153,9 @@ def _read_summary(transaction: RunTransaction) -> Summary:
         summary[f"{stream} version"] = transaction.read_value(
             rounds, latest_number, rounds.c.stream == stream
         )
+    for table in _list_run_tables():
+        if table not in (schema.shard_leases, schema.aggregator_leases, schema.phone_traffic):
+            summary[f"row count of {table.name}"] = transaction.read_value(table, sa.func.count())
     return summary
 
 
