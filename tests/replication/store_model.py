@@ -1,17 +1,21 @@
 """Three members that run the real transition function on models of the disks, servers and streams.
 
-An LSN is an index into a list of records. The random generator chooses the order of all events.
+An LSN is an index into a list of flushed records, each of which fills a page. The random generator chooses
+the order of all events.
 """
 
 import collections
 import copy
 import dataclasses
+import functools
 import itertools
 import random
+import tempfile
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from splittune.replication import rule
+from splittune.replication import rule, wal
 from splittune.replication.records import (
     NO_TERM,
     Divergence,
@@ -23,9 +27,11 @@ from splittune.replication.records import (
 )
 from splittune.replication.status import StoreStatus
 from splittune.replication.transitions import advance_member
+from tests.replication.test_timeline_segments import PAGE_BYTES, write_timeline
 
 END_OF_STREAM = None
 MAX_FAILED_PROBE_COUNT = 15
+SEGMENT_PAGE_COUNT = 10
 EMPTY_MEMBER = MemberState(index=0, incarnation="restarted", end_lsn=0)
 LINKS = list(itertools.permutations(range(3), 2))
 
@@ -41,6 +47,51 @@ class Disk:
     wal: tuple = ()
     oldest_lsn: int = 0
     is_damaged: bool = False
+    switch_lsns: tuple = ()
+    """The start of each timeline after the first."""
+    resent_lsn: int | None = None
+    """The end of the newest timeline's first segment, while that lacks pages before the switch."""
+
+    def read_wal(self):
+        """Read the files, as a start or a promotion does. PostgreSQL prefers the newest timeline."""
+        if self.resent_lsn is not None:
+            start_lsn = self.resent_lsn - self.resent_lsn % SEGMENT_PAGE_COUNT
+            switch_indices = tuple(lsn - start_lsn for lsn in self.switch_lsns if lsn >= start_lsn)
+            page_count = count_readable_pages(
+                wal.complete_timeline_segments, switch_indices, self.resent_lsn - start_lsn
+            )
+            self.wal = self.wal[: start_lsn + page_count]
+            self.switch_lsns = tuple(lsn for lsn in self.switch_lsns if lsn <= len(self.wal))
+            self.resent_lsn = None
+
+    def receive_wal(self, source, page_count):
+        """Stream up to the next timeline switch, and then that segment again from its first page."""
+        if self.resent_lsn is not None:
+            self.resent_lsn += page_count
+            if self.resent_lsn >= len(self.wal):
+                self.resent_lsn = None
+            return
+        end_lsn = len(self.wal) + page_count
+        for switch_lsn in source.switch_lsns:
+            if switch_lsn == len(self.wal) and switch_lsn not in self.switch_lsns:
+                self.switch_lsns += (switch_lsn,)
+                self.resent_lsn = switch_lsn - switch_lsn % SEGMENT_PAGE_COUNT
+                return
+            if switch_lsn > len(self.wal):
+                end_lsn = min(end_lsn, switch_lsn)
+        # Unlike PostgreSQL, the model does not check that the records continue the standby's WAL.
+        self.wal += source.wal[len(self.wal) : end_lsn]
+
+
+@functools.cache
+def count_readable_pages(prepare_files, switch_indices, received_page_count):
+    """Write one segment's file for each timeline, and return the valid pages of the newest after a start."""
+    switch_offsets = [index * PAGE_BYTES for index in switch_indices]
+    with tempfile.TemporaryDirectory() as directory:
+        for timeline_index, page_count in enumerate((*switch_indices, received_page_count)):
+            path = write_timeline(Path(directory), switch_offsets[:timeline_index], page_count)
+        prepare_files(Path(directory))
+        return (path.read_bytes()[::PAGE_BYTES] + b"\0").index(0)
 
 
 class Process:
@@ -189,6 +240,8 @@ class StoreModel:
             process.standby_lsns = {}
             process.is_cloning = state.role is Role.CLONING
             if state.role is Role.PRIMARY:
+                disk.read_wal()
+                disk.switch_lsns += (len(disk.wal),)
                 disk.wal += (next(self._record_ids),)
                 self._term_wals[state.term] = disk.wal
         process.state = state
@@ -202,6 +255,7 @@ class StoreModel:
 
     def _create_incarnation(self, index):
         disk = self.disks[index]
+        disk.read_wal()
         incarnation = f"member{index}_{self.random.getrandbits(64):x}"
         return MemberState(index=index, incarnation=incarnation, term=disk.term, origin=disk.origin)
 
@@ -247,6 +301,10 @@ class StoreModel:
             suspected_membership=self._probe_primary(process),
         )
         state = advance_member(process.state, server, list(process.peer_states.values()), process.final_terms)
+        # The comparison of the files takes a few steps.
+        is_compared = process.state.origin.synced_term == state.term and self.random.random() < 0.5
+        is_verified = state.role is Role.STANDBY and (is_compared or not process.state.is_unverified)
+        state = replace(state, is_unverified=not is_verified)
         if state != process.state and role in (Role.PRIMARY, Role.STANDBY):
             # The servers keep working between the observation and the new state.
             for event in (self._write_record, self._copy_wal, self._confirm_commits):
@@ -333,11 +391,10 @@ class StoreModel:
             elif process.is_cloning:
                 process.is_cloning = disk.is_damaged = False
                 disk.origin = replace(source_disk.origin, synced_term=term)
-                disk.wal = source_disk.wal
+                disk.wal, disk.switch_lsns, disk.resent_lsn = source_disk.wal, source_disk.switch_lsns, None
                 disk.oldest_lsn = len(disk.wal)
             elif len(disk.wal) >= source_disk.oldest_lsn:
-                # Unlike PostgreSQL, the model does not check that the records continue the standby's WAL.
-                disk.wal += source_disk.wal[len(disk.wal) : len(disk.wal) + self.random.randint(1, 8)]
+                disk.receive_wal(source_disk, self.random.randint(1, 8))
                 primary.standby_lsns[process.state.incarnation] = len(disk.wal)
 
     def _confirm_commits(self, index):

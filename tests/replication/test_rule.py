@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.errors import ConfigurationError
-from splittune.replication import rule
+from splittune.replication import rule, wal
 from splittune.replication.records import (
     Divergence,
     LogOrigin,
@@ -210,6 +210,13 @@ def test_random_faults_lose_commits_under_a_weaker_rule(monkeypatch, name, weake
     with pytest.raises(LostCommitError):
         for seed in range(40):
             resume_deposed_primary(seed)
+        for seed in range(400):
+            run_random_faults(seed)
+
+
+def test_random_faults_lose_commits_if_a_partial_segment_hides_wal(monkeypatch):
+    monkeypatch.setattr(wal, "complete_timeline_segments", lambda data_path: None)
+    with pytest.raises(LostCommitError):
         for seed in range(400):
             run_random_faults(seed)
 
