@@ -295,6 +295,7 @@ class StoreModel:
             is_primary=role is Role.PRIMARY,
             oldest_lsn=disk.oldest_lsn,
             standby_lsns=process.standby_lsns.copy(),
+            confirmed_lsn=self._get_confirmed_lsn(process) if self.random.random() < 0.2 else 0,
             is_cloning=process.is_cloning,
             received_lsn=len(disk.wal) if role is Role.STANDBY else None,
             is_damaged=disk.is_damaged,
@@ -397,13 +398,16 @@ class StoreModel:
                 disk.receive_wal(source_disk, self.random.randint(1, 8))
                 primary.standby_lsns[process.state.incarnation] = len(disk.wal)
 
+    def _get_confirmed_lsn(self, process):
+        counted = rule.select_counted_standbys(process.state.membership)
+        return max((lsn for standby, lsn in process.standby_lsns.items() if standby in counted), default=0)
+
     def _confirm_commits(self, index):
         process = self.processes.get(index)
         if process is None or process.state.role is not Role.PRIMARY or process.is_hung:
             return
         counted = rule.select_counted_standbys(process.state.membership)
-        lsn = max((lsn for standby, lsn in process.standby_lsns.items() if standby in counted), default=0)
-        wal = self.disks[index].wal[:lsn]
+        wal = self.disks[index].wal[: self._get_confirmed_lsn(process)]
         if wal[: len(self.confirmed_wal)] != self.confirmed_wal[: len(wal)]:
             raise LostCommitError(f"member {index} confirmed a WAL that lacks confirmed records")
         if len(wal) > len(self.confirmed_wal):

@@ -9,9 +9,11 @@ from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, run_query
 from tests.replication.member_faults import (
+    describe_status,
     get_data_path,
     hold_clone,
     list_set_aside_paths,
+    read_own_state,
     recycle_wal,
     wait_for_sole_standby,
 )
@@ -123,6 +125,28 @@ def test_member_with_incomplete_data_is_cloned(store, load, name):
     _, index, _ = find_roles(store)
     store.kill_member(index)
     shutil.rmtree(store.members[index].directory / "postgres/data" / name)
+
+
+def test_restarted_store_waits_if_an_old_disk_has_commits_after_the_branch(store):
+    with CommitLoad(store.url) as load:
+        for index in range(3):
+            store.snapshot_member(index)
+        load.wait_for_commits()
+        lsn = run_query(store, store.find_primary(), "SELECT pg_current_wal_lsn() - '0/0'")
+        wait_until(lambda: read_own_state(store, 2).origin.confirmed_position[1] >= lsn)
+    store.kill_member(0, 1, 2)
+    directory = store.members[2].directory
+    later_directory = directory.rename(directory.with_name("later"))
+    for index in range(3):
+        store.roll_back_member(index)
+    store.restore_members()
+    store.kill_member(0, 1, 2)
+    store.wipe_member(2)
+    later_directory.rename(directory)
+    for index in range(3):
+        store.restart_member(index)
+    wait_until(lambda: "have diverged" in describe_status(store, 0), 60)
+    store.wipe_member(2)
 
 
 def test_disk_of_an_abandoned_history_does_not_replace_the_voters(store):

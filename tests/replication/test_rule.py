@@ -441,6 +441,45 @@ def test_restarted_store_with_diverged_disks_waits_until_one_history_is_erased()
         assert_full_recovery(model)
 
 
+def restore_histories_that_split_in_one_term(seed, role_index, wait_for_commits):
+    """Continue from snapshots of all disks, and then restart with one member's later snapshot."""
+    model, *indices = start_store(seed)
+    for index in indices:
+        model.snapshot_member(index)
+    confirmed_count = max(len(disk.wal) for disk in model.disks)
+    wait_for_commits(model, confirmed_count, indices[role_index])
+    model.snapshot_member(indices[role_index])
+    for index in indices:
+        model.roll_back_member(index, snapshot_index=1)
+    model.confirmed_wal = ()
+    assert_full_recovery(model)
+    for index in indices:
+        model.kill_member(index)
+    model.roll_back_member(indices[role_index])
+    model.restore_members()
+    return model
+
+
+@pytest.mark.parametrize("role_index", [0, 1])
+def test_restarted_store_waits_if_a_disk_has_confirmed_commits_after_the_branch(role_index):
+    for seed in range(6):
+        model = restore_histories_that_split_in_one_term(
+            seed, role_index, lambda model, confirmed_count, index: model.run_events(40)
+        )
+        assert not model.makes_progress()
+        assert rule.have_diverged([process.state for process in model.processes.values()])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a disk records its confirmations with a delay")
+def test_restarted_store_waits_if_only_the_last_commit_of_a_disk_is_after_the_branch():
+    def wait_for_one_commit(model, confirmed_count, index):
+        while min(len(model.confirmed_wal), len(model.disks[index].wal)) <= confirmed_count:
+            model.run_events(1)
+
+    for seed in range(6):
+        assert not restore_histories_that_split_in_one_term(seed, 0, wait_for_one_commit).makes_progress()
+
+
 @pytest.mark.parametrize(("synced_number", "expected"), [(1, False), (2, True)])
 def test_incomplete_record_of_an_earlier_term_is_not_taken_for_the_parents_wal(synced_number, expected):
     """The candidate has complete records up to LSN 900, and part of another up to 950."""

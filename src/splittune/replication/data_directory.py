@@ -90,7 +90,11 @@ class DataDirectory:
             _write_record(self._term_path, term)
             self.term = term
         if origin != self.origin:
-            _write_record(self.path / ORIGIN_FILE_NAME, origin)
+            # A clone fails on a file in the data that the server cannot read yet.
+            staged_path = self._parent / ORIGIN_FILE_NAME
+            _write_record(staged_path, origin)
+            staged_path.replace(self.path / ORIGIN_FILE_NAME)
+            sync_directory(self.path)
             self.origin = origin
 
     def require_same_data(self) -> None:

@@ -37,18 +37,30 @@ class LogOrigin(msgspec.Struct, frozen=True, kw_only=True):
     """The latest `synced_term` in which a voter set was installed, so that commits were confirmed."""
     ancestor_terms: tuple[Term, ...] = ()
     """The latest terms whose WAL that of `source_term` continues, in ascending order."""
+    ancestor_end_lsns: tuple[int, ...] = ()
+    """Where this WAL leaves each of the last `ancestor_terms`. Earlier releases recorded none."""
+    confirmed_position: tuple[Term, int] = (NO_TERM, 0)
+    """A term and an LSN up to which this WAL is known to be confirmed. It lags by a second or two."""
 
-    def continues_term(self, term: Term) -> bool:
-        """Return False if this WAL does not descend from `term`, unless a forced recovery gave that up."""
+    def continues_term(self, term: Term, lsn: int = 0) -> bool:
+        """Return False if this WAL left `term` before `lsn`, unless a forced recovery gave that up."""
         if self.source_term.number // FORCED_TERM_INCREMENT > term.number // FORCED_TERM_INCREMENT:
             return True
+        end_lsns = dict(zip(reversed(self.ancestor_terms), reversed(self.ancestor_end_lsns), strict=False))
+        if end_lsns.get(term, lsn) < lsn:
+            return False
         is_truncated = len(self.ancestor_terms) == MAX_ANCESTOR_COUNT and term < self.ancestor_terms[0]
         return is_truncated or term in (NO_TERM, self.source_term, *self.ancestor_terms)
 
-    def begin_term(self, term: Term) -> "LogOrigin":
-        """Return the origin after a promotion in `term`."""
+    def begin_term(self, term: Term, lsn: int) -> "LogOrigin":
+        """Return the origin after a promotion in `term`, with a WAL that ends at `lsn`."""
+        end_lsns = tuple(min(end_lsn, lsn) for end_lsn in (*self.ancestor_end_lsns, lsn))[
+            -MAX_ANCESTOR_COUNT:
+        ]
         ancestor_terms = (*self.ancestor_terms, self.source_term)[-MAX_ANCESTOR_COUNT:]
-        return msgspec.structs.replace(self, source_term=term, ancestor_terms=ancestor_terms)
+        return msgspec.structs.replace(
+            self, source_term=term, ancestor_terms=ancestor_terms, ancestor_end_lsns=end_lsns
+        )
 
 
 class VoterSet(msgspec.Struct, frozen=True, kw_only=True):
@@ -196,6 +208,8 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     oldest_lsn: int = 0
     standby_lsns: dict[str, int] = {}
     """The flushed LSN of each incarnation that streams from this server."""
+    confirmed_lsn: int = 0
+    """On a primary: an LSN that a counted standby has flushed. Each change causes a write on every member."""
     has_corrupt_pages: bool = False
     is_cloning: bool = False
     is_stalled: bool = False

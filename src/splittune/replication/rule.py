@@ -84,6 +84,7 @@ def may_promote(candidate: MemberState, voters: Sequence[MemberState]) -> bool:
 def has_all_commits(candidate: MemberState, other: MemberState) -> bool:
     """Compare two detached members. The newer WAL can lack commits only after two disks were old at once."""
     is_descendant = candidate.origin.continues_term(other.origin.confirmed_term)
+    is_descendant &= candidate.origin.continues_term(*other.origin.confirmed_position)
     return is_descendant and other.vote_position <= candidate.log_position
 
 

@@ -35,6 +35,7 @@ _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
 _MISSING_WAL_TIMEOUT_SECONDS = 10.0
 _LOST_WAL_TIMEOUT_SECONDS = 3.0
 _DAMAGED_DATA_RETRY_SECONDS = 60.0
+_CONFIRMED_LSN_INTERVAL_SECONDS = 1.0
 
 _FILE_ERROR_PATTERN = re.compile(r"\bbase/\d+|files are incompatible")
 _TRANSIENT_ERROR_PATTERN = re.compile(r"Too many open|No space left|quota|memory|subdirectory|pg_internal")
@@ -61,6 +62,8 @@ _PRIMARY_QUERY = """
             WHERE name ~ '^[0-9A-F]{24}$') AS segment,
         (SELECT json_object_agg(application_name, flush_lsn - '0/0') FROM pg_stat_replication
             WHERE state = 'streaming' AND flush_lsn IS NOT NULL) AS standby_lsns,
+        (SELECT max(flush_lsn - '0/0')::bigint FROM pg_stat_replication
+            WHERE state = 'streaming' AND sync_state = 'quorum') AS confirmed_lsn,
         EXISTS (SELECT FROM pg_stat_database WHERE checksum_failures > 0) AS has_corrupt_pages
 """
 _DROP_LOST_SLOTS = """
@@ -106,6 +109,7 @@ class Server:
         self._last_status = ServerStatus(origin=self.data.origin)
         self._stall_timer = StallTimer()
         self._lost_wal_timer = StallTimer()
+        self._next_confirmed_lsn_seconds = 0.0
         self._pause_timer = StallTimer()
         self._standby_timers: dict[str, StallTimer] = {}
         self._replay_timeout_seconds = max(_MIN_REPLAY_TIMEOUT_SECONDS, 2 * settings.stall_timeout_seconds)
@@ -228,6 +232,10 @@ class Server:
         row = postmaster.run_query(_PRIMARY_QUERY)
         if row.has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
             raise DamagedDataError("a page of the data has an incorrect checksum")
+        confirmed_lsn = 0
+        if row.confirmed_lsn and time.monotonic() >= self._next_confirmed_lsn_seconds:
+            confirmed_lsn = row.confirmed_lsn
+            self._next_confirmed_lsn_seconds = time.monotonic() + _CONFIRMED_LSN_INTERVAL_SECONDS
         # A WAL sender that hangs stays in pg_stat_replication. `probe_server` writes a record every second.
         standby_lsns: dict[str, int] = row.standby_lsns or {}
         self._standby_timers = {name: self._standby_timers.get(name) or StallTimer() for name in standby_lsns}
@@ -240,6 +248,7 @@ class Server:
                 for name, lsn in standby_lsns.items()
                 if self._standby_timers[name].measure_stall(lsn) <= self._replay_timeout_seconds
             },
+            confirmed_lsn=confirmed_lsn,
             has_corrupt_pages=row.has_corrupt_pages,
         )
 

@@ -102,7 +102,7 @@ def _advance_election(state: MemberState, server: ServerStatus, peers: Sequence[
     return replace(
         state,
         role=Role.PRIMARY,
-        origin=state.origin.begin_term(state.term),
+        origin=state.origin.begin_term(state.term, state.end_lsn),
         end_lsn=None,
         resigned_position=None,
         membership=Membership(term=state.term, voter_sets=state.membership.all_sets),
@@ -160,10 +160,18 @@ def _follow_primary(
     if server.is_stalled or is_wal_recycled or needs_clone:
         return replace(state, role=Role.CLONING, end_lsn=None, resigned_position=None)
     if state.end_lsn is not None:
-        origin = replace(state.origin, source_term=state.term, ancestor_terms=primary.origin.ancestor_terms)
+        origin = replace(
+            state.origin,
+            source_term=state.term,
+            ancestor_terms=primary.origin.ancestor_terms,
+            ancestor_end_lsns=primary.origin.ancestor_end_lsns,
+        )
         return replace(state, role=Role.STANDBY, origin=origin, end_lsn=None, resigned_position=None)
     if state.role is Role.STANDBY and server.lsn >= primary.branch.start_lsn:
-        return replace(state, origin=replace(state.origin, synced_term=state.term))
+        origin = replace(state.origin, synced_term=state.term)
+        if primary.origin.confirmed_position[1] <= server.lsn:
+            origin = replace(origin, confirmed_position=primary.origin.confirmed_position)
+        return replace(state, origin=origin)
     return state
 
 
@@ -178,6 +186,9 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
         return replace(_detach(state), resigned_position=state.branch.parent_position)
     start_lsn = state.branch.start_lsn or server.lsn
     state = replace(state, branch=replace(state.branch, start_lsn=start_lsn, oldest_lsn=server.oldest_lsn))
+    if membership.is_established and server.confirmed_lsn:
+        position = (state.term, server.confirmed_lsn)
+        state = replace(state, origin=replace(state.origin, confirmed_position=position))
 
     standbys = frozenset(
         peer.incarnation
