@@ -14,6 +14,9 @@ as an empty disk would be unsafe: it may hold the last intact copy of a commit. 
 set has confirmed nothing. So it votes with its position from before the promotion, and stands last. If no other member has
 that much WAL, it is elected again and the store waits.
 
+My first version read `checksum_failures`, and its test failed: a clone that met the one corrupt page left that counter at 0. The
+supervisor now also reads the server's warning.
+
 A permanent probe table would be in every dump and extend no file. The temporary one is written in every fourth probe,
 and after each failure. The probe overrides a read-only clients' database, and tolerates a dropped one.
 

@@ -42,6 +42,8 @@ class Postmaster:
     def __init__(self, settings: MemberSettings, data_path: Path, role_parameters: dict[str, str]) -> None:
         self.role_parameters = role_parameters
         self.has_connected = False
+        self.has_failed_clone = False
+        """A clone of this server met a corrupt page. PostgreSQL's statistics omit a file's only such page."""
         self._settings = settings
         self._data_path = data_path
         self._connection: psycopg.Connection[Any] | None = None
@@ -163,5 +165,7 @@ class Postmaster:
                 # Every client that connects during a start or a shutdown causes such a line.
                 if "the database system is" not in line:
                     self._log_lines.append(line)
+                if "WARNING:  checksum verification failed in file" in line:
+                    self.has_failed_clone = True
                 with contextlib.suppress(OSError):
                     sys.stderr.write(line)

@@ -230,7 +230,8 @@ class Server:
 
     def _observe_primary(self, postmaster: Postmaster) -> ServerStatus:
         row = postmaster.run_query(_PRIMARY_QUERY)
-        if row.has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
+        has_corrupt_pages = row.has_corrupt_pages or postmaster.has_failed_clone
+        if has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
             raise DamagedDataError("a page of the data has an incorrect checksum")
         confirmed_lsn = 0
         if row.confirmed_lsn and time.monotonic() >= self._next_confirmed_lsn_seconds:
@@ -249,7 +250,7 @@ class Server:
                 if self._standby_timers[name].measure_stall(lsn) <= self._replay_timeout_seconds
             },
             confirmed_lsn=confirmed_lsn,
-            has_corrupt_pages=row.has_corrupt_pages,
+            has_corrupt_pages=has_corrupt_pages,
         )
 
     def _observe_standby(self, postmaster: Postmaster) -> ServerStatus:
