@@ -231,7 +231,8 @@ class Server:
     def _observe_primary(self, postmaster: Postmaster) -> ServerStatus:
         row = postmaster.run_query(_PRIMARY_QUERY)
         has_corrupt_pages = row.has_corrupt_pages or postmaster.has_failed_clone
-        if has_corrupt_pages and row.standby_lsns and postmaster.role_parameters != DETACHED_PARAMETERS:
+        # Without a counted standby, this disk may be needed for a quorum.
+        if has_corrupt_pages and row.confirmed_lsn:
             raise DamagedDataError("a page of the data has an incorrect checksum")
         confirmed_lsn = 0
         if row.confirmed_lsn and time.monotonic() >= self._next_confirmed_lsn_seconds:
