@@ -240,6 +240,7 @@ class PostgresqlDatabase(Database):
                     stack.callback(connection.close)
                     deadline.watch_connection(connection)
                     if connection.execute("SHOW transaction_read_only").fetchone() == ("off",):
+                        connection.autocommit = False
                         stack.pop_all()
                         return connection
                     cause = "session is read-only"
