@@ -1,4 +1,5 @@
 # Patroni 4.1 settings for a splittune store, the same on all three members. See docs/operating/store.md.
+# Patroni can lose commits when a member returns with an old disk. `splittune store` does not.
 # Install this file and member.yml in /etc/patroni/splittune/, and run `patroni /etc/patroni/splittune`.
 scope: splittune
 

@@ -15,6 +15,13 @@ def test_failover_benchmark_measures_an_outage():
     assert ", 0 of " in output
 
 
+def test_election_campaign_interrupts_a_timeline_switch():
+    options = ["--stages", "segment-started", "--victims", "leader", "--disks", "empty"]
+    result = json.loads(run_benchmark("promises.store_elections", *options))
+    assert result["commit_count"] > result["lost_count"] == 0
+    assert result["total_election_count"] >= 1
+
+
 def test_run_loses_no_receipt_to_an_old_disk(tmp_path):
     options = ["--model", create_tiny_model("gpt2", tmp_path / "model"), "--codec", "none", "--link", "4g"]
     options += ["--data", write_data_file(tmp_path / "train.jsonl", [200] * 4)]

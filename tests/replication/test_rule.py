@@ -294,6 +294,37 @@ def test_primary_waits_for_its_sole_standby_while_that_is_silent():
         assert_full_recovery(model)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restarted disk cannot prove that it is current"
+)
+def test_commits_resume_with_two_intact_disks_after_a_double_fault():
+    model, primary, restarted, _ = start_store(0)
+    model.power_off_member(primary)
+    model.power_off_member(restarted)
+    model.start_member(restarted)
+    assert model.makes_progress()
+
+
+def test_double_fault_with_an_intact_disk_looks_like_one_with_an_old_disk():
+    """So a rule that elects in the first case loses commits in the second."""
+    models = []
+    for has_old_disk in (False, True):
+        model, primary, restarted, other = start_store(0)
+        model.pause_member(other)
+        model.cut_links = {(primary, other), (restarted, other)}
+        model.snapshot_member(restarted)
+        if has_old_disk:
+            assert model.makes_progress()
+            model.roll_back_member(restarted)
+        model.power_off_member(primary)
+        model.power_off_member(restarted)
+        models.append(model)
+    assert len(models[1].confirmed_wal) > max(len(models[1].disks[index].wal) for index in (restarted, other))
+    assert models[0].disks[restarted] == models[1].disks[restarted]
+    assert models[0].disks[other] == models[1].disks[other]
+    assert models[0].processes[other].state == models[1].processes[other].state
+
+
 def test_store_restarts_with_one_corrupt_disk():
     for seed in range(12):
         model, *_ = start_store(seed)
