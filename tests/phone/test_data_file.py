@@ -92,6 +92,13 @@ def test_further_header_in_formerly_ignored_columns_is_no_message(read_content):
         read_content("a.csv", first + "id,year,user,text\n1,2025,b,yes\n")
 
 
+def test_further_header_below_rows_that_hold_both_names_is_refused(read_content):
+    chat = "user,role,type,text\na,user,text,hi\nbot,bot,text,hello\nb,user,text,hey\n"
+    assert read_content("a.csv", chat + "bot,bot,text,bye\n")["b"] == ["hey"]
+    with pytest.raises(DataError, match="line 5: the row may be a message or a header"):
+        read_content("a.csv", chat + "id,user,text,date\n1,c,yes,2025\n")
+
+
 def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')

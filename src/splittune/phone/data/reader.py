@@ -279,7 +279,9 @@ class _CsvLayout:
         self._header_like_rows: dict[tuple[str, ...], int] = {}
         """Up to two different rows that hold both column names, with their line numbers."""
         self._has_later_row = False
-        self._users: set[str] = set()
+        self._possible_header_line = self._last_line_number = 0
+        self._users: dict[str, int] = {}
+        """The line number of each user's first row."""
 
     def is_header(self, fields: list[str], line_number: int) -> bool:
         """Return whether the row is a further header. A data row may also hold both column names."""
@@ -304,13 +306,27 @@ class _CsvLayout:
             return True
         raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
 
-    def record_row(self, fields: list[str]) -> None:
+    def record_row(self, fields: list[str], line_number: int) -> None:
+        self._track_possible_header(fields, line_number)
         if not self._header_like_rows or tuple(fields) not in self._header_like_rows:
-            self._users.add(fields[self.user_index])
+            self._users.setdefault(fields[self.user_index], line_number)
             self._has_later_row = bool(self._header_like_rows)
+
+    def _track_possible_header(self, fields: list[str], line_number: int) -> None:
+        """The last row with both names may be a header if no user from it on has an earlier row."""
+        if not self._header_like_rows:
+            return
+        first_line_number = self._users.get(fields[self.user_index], line_number)
+        if _count_columns(fields, self._settings) == 2:
+            self._possible_header_line = line_number if first_line_number == line_number else 0
+        elif first_line_number <= self._possible_header_line:
+            self._possible_header_line = 0
+        self._last_line_number = line_number
 
     def require_unambiguous_rows(self) -> None:
         """Call it after the last row. A lone row with both names and an unknown user may be a header."""
+        if 0 < self._possible_header_line < self._last_line_number:
+            raise _LineError(self._possible_header_line, _AMBIGUOUS_HEADER_CAUSE)
         if len(self._header_like_rows) == 1 and self._has_later_row:
             [(fields, line_number)] = self._header_like_rows.items()
             if fields[self.user_index] not in self._users:
@@ -370,7 +386,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
             elif any(field.strip() for field in fields):
                 if cause := layout.find_ambiguity(fields, last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
-                layout.record_row(fields)
+                layout.record_row(fields, line_number)
                 last_line_number = header_index + 1 + reader.line_num
                 if last_line_number > line_number and layout.encloses_rows(fields):
                     raise _LineError(
