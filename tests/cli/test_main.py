@@ -20,3 +20,24 @@ def test_help_imports_no_heavy_library():
 def test_every_public_name_resolves():
     assert [getattr(splittune, name).__name__ for name in splittune.__all__] == splittune.__all__
     assert not hasattr(splittune, "simulat")
+
+
+INTERRUPT_IN_FINALIZER = """
+import signal, time
+from splittune.cli import main, status
+
+class Resource:
+    def __del__(self):
+        signal.raise_signal(signal.SIGTERM)
+
+def run_command(arguments):
+    Resource()
+    time.sleep(30)
+
+status.run_command = run_command
+main.main(["status", "run"])
+"""
+
+
+def test_interrupt_inside_a_finalizer_stops_the_command():
+    assert subprocess.run([sys.executable, "-c", INTERRUPT_IN_FINALIZER], check=False).returncode == 130

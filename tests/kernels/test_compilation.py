@@ -1,3 +1,4 @@
+import fcntl
 import os
 import shutil
 import subprocess
@@ -61,3 +62,15 @@ def test_kernel_runs_if_its_cache_cannot_be_saved(tmp_path):
     limit_file_size = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))"
     assert run_cached_kernel(tmp_path, limit_file_size) == (7, 0)
     assert not list(tmp_path.rglob("*.nbc"))
+
+
+def test_only_one_process_saves_to_the_cache_at_a_time(tmp_path):
+    run_cached_kernel(tmp_path)
+    [index_path] = tmp_path.rglob("callee.*.nbi")
+    index_path.unlink()
+    descriptor = os.open(index_path.parent, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    assert run_cached_kernel(tmp_path) == (7, 0)
+    os.close(descriptor)
+    assert not index_path.exists()
+    assert [run_cached_kernel(tmp_path) for _ in range(2)] == [(7, 0), (7, 1)]

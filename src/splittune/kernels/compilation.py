@@ -1,6 +1,8 @@
 """Compiles numba kernels, and caches their machine code on disk."""
 
 import contextlib
+import fcntl
+import os
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -22,7 +24,16 @@ class _OptionalCache(FunctionCache):
 
     def save_overload(self, sig: Any, data: Any) -> None:
         with self._clear_index_on_error():
-            super().save_overload(sig, data)
+            self._impl.locator.ensure_cache_path()
+            descriptor = os.open(self.cache_path, os.O_RDONLY)
+            try:
+                # Two processes would choose one file name for different signatures. Waiting for the
+                # lock would let a paused process stop the others, so the later one does not save.
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    super().save_overload(sig, data)
+            finally:
+                os.close(descriptor)
 
     @contextlib.contextmanager
     def _clear_index_on_error(self) -> Iterator[None]:
