@@ -147,7 +147,8 @@ def check_gradients_delivered(record: Record) -> Comparisons:
     """A session that runs until its work is done sends a phone update for each cut gradient."""
     updates = record.index_updates("shard")
     close_time = min(
-        row["reply_time"] for row, refusal in record.list_refusals() if refusal["code"] == "run_closed"
+        (row["reply_time"] for row, refusal in record.list_refusals() if refusal["code"] == "run_closed"),
+        default=math.inf,
     )
     revoked_ids = find_revocation_times(record)
     for attempt in record.list_saved_attempts():
