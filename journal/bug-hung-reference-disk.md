@@ -12,3 +12,6 @@ queue's phones send keyframes. A phone's calls stay in order, so a deletion is n
 **Tests.** `test_phones_train_with_keyframes_while_the_reference_disk_hangs`, `test_reference_storage.py`.
 
 **Cost.** A call may wait for another phone's in its queue. A read slower than 5 s costs a keyframe.
+
+`/metrics` no longer waits for the log on that disk, and a drained shard releases its lease and exits without it
+(`test_shard_with_a_hung_metrics_file_serves_current_metrics_and_drains`).

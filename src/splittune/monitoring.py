@@ -61,6 +61,17 @@ def collect_process_metrics() -> dict[str, float]:
     return metrics
 
 
+def measure_child_bytes() -> int:
+    """Return the memory of this process's children, with their shares of shared pages. It is slow."""
+    byte_count = 0
+    with contextlib.suppress(OSError, psutil.Error):
+        for child in psutil.Process().children():
+            with contextlib.suppress(psutil.Error):
+                memory = child.memory_full_info()
+                byte_count += getattr(memory, "pss", memory.uss)
+    return byte_count
+
+
 def compute_log_interval(uptime_seconds: float) -> float:
     """Lengthen the interval between logged samples with the uptime, so that a long run's log stays small."""
     return min(uptime_seconds / 3600, MAX_LOG_INTERVAL_SECONDS)

@@ -108,3 +108,16 @@ def test_shard_continues_without_killed_workers(tmp_path, survivor_count):
 
         assert shard.poll() is None
         wait_until(lambda: harness.read_metrics(0)[-1]["pass_processes"] == survivor_count)
+
+
+@requires_cores
+def test_resident_bytes_include_the_workers(tmp_path):
+    with start_harness(tmp_path, FORKING_SETTINGS) as harness:
+        shard = psutil.Process(harness.cluster.processes["shard-0"].pid)
+        assert harness.train_phone(0, create_messages(30)).is_finished
+
+        def includes_workers():
+            worker_bytes = sum(worker.memory_full_info().uss for worker in shard.children())
+            return harness.read_metrics(0)[-1]["resident_bytes"] >= shard.memory_info().rss + worker_bytes
+
+        wait_until(includes_workers, timeout_seconds=30)

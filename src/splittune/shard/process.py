@@ -20,6 +20,7 @@ from splittune.monitoring import (
     append_metrics,
     collect_process_metrics,
     compute_log_interval,
+    measure_child_bytes,
     serve_monitoring,
 )
 from splittune.processes import raise_open_file_limit, schedule_exit
@@ -32,7 +33,10 @@ from splittune.shard.drain import EXIT_TIMEOUT_SECONDS
 from splittune.shard.options import ShardOptions
 
 METRICS_INTERVAL_SECONDS = 1.0
+CHILD_MEMORY_INTERVAL_SECONDS = 5.0
 EXIT_POLL_SECONDS = 0.1
+DRAINED_EXIT_TIMEOUT_SECONDS = 15.0
+"""A drained shard ends then, even if its disk has not returned."""
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +71,7 @@ class Shard:
         self._certificate_expiry_time = certificate.not_valid_after_utc.timestamp()
         self._components = ShardComponents(run, options)
         self._metrics: dict[str, float] = {}
+        self._child_bytes = 0
 
     async def serve(self) -> None:
         components = self._components
@@ -80,6 +85,8 @@ class Shard:
         logger.info("shard %s serves at %s with %d workers", shard_id, options.url, components.worker_count)
         coroutines = (
             *components.create_background_coroutines(runner),
+            self._update_metrics(),
+            self._update_child_bytes(),
             self._record_metrics(),
             self._wait_for_exit(),
         )
@@ -91,10 +98,12 @@ class Shard:
             )
             for task in pending:
                 task.cancel()
-        append_metrics(options.directory / METRICS_FILE_NAME, self._collect_metrics(), self._run_id)
+        # The disk may hang, so the lease does not wait for it.
+        final_write = asyncio.create_task(self._append_metrics(self._collect_metrics()))
         with contextlib.suppress(SplittuneError):
             await asyncio.to_thread(tracker.release_lease, shard_id)
         await runner.cleanup()
+        await final_write
         components.reference_cache.close()
         done.pop().result()
         logger.info("shard %s stopped", shard_id)
@@ -107,21 +116,38 @@ class Shard:
         components = self._components
         while not components.drain.poll_exit(components.steps.attempts.has_attempts, time.monotonic()):
             await asyncio.sleep(EXIT_POLL_SECONDS)
+        schedule_exit(DRAINED_EXIT_TIMEOUT_SECONDS)
 
-    async def _record_metrics(self) -> NoReturn:
-        path = self._options.directory / METRICS_FILE_NAME
-        start_time = next_log_time = time.monotonic()
+    async def _update_metrics(self) -> NoReturn:
+        """Separate from the log, so that `/metrics` stays current while the disk hangs."""
         while True:
             self._metrics = self._collect_metrics()
+            await asyncio.sleep(METRICS_INTERVAL_SECONDS)
+
+    async def _update_child_bytes(self) -> NoReturn:
+        while True:
+            self._child_bytes = await asyncio.to_thread(measure_child_bytes)
+            await asyncio.sleep(CHILD_MEMORY_INTERVAL_SECONDS)
+
+    async def _append_metrics(self, metrics: dict[str, float]) -> None:
+        path = self._options.directory / METRICS_FILE_NAME
+        await asyncio.to_thread(append_metrics, path, metrics, self._run_id)
+
+    async def _record_metrics(self) -> NoReturn:
+        start_time = next_log_time = time.monotonic()
+        while True:
             now = time.monotonic()
             if now >= next_log_time:
                 next_log_time = now + compute_log_interval(now - start_time)
-                await asyncio.to_thread(append_metrics, path, self._metrics, self._run_id)
+                await self._append_metrics(self._collect_metrics())
             await asyncio.sleep(METRICS_INTERVAL_SECONDS)
 
     def _collect_metrics(self) -> dict[str, float]:
+        process_metrics = collect_process_metrics()
+        if "resident_bytes" in process_metrics:
+            process_metrics["resident_bytes"] += self._child_bytes
         return {
-            **collect_process_metrics(),
+            **process_metrics,
             **self._components.collect_metrics(),
             "certificate_expiry_time_seconds": self._certificate_expiry_time,
         }
