@@ -2,9 +2,7 @@
 
 import pytest
 
-from splittune import load_phone_runtime
 from splittune.config.training import TrainingSettings
-from splittune.errors import SplittuneError
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.training.update_weight import UpdateWeigher
 from tests.audit.test_privacy import create_observer, measure_random_text
@@ -30,9 +28,3 @@ def test_sign_flipped_gradient_gets_a_lower_weight():
     weigher = UpdateWeigher(TrainingSettings())
     weights = [weigh_update(weigher, index) for index in range(100)]
     assert weigh_update(weigher, 100, -1.0) < weights[-1]
-
-
-@pytest.mark.xfail(strict=True, raises=(TypeError, AttributeError), reason="argument types are not checked")
-def test_wrong_argument_type_raises_a_splittune_error():
-    with pytest.raises(SplittuneError):
-        load_phone_runtime(None)

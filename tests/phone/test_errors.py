@@ -22,6 +22,15 @@ from splittune.phone.client.transport import Connection, _build_certificate_erro
 @pytest.mark.parametrize(
     ("function_name", "name", "value"),
     [
+        ("load_phone_runtime", "bundle_directory", None),
+        ("load_phone_runtime", "decoded_directory", 1),
+        ("load_phone_runtime", "model_name", 1),
+        ("train_phone", "runtime", None),
+        ("train_phone", "messages", 1),
+        ("train_phone", "directory", b"state"),
+        ("train_phone", "directory", "a\0b"),
+        ("train_phone", "stop_event", True),
+        ("train_phone", "observer", print),
         ("withdraw_phone", "runtime", None),
         ("withdraw_phone", "directory", None),
         ("download_phone_package", "enrolment_path", None),
@@ -44,7 +53,7 @@ def test_wrong_argument_type_is_named(harness, tmp_path, function_name, name, va
 
 @pytest.mark.parametrize(
     ("method_name", "pattern"),
-    [("mkdir", "references"), ("open", "enrolment.json")],
+    [("mkdir", "references"), ("open", "manifest.json"), ("open", "files/*"), ("open", "enrolment.json")],
 )
 def test_input_output_error_is_retryable(phone, tmp_path, monkeypatch, method_name, pattern):
     method = getattr(Path, method_name)

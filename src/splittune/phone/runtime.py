@@ -10,8 +10,10 @@ from splittune.errors import ConfigurationError
 from splittune.model.backend import use_default_arithmetic
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import flag_boundary_tokens, load_tokenizer
+from splittune.phone.arguments import parse_path
 from splittune.phone.client.transport import create_client_context
 from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
+from splittune.phone.storage import report_storage_errors
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 
 DECODED_DIRECTORY_NAME = "decoded"
@@ -74,7 +76,12 @@ def load_phone_runtime(
     compute = compute.compute if isinstance(compute, Settings) else compute
     if not isinstance(compute, ComputeSettings | None):
         raise ConfigurationError(f"compute has type {type(compute).__name__}; pass build_settings(...)")
-    bundle = read_phone_bundle(Path(bundle_directory))
-    return PhoneRuntime(
-        bundle, compute, model_name, expands_weights=expands_weights, decoded_directory=decoded_directory
-    )
+    directory = parse_path("bundle_directory", bundle_directory)
+    for name, value in (("model_name", model_name), ("decoded_directory", decoded_directory)):
+        if value is not None:
+            parse_path(name, value)
+    with report_storage_errors(directory):
+        bundle = read_phone_bundle(directory)
+        return PhoneRuntime(
+            bundle, compute, model_name, expands_weights=expands_weights, decoded_directory=decoded_directory
+        )

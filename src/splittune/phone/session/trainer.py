@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,6 +10,7 @@ from splittune.config.loading import Settings
 from splittune.config.phone import PhoneSettings
 from splittune.errors import ConfigurationError, DataError
 from splittune.model.backend import use_default_arithmetic
+from splittune.phone.arguments import parse_path, require_methods
 from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
@@ -76,16 +77,20 @@ def train_phone(
     """
     if isinstance(messages, str | bytes):
         raise DataError("messages is one string; pass a list with one string for each message")
+    if not isinstance(messages, Iterable | None):
+        raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings, or None")
+    require_methods("stop_event", stop_event, "is_set")
+    require_methods("observer", observer, "report_task")
     require_limit("max_epochs", max_epochs)
     require_limit("max_bytes", max_bytes)
     settings = settings.phone if isinstance(settings, Settings) else settings
     if not isinstance(settings, PhoneSettings | None):
         raise ConfigurationError(f"settings has type {type(settings).__name__}; pass build_settings(...)")
-    if isinstance(runtime, str | Path):
+    if not isinstance(runtime, PhoneRuntime):
         raise ConfigurationError(f"runtime is {runtime!r}; pass the result of load_phone_runtime")
     if not isinstance(enrolment_token, str | None):
         raise ConfigurationError(f"enrolment_token has type {type(enrolment_token).__name__}; pass a string")
-    directory = Path(directory)
+    directory = parse_path("directory", directory)
     if messages is not None:
         messages = list(messages)
     if messages == [] and has_unmigrated_text(directory, runtime):
