@@ -16,7 +16,7 @@ import splittune
 RETRY_DELAY_SECONDS = 900.0
 DAY_SECONDS = 86_400.0
 USED_TIMES_FILE_NAME = "used-times"
-"""Lists the times of the messages that earlier runs had, since training on them again would overfit.
+"""Lists the times of the messages that earlier runs trained on, since training on them again would overfit.
 
 The times only identify messages. A wrong clock makes their order meaningless.
 """
@@ -140,10 +140,13 @@ class KeyboardApp:
             stop_event=stop_event,
             enrolment_token=self.fetch_enrolment_token(),
         )
+        stored_times = self._read_times(NEXT_USED_TIMES_FILE_NAME)
+        untrained_times = {new_messages[index].unix_time for index in result.untrained_message_indexes}
+        trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
+        if trained_times - stored_times:
+            self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)
         if result.is_run_closed:
             self._write_times(USED_TIMES_FILE_NAME, self._read_times(NEXT_USED_TIMES_FILE_NAME))
-        elif result.acknowledged_step_count and new_messages:
-            self._write_times(NEXT_USED_TIMES_FILE_NAME, {message.unix_time for message in messages})
         return result
 
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:

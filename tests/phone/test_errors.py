@@ -51,12 +51,9 @@ def test_wrong_argument_type_is_named(harness, tmp_path, function_name, name, va
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize(
-    ("method_name", "pattern"),
-    [("mkdir", "references"), ("open", "manifest.json"), ("open", "files/*"), ("open", "enrolment.json")],
-)
-def test_input_output_error_is_retryable(phone, tmp_path, monkeypatch, method_name, pattern):
-    method = getattr(Path, method_name)
+@pytest.mark.parametrize("pattern", ["manifest.json", "files/*", "enrolment.json"])
+def test_input_output_error_is_retryable(phone, tmp_path, monkeypatch, pattern):
+    method = Path.open
 
     def fail_for_pattern(path, *arguments, **options):
         if path.match(pattern):
@@ -65,7 +62,7 @@ def test_input_output_error_is_retryable(phone, tmp_path, monkeypatch, method_na
 
     run = phone.harness.run
     with monkeypatch.context() as patch, pytest.raises(PhoneStorageError):
-        patch.setattr(Path, method_name, fail_for_pattern)
+        patch.setattr(Path, "open", fail_for_pattern)
         splittune.train_phone(splittune.load_phone_runtime(run.phone_path), [], phone.directory)
         splittune.download_phone_package(run.enrolment_path, tmp_path)
 

@@ -1,6 +1,7 @@
 """The example app with a wrong clock and with failing storage."""
 
 import contextlib
+import dataclasses
 import errno
 import os
 import shutil
@@ -11,6 +12,7 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
@@ -28,7 +30,7 @@ def list_offered_texts(app, messages, *, is_run_closed=False):
     def record_session(runtime, texts, directory, **options):
         offered_texts.extend(texts)
         return SimpleNamespace(
-            acknowledged_step_count=1,
+            untrained_message_indexes=range(len(texts)) if is_run_closed else (),
             is_run_closed=is_run_closed,
             next_run_url=None,
             retry_after_seconds=None,
@@ -120,3 +122,27 @@ def test_lost_package_of_a_later_run_is_downloaded_again(tmp_path):
             damage_package(app.directory / "package")
             app.train_when_idle([Message(index, text)], threading.Event())
             assert len({step.batch_id for step in phone.list_saved_steps()}) == index, text
+
+
+def test_text_that_a_paused_run_never_trained_on_goes_to_the_next_run(tmp_path):
+    messages = [Message(0, "trained"), Message(1, "typed during the pause"), Message(2, "trained")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        phone.harness.ledger.set_run_state(RunState.PAUSED)
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {1}
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="erasing a message needs the package's tokenizer"
+)
+def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
+    phone.directory = app.directory / "state"
+    app.train_when_idle([Message(1, "keep this"), Message(2, "delete that one")], threading.Event())
+    shutil.rmtree(app.directory / "package")
+    dataclasses.replace(app, max_bytes=0).train_when_idle([Message(1, "keep this")], threading.Event())
+    assert not phone.has_text_on_disk("delete that one")

@@ -2,7 +2,7 @@
 
 import itertools
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -118,6 +118,23 @@ def list_stored_messages(
     return [
         tuple(token_id for _, segment in parts for token_id in segment)
         for parts in _iterate_messages(batches, spec, settings)
+    ]
+
+
+def find_message_batches(
+    batches: Sequence[StoredBatch],
+    messages: Iterable[list[list[int]]],
+    spec: SequenceSpec,
+    settings: SampleSettings,
+) -> list[set[bytes]]:
+    """Return the IDs of the batches that hold each message, which is a list of its encoded parts."""
+    copies: dict[tuple[int, ...], deque[set[bytes]]] = defaultdict(deque)
+    for parts in _iterate_messages(batches, spec, settings):
+        tokens = tuple(token_id for _, segment in parts for token_id in segment)
+        copies[tokens].append({batches[batch_index].batch_id for batch_index, _ in parts})
+    return [
+        {batch_id for part in map(tuple, message) if copies[part] for batch_id in copies[part].popleft()}
+        for message in messages
     ]
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from splittune.config.loading import Settings
@@ -14,8 +14,9 @@ from splittune.phone.arguments import parse_path, require_methods
 from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
-from splittune.phone.data.batches import build_samples
-from splittune.phone.data.dataset import DatasetChange, apply_messages
+from splittune.phone.data.batches import build_samples, encode_messages
+from splittune.phone.data.dataset import DatasetChange, apply_messages, find_message_batches
+from splittune.phone.data.reader import clean_message
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
@@ -53,6 +54,8 @@ class PhoneResult:
     """True if `max_bytes` ended the session before its first step or evaluation was saved."""
     is_evaluating: bool = False
     """The phone evaluates the run's versions, and has no steps."""
+    untrained_message_indexes: tuple[int, ...] = field(default=(), repr=False)
+    """Into `messages`: those of which some part has no acknowledged step in this run."""
 
 
 def train_phone(
@@ -123,6 +126,7 @@ def train_phone(
         change = _update_snapshot(context, None if context.state.snapshot.is_run_closed else messages)
         if messages == [] and change.deleted_message_count:
             logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
+        message_batch_ids = _find_message_batches(context, messages or ())
         plan = _plan_steps(context, change)
         session = TrainingSession(context, plan, max_epochs, report_progress)
         is_stopped = stop_event is not None and stop_event.is_set()
@@ -159,7 +163,29 @@ def train_phone(
             next_run_url=progress.next_run_url,
             deleted_message_count=change.deleted_message_count,
             is_byte_limit_too_low=session.byte_limit_error is not None,
+            untrained_message_indexes=tuple(
+                index
+                for index, batch_ids in enumerate(message_batch_ids)
+                if batch_ids is None or not batch_ids <= progress.saved_epoch_counts.keys()
+            ),
         )
+
+
+def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> Sequence[set[bytes] | None]:
+    """Return each message's batch IDs, or None if it is not stored. Return none if all are trained on."""
+    snapshot = context.state.snapshot
+    if snapshot.is_run_closed:
+        return [None] * len(messages)
+    if all(batch.batch_id in context.state.progress.saved_epoch_counts for batch in snapshot.batches):
+        return []
+    runtime = context.runtime
+    settings = runtime.settings.samples
+    encoded_messages = (
+        encode_messages([clean_message(message)], runtime.tokenizer, runtime.spec, settings)
+        for message in messages
+    )
+    with context.hooks.enter_compute():
+        return find_message_batches(snapshot.batches, encoded_messages, runtime.spec, settings)
 
 
 def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) -> DatasetChange:
