@@ -37,7 +37,7 @@ from splittune.config.loading import Settings, build_settings
 from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
 from splittune.model.backend import select_shard_precision, use_threads
-from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.batch import TokenBatch
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
@@ -114,9 +114,11 @@ def build_batches(messages: Messages, spec: ModelSpec, settings: RunSettings) ->
     tokenizer = load_tokenizer(spec)
     users = []
     for texts in messages.values():
-        counter = RepetitionCounter(tokenizer, settings.samples.max_phrase_repetitions)
+        counter = RepetitionCounter(
+            tokenizer, settings.samples.max_phrase_repetitions, eos_token_id=spec.eos_token_id
+        )
         batches = group_samples(tokenize_messages(texts, tokenizer, spec, settings.samples), settings.samples)
-        users.append([build_token_batch(samples, counter.find_repetitions(samples)) for samples in batches])
+        users.append(list(map(counter.mark_batch, batches)))
     token_count = sum(batch.layout.token_count for batches in users for batch in batches)
     progress = RunProgress(reported_token_count=settings.training.epochs * token_count)
     copy_limit = compute_copy_limit(settings, progress, spec.full_layout.value_count)

@@ -3,18 +3,9 @@
 import pytest
 
 from splittune.config.training import TrainingSettings
-from splittune.phone.data.repetition import RepetitionCounter
 from splittune.training.update_weight import UpdateWeigher
 from tests.audit.test_privacy import create_observer, measure_random_text
-from tests.phone.test_repetition import TOKENIZER, encode_samples
 from tests.training.test_update_weight import weigh_update
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a message's first token is not counted")
-def test_first_token_counts_toward_the_repetition_limit():
-    counter = RepetitionCounter(TOKENIZER, 1)
-    counter.count_copies(encode_samples(["9"] * 50))
-    assert counter.count_copies(encode_samples(["9"]))[0] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="uplink tensors reveal tokens to the shard")

@@ -4,6 +4,8 @@ import msgspec
 import pytest
 
 from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
+from splittune.phone.state.records import encode_record
 from splittune.run.keyring import Keyring
 from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
@@ -60,3 +62,19 @@ def test_shard_supplies_each_phone_with_its_own_key_until_the_run_closes(tmp_pat
         harness.ledger.set_run_state(RunState.DRAINING)
         wait_until(lambda: first.join().is_run_closed)
         assert first.join().phrase_key is None
+
+
+def test_omitted_first_labels_survive_a_deletion_and_reach_the_shard(phone):
+    assert phone.train(["hello", "9", "9", "9"], max_epochs=1).acknowledged_step_count == 1
+    assert read_state(phone).snapshot.batches[0].omitted_label_indices == (2, 3)
+    assert phone.train(["9", "9", "9"]).is_finished
+    assert read_state(phone).snapshot.batches[0].omitted_label_indices == (1, 2)
+
+
+def test_number_may_repeat_a_message_that_release_0_2_0_deleted(phone):
+    phone.train(["hello there"])
+    state = read_state(phone)
+    content = msgspec.structs.asdict(state.snapshot) | {"phrase_counts": b"", "has_deleted_messages": True}
+    (phone.directory / SNAPSHOT_FILE_NAME).write_bytes(encode_record(content, b""))
+    phone.train(["hello there", "my door code is 48213377"])
+    assert get_copy_count(phone) == 4

@@ -88,3 +88,31 @@ def test_later_messages_do_not_change_the_rows_of_earlier_ones(texts):
     row_count = build_token_batch(samples).layout.row_count
     rows = find_repeated_rows(samples * 2)
     assert find_repeated_rows(samples) == tuple(row for row in rows if 0 < row < row_count)
+
+
+def test_first_token_counts_toward_the_repetition_limit():
+    counter = RepetitionCounter(TOKENIZER, 1)
+    counter.count_copies(encode_samples(["9"] * 50))
+    assert counter.count_copies(encode_samples(["9"]))[0] == 1
+
+
+def test_first_labels_of_numbers_and_of_repeated_messages_are_omitted():
+    texts = [text for word in WORDS.split()[:6] for text in (f"so {word}", f"9 {word}", "purple rocket")]
+    batch = RepetitionCounter(TOKENIZER, 4).mark_batch(encode_samples(texts))
+    omitted_texts = [texts[index] for index in batch.omitted_label_indices]
+    assert [text[0] for text in sorted(omitted_texts)] == [*"99999", *"pp"]
+
+
+def test_number_after_a_packed_message_is_trained_once():
+    counter = RepetitionCounter(TOKENIZER, 4, eos_token_id=0)
+    copy_counts = []
+    for word in WORDS.split()[:4]:
+        first, second = encode_samples([word, "9"])
+        copy_counts.append(counter.count_copies([first + second[1:]])[-2])
+    assert copy_counts == [0, 4, 4, 4]
+
+
+def test_numbers_that_alternate_in_one_context_are_trained_once():
+    counter = RepetitionCounter(TOKENIZER, 4)
+    copy_counts = [counter.count_copies(encode_samples([f"pin {digit}"]))[-2] for digit in "7878"]
+    assert copy_counts == [0, 0, 4, 4]

@@ -10,7 +10,7 @@ from splittune.config.calibrated import CalibratedSettings
 from splittune.config.codec import CODEC_NAMES, CodecSettings, SvdSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
-from splittune.model.batch import build_token_batch
+from splittune.model.batch import build_token_batch, split_layout
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from splittune.references.chain import extend_reference
@@ -20,13 +20,17 @@ from splittune.training.head_correction import (
 )
 from tests.tiny_models import create_random_samples, create_tiny_model
 
-BATCH = build_token_batch(create_random_samples([1, 5, 40, 11]))
+SAMPLES = create_random_samples([1, 5, 40, 11])
 PHONE_LOGIT_SCALE = 0.5
 
 
+@pytest.mark.parametrize("omitted_indices", [(), (0, 2), (0, 1, 2, 3)])
 @pytest.mark.parametrize("codec_name", CODEC_NAMES)
-def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(codec_name, tmp_path, monkeypatch):
+def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
+    codec_name, omitted_indices, tmp_path, monkeypatch
+):
     """The phone's softmax term differs from the exact head's, and its hidden state from the current one."""
+    batch = build_token_batch(SAMPLES, (), omitted_indices)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     model_directory = create_tiny_model("gpt2", tmp_path / "model", hidden_size=64)
     spec = inspect_model(ModelSettings(name=str(model_directory)))
@@ -44,21 +48,21 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(codec_n
     reference = Reference()
     for epoch_index in range(2):
         context = StepContext(
-            layout=BATCH.layout,
+            layout=batch.layout,
             reference=reference,
             epoch_index=epoch_index,
             random_generator=np.random.default_rng(0),
         )
         phone = codec.open_step(context)
         shard = codec.open_step(context)
-        sent_hidden, current_hidden = 4 * torch.randn(2, BATCH.layout.row_count, 64, generator=generator)
+        sent_hidden, current_hidden = 4 * torch.randn(2, batch.layout.row_count, 64, generator=generator)
         shard.decode(TensorKind.CUT_ACTIVATION, phone.encode(TensorKind.CUT_ACTIVATION, sent_hidden))
         frame = None
         if phone.exchanges_head_tensors:
             received = phone.decode(
                 TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, sent_hidden)
             )
-            _, phone_gradient = head.compute_loss_gradient(PHONE_LOGIT_SCALE * received, BATCH)
+            _, phone_gradient = head.compute_loss_gradient(PHONE_LOGIT_SCALE * received, batch)
             frame = phone.encode(TensorKind.HEAD_GRADIENT, phone_gradient)
 
         result = correct_head_gradient(
@@ -69,9 +73,10 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(codec_n
             exact_head=head,
         )
 
-        expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, BATCH)
+        expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, batch)
         assert (result.gradient - expected_gradient).norm() < 0.03 * expected_gradient.norm()
-        assert result.loss_sum == pytest.approx(expected_loss_sum, rel=0.02)
+        if not omitted_indices:
+            assert result.loss_sum == pytest.approx(expected_loss_sum, rel=0.02)
         shard.encode(TensorKind.CUT_GRADIENT, result.gradient)
         if link := shard.build_link():
             reference = extend_reference(reference, *link)
@@ -103,3 +108,14 @@ def test_phrase_of_individually_likely_tokens_is_unknown():
     rows = torch.tensor([1, 2, 3, 5, 7, 8])
     losses = torch.tensor([2.3, 2.3, 0.1, 2.3, 1.0, 1.0])
     assert select_unknown_phrases(rows, losses).tolist() == [1, 2, 3]
+
+
+def test_omitted_first_labels_are_not_in_the_gradient(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    batch = build_token_batch(SAMPLES, (), (0, 2, 3))
+    hidden = torch.randn(batch.layout.row_count, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+    kept = build_token_batch(SAMPLES[1:2])
+    _, expected = head.compute_loss_gradient(hidden[: kept.layout.row_count], kept)
+    torch.testing.assert_close(head.compute_loss_gradient(hidden, batch)[1][0], expected[0])
+    assert sum(part.first_label_count for part in split_layout(batch.layout, 3)) == 1

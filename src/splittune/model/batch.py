@@ -23,10 +23,17 @@ class BatchLayout:
     sample_row_counts: tuple[int, ...]
     """Rows of each sample, BOS excluded. Each is at least 1."""
     repetitions: Repetitions = ()
+    omitted_label_count: int = 0
+    """Samples whose first label is a repetition. They share row 0, so the phone omits them from the loss."""
 
     @property
     def sample_count(self) -> int:
         return len(self.sample_row_counts)
+
+    @property
+    def first_label_count(self) -> int:
+        """The labels that row 0 of a head gradient sums."""
+        return self.sample_count - self.omitted_label_count
 
     @property
     def row_count(self) -> int:
@@ -40,7 +47,7 @@ class BatchLayout:
     def allow_copies(self, copy_limit: int) -> "BatchLayout":
         """Return the layout in which the first `copy_limit` copies of a phrase are not repetitions."""
         repetitions = tuple((row, count) for row, count in self.repetitions if count >= copy_limit)
-        return BatchLayout(self.sample_row_counts, repetitions)
+        return BatchLayout(self.sample_row_counts, repetitions, self.omitted_label_count)
 
     def get_sample_rows(self, sample_index: int) -> slice:
         start = 1 + sum(self.sample_row_counts[:sample_index])
@@ -58,16 +65,25 @@ class TokenBatch:
     """int64 [sample_count]: the labels of row 0."""
     labels: torch.Tensor
     """int64 [row_count - 1]: the labels of the other rows."""
+    omitted_label_indices: tuple[int, ...] = ()
+    """Into `first_labels`."""
 
 
-def build_token_batch(samples: Sequence[Sequence[int]], repetitions: Repetitions = ()) -> TokenBatch:
+def build_token_batch(
+    samples: Sequence[Sequence[int]],
+    repetitions: Repetitions = (),
+    omitted_label_indices: tuple[int, ...] = (),
+) -> TokenBatch:
     """Stack samples. Each starts with the same BOS token and has at least two tokens after it."""
     chain = itertools.chain.from_iterable
     return TokenBatch(
-        layout=BatchLayout(tuple(len(sample) - 2 for sample in samples), repetitions),
+        layout=BatchLayout(
+            tuple(len(sample) - 2 for sample in samples), repetitions, len(omitted_label_indices)
+        ),
         input_ids=torch.tensor([samples[0][0], *chain(sample[1:-1] for sample in samples)]),
         first_labels=torch.tensor([sample[1] for sample in samples]),
         labels=torch.tensor(list(chain(sample[2:] for sample in samples))),
+        omitted_label_indices=omitted_label_indices,
     )
 
 
@@ -77,10 +93,13 @@ def split_layout(layout: BatchLayout, part_count: int) -> list[BatchLayout]:
     sample_parts = (2 * row_counts.cumsum() - row_counts) * part_count // (2 * row_counts.sum())
     parts = []
     start = 0
+    # Row 0 is summed over the parts, so only the total of the omitted labels matters.
+    omitted_count = layout.omitted_label_count
     for counts in np.split(row_counts, 1 + np.flatnonzero(np.diff(sample_parts))):
         end = start + int(counts.sum())
         repetitions = tuple((row - start, count) for row, count in layout.repetitions if start < row <= end)
-        parts.append(BatchLayout(tuple(counts.tolist()), repetitions))
+        parts.append(BatchLayout(tuple(counts.tolist()), repetitions, min(omitted_count, len(counts))))
+        omitted_count -= parts[-1].omitted_label_count
         start = end
     return parts
 

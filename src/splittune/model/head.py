@@ -140,11 +140,12 @@ class OutputHead:
         label_rows = upload_tensor(stored_rows, self._backend.device).float().sub_(self._mean_row)
         # Rounded like the tiles, so that the two terms cancel for a certain and correct prediction.
         label_rows, sample_count = label_rows.to(operand.dtype).float(), batch.layout.sample_count
+        label_rows[list(batch.omitted_label_indices)] = 0
         # Row 0 predicts the first token of every sample.
         label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
         label_rows = label_rows[sample_count - 1 :]
-        gradient[0] *= sample_count
-        log_normalizers[0] *= sample_count
+        gradient[0] *= batch.layout.first_label_count
+        log_normalizers[0] *= batch.layout.first_label_count
         gradient -= label_rows
         losses = log_normalizers - label_rows.mul_(operand).sum(1)
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)

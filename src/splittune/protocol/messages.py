@@ -159,6 +159,8 @@ class StepOffer(Message, frozen=True):
     """The rows whose labels repeat a phrase. Row r is bit r of this little-endian integer."""
     copy_counts: bytes = b""
     """For each of those rows, the number of earlier copies."""
+    omitted_label_count: Count = 0
+    """Samples whose first label is a repetition, and is not in row 0 of the head gradient."""
 
 
 def encode_row_mask(rows: Iterable[int]) -> bytes:

@@ -97,6 +97,6 @@ def select_unknown_phrases(rows: torch.Tensor, losses: torch.Tensor) -> torch.Te
 
 
 def _scale_bos_row(rows: torch.Tensor, layout: BatchLayout) -> torch.Tensor:
-    """Row 0 predicts the first token of every sample, so it counts `sample_count` times. Works in place."""
-    rows[0] *= layout.sample_count
+    """Row 0 predicts the first token of every sample, so it counts once for each label. Works in place."""
+    rows[0] *= layout.first_label_count
     return rows

@@ -21,7 +21,7 @@ def pack_derived_rows(
     """Return b"" if `rows` cannot be stored with that noise. They are then recomputed."""
     mean_row = rows[1:].mean(dim=0).numpy()
     centered_rows = rows.numpy() - mean_row
-    centered_rows[0] -= (coder.layout.sample_count - 1) * mean_row
+    centered_rows[0] -= (coder.layout.first_label_count - 1) * mean_row
     coefficients = coder.basis.analyze(centered_rows)
     try:
         payload = coder.encode_layer(
@@ -42,5 +42,5 @@ def unpack_derived_rows(coder: TensorCoder, derived: bytes) -> torch.Tensor:
     coefficients = coder.sum_layers([coder.parse(derived[mean_row.nbytes :])]).coefficients
     rows = coder.basis.synthesize(coefficients)
     rows += mean_row
-    rows[0] += (coder.layout.sample_count - 1) * mean_row
+    rows[0] += (coder.layout.first_label_count - 1) * mean_row
     return torch.from_numpy(rows)

@@ -10,9 +10,14 @@ import msgspec
 import numpy as np
 
 from splittune.config.data import SampleSettings
-from splittune.model.batch import Repetitions
+from splittune.model.batch import Repetitions, build_token_batch
 from splittune.phone.data.batches import Sample, SequenceSpec, build_samples, group_samples
-from splittune.phone.data.repetition import RepetitionCounter, build_repetitions, expand_repetitions
+from splittune.phone.data.repetition import (
+    RepetitionCounter,
+    build_repetitions,
+    expand_repetitions,
+    find_omitted_labels,
+)
 
 BATCHES_PER_COUNT = 64
 """Each count copies the table of phrases, and its temporary arrays grow with its tokens."""
@@ -30,6 +35,8 @@ class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
     """The token IDs of each message, or of each part of a long one, which may continue in the next batch."""
     repetitions: Repetitions | None = None
     """None until `mark_repetitions` has counted the batch."""
+    omitted_label_indices: tuple[int, ...] = ()
+    """The samples whose first label is a repetition. The batch's references depend on it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -93,7 +100,12 @@ def mark_repetitions(
         for batch, samples in zip(group, batch_samples, strict=True):
             batch_counts, copy_counts = np.split(copy_counts, [sum(len(sample) - 1 for sample in samples)])
             repetitions = batch.repetitions or build_repetitions(batch_counts, samples)
-            yield msgspec.structs.replace(batch, repetitions=repetitions)
+            omitted_indices = batch.omitted_label_indices
+            if batch.repetitions is None:
+                omitted_indices = find_omitted_labels(batch_counts, samples, settings.max_phrase_repetitions)
+            yield msgspec.structs.replace(
+                batch, repetitions=repetitions, omitted_label_indices=omitted_indices
+            )
 
 
 def _delete_segments(
@@ -101,14 +113,24 @@ def _delete_segments(
 ) -> StoredBatch:
     """The remaining tokens keep their marks, since the deleted copies of a phrase were trained on."""
     segments = list(itertools.compress(batch.segments, is_kept))
-    repetitions = batch.repetitions
-    if repetitions:
-        copy_counts = expand_repetitions(repetitions, build_samples(batch.segments, spec, settings))
-        kept_counts = copy_counts[np.repeat(is_kept, list(map(len, batch.segments)))]
+    repetitions, omitted_indices = batch.repetitions, batch.omitted_label_indices
+    if repetitions or omitted_indices:
+        max_count = settings.max_phrase_repetitions
+        marked = build_token_batch(
+            build_samples(batch.segments, spec, settings), repetitions or (), omitted_indices
+        )
+        kept_counts = expand_repetitions(marked, max_count)[
+            np.repeat(is_kept, list(map(len, batch.segments)))
+        ]
         samples = build_samples(segments, spec, settings)
         repetitions = build_repetitions(kept_counts, samples) if samples else ()
+        omitted_indices = find_omitted_labels(kept_counts, samples, max_count) if samples else ()
     return msgspec.structs.replace(
-        batch, segments=segments, reference_key=secrets.token_bytes(32), repetitions=repetitions
+        batch,
+        segments=segments,
+        reference_key=secrets.token_bytes(32),
+        repetitions=repetitions,
+        omitted_label_indices=omitted_indices,
     )
 
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from splittune.model.batch import Repetitions
+from splittune.model.batch import Repetitions, TokenBatch, build_token_batch
 from splittune.phone.data.phrase_counts import PhraseCounts
 
 if TYPE_CHECKING:
@@ -18,6 +18,7 @@ CONTEXT_WIDTHS = (4, 8, 12)
 """A context is the shortest run of tokens before a label that has at least this many characters."""
 MIN_CONTINUATION_SHARE = 0.75
 """Of a context's earlier occurrences. One of many continuations is ordinary language, not a phrase."""
+MIN_CODE_DIGIT_COUNT = 3
 SYMBOL_WIDTH = 0.5
 """Of a space, a symbol, or a token that holds only some of a character's bytes."""
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -27,40 +28,85 @@ class RepetitionCounter:
     """Counts what follows each context in one phone's samples. It must be given each sample once."""
 
     def __init__(
-        self, tokenizer: "Tokenizer", max_repetition_count: int, counts: PhraseCounts | None = None
+        self,
+        tokenizer: "Tokenizer",
+        max_repetition_count: int,
+        counts: PhraseCounts | None = None,
+        *,
+        eos_token_id: int | None = None,
+        has_uncounted_messages: bool = False,
     ) -> None:
+        """`eos_token_id` separates the messages of a packed sample.
+
+        With `has_uncounted_messages`, any long number may repeat one that `counts` lacks.
+        """
         self._max_repetition_count = max_repetition_count
         self._counts = counts or PhraseCounts()
+        self._eos_token_id = eos_token_id
+        self._has_uncounted_messages = has_uncounted_messages
         self._decode_token = functools.cache(lambda token_id: tokenizer.decode([token_id]))
+
+    def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
+        """Count one batch."""
+        copy_counts = self.count_copies(samples)
+        omitted_indices = find_omitted_labels(copy_counts, samples, self._max_repetition_count)
+        return build_token_batch(samples, build_repetitions(copy_counts, samples), omitted_indices)
 
     def find_repetitions(self, samples: Sequence[Sequence[int]]) -> Repetitions:
         """Count one batch."""
-        return build_repetitions(self.count_copies(samples), samples)
+        return self.mark_batch(samples).layout.repetitions
 
     def count_copies(self, samples: Sequence[Sequence[int]]) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
         It says how often the token has already followed a context of which it is the usual continuation.
+        A number needs no such share. Any other first token of a message counts the whole message's copies.
         """
         lengths = np.array(list(map(len, samples)), np.int64)
-        bos_indices = lengths.cumsum() - lengths
+        if not (self._max_repetition_count and samples):
+            return np.zeros((lengths - 1).sum(), np.int64)
         token_ids = np.fromiter(itertools.chain.from_iterable(samples), np.uint64)
+        is_bos = np.zeros(len(token_ids), bool)
+        is_bos[lengths.cumsum() - lengths] = True
+        is_start = is_bos | (token_ids == self._eos_token_id)
+        is_first = np.roll(is_start, 1) & ~is_bos
+        distinct_ids, text_indices = np.unique(token_ids, return_inverse=True)
+        texts = list(map(self._decode_token, distinct_ids.tolist()))
+        widths = np.array(list(map(_measure_text, texts)))[text_indices]
+        is_number = np.array([text.strip().isdigit() for text in texts])[text_indices]
+
+        # A message has the same contexts after EOS as after BOS.
+        context_ids = np.where(is_start, token_ids[0], token_ids)
+        label_indices, contexts = _hash_contexts(context_ids, widths, is_start, np.flatnonzero(~is_bos))
+        labels = token_ids[label_indices] + np.uint64(1)
+        context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
+        counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
+        is_counted = (counts >= MIN_CONTINUATION_SHARE * context_counts) | (is_number | is_first)[
+            label_indices
+        ]
         copy_counts = np.zeros(len(token_ids), np.int64)
-        if self._max_repetition_count and samples:
-            distinct_ids, text_indices = np.unique(token_ids, return_inverse=True)
-            texts = list(map(self._decode_token, distinct_ids.tolist()))
-            widths = np.array(list(map(_measure_text, texts)))[text_indices]
-            label_indices, contexts = _hash_contexts(token_ids, widths, bos_indices.repeat(lengths))
-            labels = token_ids[label_indices] + np.uint64(1)
-            context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
-            counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
-            is_usual = counts >= MIN_CONTINUATION_SHARE * context_counts
-            # Only a collision of hashes makes a continuation more frequent than its context.
-            np.maximum.at(copy_counts, label_indices, is_usual * np.minimum(counts, context_counts))
-            # A short code has only one or two tokens to learn, so a few copies could give it away.
-            is_number = np.array([text.strip().isdigit() for text in texts])[text_indices]
-            copy_counts[is_number & (copy_counts > 0)] = self._max_repetition_count
-        return np.delete(np.minimum(copy_counts, self._max_repetition_count), bos_indices)
+        # Only a collision of hashes makes a continuation more frequent than its context.
+        np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
+        if self._has_uncounted_messages:
+            copy_counts += _mask_long_numbers([texts[index] for index in text_indices])
+        # A short code has only one or two tokens to learn, so a few copies could give it away.
+        copy_counts[is_number & (copy_counts > 0)] = self._max_repetition_count
+
+        first_indices = np.flatnonzero(is_first[~is_bos])
+        copy_counts, is_number = copy_counts[~is_bos], is_number[~is_bos]
+        message_counts = np.minimum.reduceat(copy_counts, first_indices)
+        copy_counts[first_indices] = np.where(
+            is_number[first_indices], copy_counts[first_indices], message_counts
+        )
+        return np.minimum(copy_counts, self._max_repetition_count)
+
+
+def find_omitted_labels(
+    copy_counts: np.ndarray, samples: Sequence[Sequence[int]], max_repetition_count: int
+) -> tuple[int, ...]:
+    """Return the indices of the samples whose first label has reached `max_repetition_count` copies."""
+    first_counts = copy_counts[~_mask_labels(samples)]
+    return tuple(np.flatnonzero(first_counts >= max(max_repetition_count, 1)).tolist())
 
 
 def build_repetitions(copy_counts: np.ndarray, samples: Sequence[Sequence[int]]) -> Repetitions:
@@ -69,13 +115,14 @@ def build_repetitions(copy_counts: np.ndarray, samples: Sequence[Sequence[int]])
     return tuple((row, count) for row, count in enumerate(row_counts, start=1) if count)
 
 
-def expand_repetitions(repetitions: Repetitions, samples: Sequence[Sequence[int]]) -> np.ndarray:
-    """Invert `build_repetitions`. A sample's first token gets the count of the token before it."""
-    is_label = _mask_labels(samples)
-    row_counts = np.zeros(is_label.sum() + 1, np.int64)
-    for row, count in repetitions:
-        row_counts[row] = count
-    return row_counts[is_label.cumsum()]
+def expand_repetitions(batch: TokenBatch, max_repetition_count: int) -> np.ndarray:
+    """Invert `build_repetitions` and `find_omitted_labels`."""
+    row_counts = np.zeros(batch.layout.row_count - 1, np.int64)
+    for row, count in batch.layout.repetitions:
+        row_counts[row - 1] = count
+    first_counts = np.zeros(batch.layout.sample_count, np.int64)
+    first_counts[list(batch.omitted_label_indices)] = max_repetition_count
+    return np.insert(row_counts, np.cumsum([0, *batch.layout.sample_row_counts[:-1]]), first_counts)
 
 
 def _mask_labels(samples: Sequence[Sequence[int]]) -> np.ndarray:
@@ -83,14 +130,22 @@ def _mask_labels(samples: Sequence[Sequence[int]]) -> np.ndarray:
     return np.array([index > 1 for sample in samples for index in range(1, len(sample))], bool)
 
 
+def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
+    """Return which tokens end with at least the `MIN_CODE_DIGIT_COUNT`-th digit of a number."""
+    endings = itertools.accumulate(
+        texts, lambda ending, text: (ending + (text or " "))[-MIN_CODE_DIGIT_COUNT:]
+    )
+    return np.array([len(ending) == MIN_CODE_DIGIT_COUNT and ending.isdigit() for ending in endings])
+
+
 def _hash_contexts(
-    token_ids: np.ndarray, widths: np.ndarray, bos_indices: np.ndarray
+    token_ids: np.ndarray, widths: np.ndarray, is_start: np.ndarray, label_indices: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
-    """Return the label's index and the hash of each distinct context. The arguments are per token."""
-    label_indices = np.flatnonzero(np.arange(len(token_ids)) > bos_indices + 1)
+    """Return the label's index and the hash of each distinct context. The first arguments are per token."""
+    start_indices = np.maximum.accumulate(np.arange(len(token_ids)) * is_start)[label_indices - 1]
     offsets = widths.cumsum() - widths
     starts = offsets.searchsorted(offsets[label_indices, None] - CONTEXT_WIDTHS, side="right") - 1
-    lengths = label_indices[:, None] - np.maximum(starts, bos_indices[label_indices, None])
+    lengths = label_indices[:, None] - np.maximum(starts, start_indices[:, None])
     is_distinct = np.diff(lengths, prepend=0) > 0
     label_indices = label_indices.repeat(is_distinct.sum(1))
     lengths = lengths[is_distinct]

@@ -24,7 +24,13 @@ async def mark_new_batches(context: SessionContext, plan: StepPlan, phrase_key: 
     if phrase_key is None:
         raise FrameError("the reply to `join` has no phrase_key")
     counts = PhraseCounts(phrase_key, snapshot.phrase_counts)
-    counter = RepetitionCounter(runtime.tokenizer, settings.max_phrase_repetitions, counts)
+    counter = RepetitionCounter(
+        runtime.tokenizer,
+        settings.max_phrase_repetitions,
+        counts,
+        eos_token_id=runtime.spec.eos_token_id,
+        has_uncounted_messages=snapshot.has_deleted_messages,
+    )
     marked = await context.workers.run_computation(
         lambda: {
             batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)

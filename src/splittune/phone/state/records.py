@@ -25,6 +25,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     excluded_sample_count: int = 0
     phrase_counts: bytes = b""
     """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
+    has_deleted_messages: bool = False
+    """Only release 0.2.0 sets it. It kept no counts of the messages that it deleted in this run."""
     is_run_closed: bool = False
     """If so, the phone stores no text until the next run."""
     former_role: PhoneRole = "auto"

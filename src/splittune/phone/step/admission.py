@@ -85,7 +85,11 @@ class AdmissionClient:
             OfferedStep(
                 step=step,
                 attempt_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
-                batch=build_token_batch(step.batch.samples, step.batch.stored.repetitions or ()),
+                batch=build_token_batch(
+                    step.batch.samples,
+                    step.batch.stored.repetitions or (),
+                    step.batch.stored.omitted_label_indices,
+                ),
                 reference=self._context.references.load_reference(step.batch.stored),
             )
             for step in steps
@@ -223,4 +227,5 @@ def _build_offer(offered: OfferedStep) -> StepOffer:
         reference_digest=offered.reference.digest if offered.reference.version else b"",
         row_mask=encode_row_mask(row for row, _ in offered.batch.layout.repetitions),
         copy_counts=bytes(count for _, count in offered.batch.layout.repetitions),
+        omitted_label_count=offered.batch.layout.omitted_label_count,
     )

@@ -48,7 +48,11 @@ def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
             f"the limits are {max_sample_tokens} tokens a sample and {max_token_count} a batch",
         )
     repetitions = decode_repetitions(offer.row_mask, offer.copy_counts, layout.row_count)
-    return BatchLayout(layout.sample_row_counts, repetitions)
+    if offer.omitted_label_count > layout.sample_count:
+        raise FrameError(
+            f"omitted_label_count is {offer.omitted_label_count}; the batch has {layout.sample_count} samples"
+        )
+    return BatchLayout(layout.sample_row_counts, repetitions, offer.omitted_label_count)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,26 @@
+# A message's first token bypassed the copy limit (K41)
+
+Found by an independent tester (a model). One user sent "915" as a whole message 50 times, and a pythia-14m adapter with
+`all-linear` targets ranked it first of 877 three-digit tokens. A second tester found that a phone upgraded from 0.2.0 trained again on a
+number that it had deleted.
+
+## Causes
+
+- The first labels of a batch share row 0, so the shard cannot mask one, and the phone never counted them.
+- The same mistake elsewhere: in packed samples, contexts reached into the previous message, so a message's start never looked repeated.
+  Two numbers that alternate in one context never reached the share of three quarters.
+- The snapshot of 0.3.0 dropped 0.2.0's `has_deleted_messages`.
+
+## Fix
+
+The phone omits a repeated first label from its loss, and `omitted_label_count` in the offer lets the shard scale row 0. Numbers
+need no share. Any other first token is omitted only if the whole message is repeated: limiting "I" or "Do" would flatten the distribution of first words.
+Contexts end at EOS. The flag of 0.2.0 is read again, and keeps its rule until the run closes.
+
+Rejected on paper: scaling the kept labels up, which needs no new field, but amplifies the one allowed copy.
+
+## Tests and cost
+
+`tests/phone/test_repetition.py` (the last four), `test_phrase_marking.py` (first labels, and release 0.2.0), and
+`test_omitted_first_labels_are_not_in_the_gradient`. An offer is one byte longer. The known-phrase exception does not apply to an omitted label,
+so a heavy user's "Thanks" starts a message only four times. Batches that 0.3.0 has marked keep their marks.
