@@ -96,7 +96,7 @@ were over half of all messages. Each allowed one copy. These are single chains, 
 | | 5 | 0 | 4.5 / 5.4 / 5.8 / 5.4 |
 
 The pythia-1b chain ended there, because its fifth run raised perplexity from 33.10 to 33.95 on 150 held-out messages, and `simulate` reported that.
-A data-rich chain was not measured. **This leak is open.** No option is built:
+A data-rich chain was not measured. [A filter](secrets-across-runs.md) has since closed this leak for `init --after`. The options were:
 
 | Option | Verdict, on paper |
 | --- | --- |

@@ -10,11 +10,12 @@ from splittune.config.calibrated import CalibratedSettings
 from splittune.config.codec import CODEC_NAMES, CodecSettings, SvdSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
-from splittune.model.batch import build_token_batch, split_layout
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, build_token_batch, split_layout
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
+    add_prediction_term,
     correct_head_gradient,
     select_unknown_phrases,
 )
@@ -119,3 +120,19 @@ def test_omitted_first_labels_are_not_in_the_gradient(tmp_path):
     _, expected = head.compute_loss_gradient(hidden[: kept.layout.row_count], kept)
     torch.testing.assert_close(head.compute_loss_gradient(hidden, batch)[1][0], expected[0])
     assert sum(part.first_label_count for part in split_layout(batch.layout, 3)) == 1
+
+
+@pytest.mark.parametrize(("copy_count", "expected_rows"), [(4, [1, 2, 3]), (EARLIER_RUN_COPY_COUNT, [1, 3])])
+def test_known_label_of_an_earlier_run_is_trained_between_unknown_ones(tmp_path, copy_count, expected_rows):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    hidden = 20 * torch.randn(4, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+    logits = head.compute_logits(hidden)
+    labels = [*logits[:2].argmin(1).tolist(), int(logits[2].argmax()), int(logits[3].argmin())]
+    batch = build_token_batch([[0, *labels]], tuple((row, copy_count) for row in (1, 2, 3)))
+    # The offset keeps a certain prediction's row from being zero.
+    label_term = head.compute_loss_gradient(hidden, batch)[1] - head.compute_expected_rows(hidden) + 1e-5
+
+    gradient = add_prediction_term(label_term, hidden, head, batch.layout).gradient
+
+    assert (~gradient.any(1)).nonzero().flatten().tolist() == expected_rows

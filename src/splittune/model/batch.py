@@ -9,6 +9,8 @@ import torch
 
 Repetitions = tuple[tuple[int, int], ...]
 """Ascending rows, never row 0, whose labels repeat a phrase, each with its number of earlier copies."""
+EARLIER_RUN_COPY_COUNT = 255
+"""The count of this run's first copy of a phrase that the phone had in an earlier run."""
 
 
 @dataclass(frozen=True)

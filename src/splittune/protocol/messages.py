@@ -142,6 +142,8 @@ class JoinReply(Message, frozen=True):
     """Set with `enrolment`."""
     phrase_key: Bytes16 | None = None
     """The key of the phone's phrase counts. It is set until the run closes."""
+    phrase_filter_key: Bytes16 | None = None
+    """Set with `phrase_key`. The key of the phone's phrase filter, which is equal in all runs of a chain."""
 
 
 class StepOffer(Message, frozen=True):

@@ -1,6 +1,7 @@
 """The directory that `splittune init` writes. Its three parts go to phones, servers and operators."""
 
 import dataclasses
+import hmac
 import os
 from collections.abc import Sequence
 from contextlib import closing
@@ -32,6 +33,13 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     package_urls: tuple[str, ...] = ()
     enrolment_url: str = ""
     """Where the phones of earlier runs find this run's enrolment file, if not on a shard."""
+    inherited_filter_seed: bytes = b""
+
+    def get_filter_seed(self) -> bytes:
+        """Return the secret behind the keys of the phones' phrase filters. `init --after` keeps it."""
+        return self.inherited_filter_seed or hmac.digest(
+            self.signing_key, b"seed of phrase filters", "sha256"
+        )
 
 
 @dataclass(frozen=True)

@@ -174,6 +174,7 @@ def initialize_run(
         has_initial_adapter=initial_adapter is not None or previous is not None,
         package_urls=tuple(package_urls),
         enrolment_url=previous.next_run_url if previous else "",
+        inherited_filter_seed=previous.directory.server_configuration.get_filter_seed() if previous else b"",
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)

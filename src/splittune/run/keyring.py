@@ -48,6 +48,10 @@ class Keyring:
         """Return the key of a phone's phrase counts. No rotation changes it, or the counts would be lost."""
         return hmac.digest(self._configuration.signing_key, b"key of phrase counts" + phone_id, "sha256")[:16]
 
+    def derive_filter_key(self, phone_id: bytes) -> bytes:
+        """Return the key of a phone's phrase filter."""
+        return hmac.digest(self._configuration.get_filter_seed(), phone_id, "sha256")[:16]
+
     def is_valid_secret(self, kind: SecretKind, secret: str) -> bool:
         return _contains(list_valid_values(self._rotations, kind), hash_secret(secret))
 

@@ -11,12 +11,15 @@ import torch
 
 from splittune.codec.interface import StepCoder, TensorKind
 from splittune.errors import FrameError
-from splittune.model.batch import BatchLayout
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.model.head import OutputHead
 
 MAX_KNOWN_PHRASE_LOSS = 4.0
 """In nats. A phone's further copies of a phrase are trained on only if the model already predicts it this
 well, as it does once several phones have typed it (journal/memorization.md)."""
+MAX_KNOWN_LABEL_LOSS = 1.5
+"""A run trains on one copy of an earlier run's label that the model predicts this well, whatever surrounds
+it. Shared phrases would otherwise be forgotten (journal/secrets-across-runs.md)."""
 
 
 class PhoneHead(Protocol):
@@ -83,9 +86,11 @@ def add_prediction_term(
     gradient = _scale_bos_row(prediction.expected_rows, layout).add_(label_term)
     loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
     if layout.repetitions:
-        rows = torch.tensor([row for row, _ in layout.repetitions])
+        rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
         losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
-        gradient[select_unknown_phrases(rows, losses)] = 0
+        unknown_rows = select_unknown_phrases(rows, losses)
+        known_rows = rows[(copy_counts == EARLIER_RUN_COPY_COUNT) & (losses <= MAX_KNOWN_LABEL_LOSS)]
+        gradient[unknown_rows[~torch.isin(unknown_rows, known_rows)]] = 0
     return CorrectedGradient(gradient, loss_sum)
 
 

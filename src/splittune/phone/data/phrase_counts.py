@@ -7,10 +7,17 @@ _HASH_TYPE = np.dtype("<u4")
 _COUNT_TYPE = np.dtype("<u2")
 
 
+def hash_phrases(key: bytes, phrases: np.ndarray) -> np.ndarray:
+    """Return a 32-bit hash of each row of `phrases`, uint64 [count, 2]."""
+    # AES on single blocks is a pseudorandom function that hashes the whole array in one call.
+    blocks = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(phrases.astype("<u8").tobytes())
+    return np.frombuffer(blocks, _HASH_TYPE)[::4]
+
+
 class PhraseCounts:
     def __init__(self, key: bytes = bytes(16), content: bytes = b"") -> None:
         """`content` is a result of `encode_table` with the same `key`."""
-        self._cipher = Cipher(algorithms.AES(key), modes.ECB())
+        self._key = key
         entry_count = len(content) // (_HASH_TYPE.itemsize + _COUNT_TYPE.itemsize)
         self._hashes = np.frombuffer(content, _HASH_TYPE, entry_count)
         """In ascending order, which hides the order of the text."""
@@ -19,11 +26,13 @@ class PhraseCounts:
     def encode_table(self) -> bytes:
         return self._hashes.tobytes() + self._counts.tobytes()
 
+    def contains_phrases(self, phrases: np.ndarray) -> np.ndarray:
+        hashes = hash_phrases(self._key, phrases)
+        return self._hashes.searchsorted(hashes) < self._hashes.searchsorted(hashes, side="right")
+
     def add_phrases(self, phrases: np.ndarray) -> np.ndarray:
         """Count `phrases`, uint64 [count, 2], and return the number of earlier occurrences of each."""
-        # AES on single blocks is a pseudorandom function that hashes the whole array in one call.
-        blocks = self._cipher.encryptor().update(phrases.astype("<u8").tobytes())
-        hashes = np.frombuffer(blocks, _HASH_TYPE)[::4]
+        hashes = hash_phrases(self._key, phrases)
         order = hashes.argsort(kind="stable")
         distinct, starts, added_counts = np.unique(hashes[order], return_index=True, return_counts=True)
         indices = self._hashes.searchsorted(distinct)

@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from splittune.model.batch import Repetitions, TokenBatch, build_token_batch
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, Repetitions, TokenBatch, build_token_batch
 from splittune.phone.data.phrase_counts import PhraseCounts
+from splittune.phone.data.phrase_filter import PhraseFilter
 
 if TYPE_CHECKING:
     from tokenizers import Tokenizer
@@ -18,9 +19,13 @@ CONTEXT_WIDTHS = (4, 8, 12)
 """A context is the shortest run of tokens before a label that has at least this many characters."""
 MIN_CONTINUATION_SHARE = 0.75
 """Of a context's earlier occurrences. One of many continuations is ordinary language, not a phrase."""
+FILTER_CONTEXT_WIDTH = 8
+"""The filter holds one context of each label: this one, or the shortest if the label is a number."""
 MIN_CODE_DIGIT_COUNT = 3
 SYMBOL_WIDTH = 0.5
 """Of a space, a symbol, or a token that holds only some of a character's bytes."""
+_NEW_PHRASE_FLAG = np.uint64(1 << 63)
+"""In the label of a count, for the phrases that this run has added to the filter."""
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -35,15 +40,20 @@ class RepetitionCounter:
         *,
         eos_token_id: int | None = None,
         has_uncounted_messages: bool = False,
+        phrase_filter: PhraseFilter | None = None,
+        has_earlier_runs: bool = False,
     ) -> None:
         """`eos_token_id` separates the messages of a packed sample.
 
-        With `has_uncounted_messages`, any long number may repeat one that `counts` lacks.
+        With `has_uncounted_messages`, any long number may repeat one that `counts` lacks. All phrases are
+        added to `phrase_filter`. With `has_earlier_runs`, those that it already has are past the limit.
         """
         self._max_repetition_count = max_repetition_count
         self._counts = counts or PhraseCounts()
         self._eos_token_id = eos_token_id
         self._has_uncounted_messages = has_uncounted_messages
+        self._phrase_filter = phrase_filter
+        self._has_earlier_runs = has_earlier_runs
         self._decode_token = functools.cache(lambda token_id: tokenizer.decode([token_id]))
 
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
@@ -60,6 +70,7 @@ class RepetitionCounter:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
         It says how often the token has already followed a context of which it is the usual continuation.
+        `EARLIER_RUN_COPY_COUNT` is the only larger value.
         A number needs no such share. Any other first token of a message counts the whole message's copies.
         """
         lengths = np.array(list(map(len, samples)), np.int64)
@@ -77,7 +88,10 @@ class RepetitionCounter:
 
         # A message has the same contexts after EOS as after BOS.
         context_ids = np.where(is_start, token_ids[0], token_ids)
-        label_indices, contexts = _hash_contexts(context_ids, widths, is_start, np.flatnonzero(~is_bos))
+        all_indices = np.flatnonzero(~is_bos)
+        label_indices, contexts = _hash_contexts(
+            context_ids, widths, is_start, all_indices, np.array(CONTEXT_WIDTHS)
+        )
         labels = token_ids[label_indices] + np.uint64(1)
         context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
         counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
@@ -87,18 +101,39 @@ class RepetitionCounter:
         copy_counts = np.zeros(len(token_ids), np.int64)
         # Only a collision of hashes makes a continuation more frequent than its context.
         np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
+        is_earlier = np.zeros(len(all_indices), bool)
+        if self._phrase_filter is not None:
+            min_widths = np.where(is_number[all_indices, None], CONTEXT_WIDTHS[0], FILTER_CONTEXT_WIDTH)
+            _, contexts = _hash_contexts(context_ids, widths, is_start, all_indices, min_widths)
+            phrases = np.column_stack([contexts, token_ids[all_indices]])
+            if self._has_earlier_runs:
+                is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
+            self._phrase_filter.add_phrases(phrases)
         if self._has_uncounted_messages:
             copy_counts += _mask_long_numbers([texts[index] for index in text_indices])
         # A short code has only one or two tokens to learn, so a few copies could give it away.
         copy_counts[is_number & (copy_counts > 0)] = self._max_repetition_count
 
         first_indices = np.flatnonzero(is_first[~is_bos])
-        copy_counts, is_number = copy_counts[~is_bos], is_number[~is_bos]
+        copy_counts, is_number = (
+            np.minimum(copy_counts[~is_bos], self._max_repetition_count),
+            is_number[~is_bos],
+        )
+        copy_counts[is_earlier] = np.where(
+            copy_counts[is_earlier], self._max_repetition_count, EARLIER_RUN_COPY_COUNT
+        )
         message_counts = np.minimum.reduceat(copy_counts, first_indices)
         copy_counts[first_indices] = np.where(
             is_number[first_indices], copy_counts[first_indices], message_counts
         )
-        return np.minimum(copy_counts, self._max_repetition_count)
+        return copy_counts
+
+    def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:
+        """Return which `phrases` the filter had before this run added them, and record the others."""
+        flagged = phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
+        is_earlier = phrase_filter.contains_phrases(phrases) & ~self._counts.contains_phrases(flagged)
+        self._counts.add_phrases(flagged[~is_earlier])
+        return is_earlier
 
 
 def find_omitted_labels(
@@ -139,12 +174,16 @@ def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
 
 
 def _hash_contexts(
-    token_ids: np.ndarray, widths: np.ndarray, is_start: np.ndarray, label_indices: np.ndarray
+    token_ids: np.ndarray,
+    widths: np.ndarray,
+    is_start: np.ndarray,
+    label_indices: np.ndarray,
+    min_widths: np.ndarray,
 ) -> tuple[np.ndarray, np.ndarray]:
-    """Return the label's index and the hash of each distinct context. The first arguments are per token."""
+    """Return the label's index and the hash of each distinct context. `widths` is per token."""
     start_indices = np.maximum.accumulate(np.arange(len(token_ids)) * is_start)[label_indices - 1]
     offsets = widths.cumsum() - widths
-    starts = offsets.searchsorted(offsets[label_indices, None] - CONTEXT_WIDTHS, side="right") - 1
+    starts = offsets.searchsorted(offsets[label_indices, None] - min_widths, side="right") - 1
     lengths = label_indices[:, None] - np.maximum(starts, start_indices[:, None])
     is_distinct = np.diff(lengths, prepend=0) > 0
     label_indices = label_indices.repeat(is_distinct.sum(1))

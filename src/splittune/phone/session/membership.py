@@ -43,7 +43,8 @@ class MembershipClient:
         self.accepts_updates = True
         """False once the run has ended for all phones."""
         self.phrase_key: bytes | None = None
-        """It must never be written to storage."""
+        self.phrase_filter_key: bytes | None = None
+        """Neither key may ever be written to storage."""
         self._context = context
         self._progress = context.state.progress
         self._silent_times: dict[str, float] = {}
@@ -76,6 +77,7 @@ class MembershipClient:
             self.accepts_updates = not reply.is_run_closed
             self._progress.next_run_url = reply.next_run_url
             self.phrase_key = reply.phrase_key
+            self.phrase_filter_key = reply.phrase_filter_key
             self._context.client.close_connections(kept_url=reply.shards[0].url)
             saved_steps += reply.saved_steps
             if len(reply.saved_steps) < MAX_LIST_LENGTH:

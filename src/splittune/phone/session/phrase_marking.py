@@ -1,41 +1,62 @@
 """Marks the repeated phrases of new batches, which needs the key from the server's reply to `join`."""
 
+import functools
 from dataclasses import replace
 
 from splittune.errors import FrameError
 from splittune.phone.context import SessionContext
-from splittune.phone.data.dataset import mark_repetitions
+from splittune.phone.data.dataset import StoredBatch, mark_repetitions
 from splittune.phone.data.phrase_counts import PhraseCounts
+from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.history import RepetitionEvent
 from splittune.phone.session.lifecycle import report_storage_errors
 from splittune.phone.step.plan import StepPlan
 
 
-async def mark_new_batches(context: SessionContext, plan: StepPlan, phrase_key: bytes | None) -> None:
+async def mark_new_batches(
+    context: SessionContext, plan: StepPlan, phrase_key: bytes | None, filter_key: bytes | None
+) -> None:
     """One write saves the marks with the counts, so every batch is counted once before it is trained on."""
     runtime = context.runtime
     settings = runtime.settings.samples
     snapshot = context.state.snapshot
     # A snapshot without counts may still have marks, if an earlier release wrote it.
     batches = [batch for batch in snapshot.batches if batch.repetitions is None or not snapshot.phrase_counts]
-    if not (batches and settings.max_phrase_repetitions):
+    creates_filter = bool(filter_key and snapshot.batches and not snapshot.phrase_filter)
+    if not ((batches or creates_filter) and settings.max_phrase_repetitions):
         return
     if phrase_key is None:
         raise FrameError("the reply to `join` has no phrase_key")
     counts = PhraseCounts(phrase_key, snapshot.phrase_counts)
-    counter = RepetitionCounter(
+    phrase_filter = None
+    if filter_key is not None:
+        stored_token_count = sum(len(segment) for batch in snapshot.batches for segment in batch.segments)
+        phrase_filter = PhraseFilter(
+            filter_key, snapshot.phrase_filter or create_filter_content(stored_token_count)
+        )
+    create_counter = functools.partial(
+        RepetitionCounter,
         runtime.tokenizer,
         settings.max_phrase_repetitions,
-        counts,
         eos_token_id=runtime.spec.eos_token_id,
-        has_uncounted_messages=snapshot.has_deleted_messages,
+        phrase_filter=phrase_filter,
     )
-    marked = await context.workers.run_computation(
-        lambda: {
-            batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)
-        }
-    )
+
+    def mark_batches() -> dict[bytes, StoredBatch]:
+        if creates_filter and snapshot.phrase_counts:
+            # Release 0.3.0 counted these batches, and had no filter.
+            list(mark_repetitions(snapshot.batches, create_counter(), runtime.spec, settings))
+        counter = create_counter(
+            counts,
+            has_uncounted_messages=snapshot.has_deleted_messages,
+            has_earlier_runs=snapshot.has_earlier_phrases,
+        )
+        return {batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)}
+
+    marked = await context.workers.run_computation(mark_batches)
+    if phrase_filter is not None:
+        snapshot.phrase_filter = phrase_filter.encode_content()
     snapshot.batches = [marked.get(batch.batch_id, batch) for batch in snapshot.batches]
     snapshot.phrase_counts = counts.encode_table()
     with report_storage_errors(context.state.directory):

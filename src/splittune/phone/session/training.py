@@ -146,7 +146,9 @@ class TrainingSession:
 
     async def _run_steps(self) -> None:
         if not self._progress.is_run_closed:
-            await mark_new_batches(self._context, self._plan, self._membership.phrase_key)
+            await mark_new_batches(
+                self._context, self._plan, self._membership.phrase_key, self._membership.phrase_filter_key
+            )
         while not self._progress.is_run_closed and (delay_seconds := await self._run_scheduler()):
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds

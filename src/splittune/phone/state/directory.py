@@ -69,12 +69,14 @@ class PhoneState:
         self.progress.is_run_closed |= self.snapshot.is_run_closed
 
     def close_run(self) -> None:
-        """Erase the text. Keep only the identity and the role, which later runs need. Raises OSError."""
+        """Erase the text. Keep the identity, role and phrase filter for later runs. Raises OSError."""
         old = self.snapshot
         if not old.is_run_closed:
             self.snapshot = Snapshot(
                 run_id=old.run_id,
                 secret=old.secret,
+                phrase_filter=old.phrase_filter,
+                has_earlier_phrases=bool(old.phrase_filter),
                 is_run_closed=True,
                 former_role=self._find_role(),
             )

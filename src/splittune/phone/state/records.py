@@ -25,6 +25,10 @@ class Snapshot(msgspec.Struct, kw_only=True):
     excluded_sample_count: int = 0
     phrase_counts: bytes = b""
     """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
+    phrase_filter: bytes = b""
+    """A lossy, keyed record of the same phrases, and those of all earlier runs. Only withdrawal erases it."""
+    has_earlier_phrases: bool = False
+    """Whether `phrase_filter` is from an earlier run."""
     has_deleted_messages: bool = False
     """Only release 0.2.0 sets it. It kept no counts of the messages that it deleted in this run."""
     is_run_closed: bool = False

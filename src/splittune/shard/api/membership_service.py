@@ -72,7 +72,10 @@ class MembershipService:
         next_run_url = tracker.view.next_run_url or None
         is_closed = self.gate.is_run_closed
         phrase_key = None if is_closed else self.keyring.derive_phrase_key(phone_id)
-        return JoinReply(shards, enrolment, saved_steps, is_closed, next_run_url, renewed, phrase_key)
+        filter_key = None if is_closed else self.keyring.derive_filter_key(phone_id)
+        return JoinReply(
+            shards, enrolment, saved_steps, is_closed, next_run_url, renewed, phrase_key, filter_key
+        )
 
     async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> UpdateReply:
         ledger = self.store.ledger

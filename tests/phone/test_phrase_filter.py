@@ -1,0 +1,93 @@
+"""The limit on repeated phrases across the runs of a chain."""
+
+import contextlib
+from random import Random
+
+import msgspec
+import numpy as np
+import pytest
+
+from splittune import withdraw_phone
+from splittune.audit.canaries import SECRET_GENERATORS
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT
+from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
+from splittune.phone.data.repetition import RepetitionCounter
+from splittune.phone.runtime import PhoneRuntime
+from splittune.run.keyring import Keyring
+from tests.cluster_harness import list_files, start_harness
+from tests.end_to_end.test_successive_runs import start_next_run
+from tests.phone.harness_phone import HarnessPhone
+from tests.phone.test_phrase_marking import SECRET, get_copy_count, read_state
+from tests.phone.test_repetition import TOKENIZER, encode_samples
+
+KEY = b"k" * 16
+
+
+def create_counter(phrase_filter, has_earlier_runs=True):
+    return RepetitionCounter(TOKENIZER, 4, phrase_filter=phrase_filter, has_earlier_runs=has_earlier_runs)
+
+
+def list_marks(phone):
+    (batch,) = read_state(phone).snapshot.batches
+    return batch.omitted_label_indices, batch.repetitions
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, is_upgraded):
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
+        stack.callback(lambda: harness.ledger.close())
+        phone = HarnessPhone(harness)
+        phone.train([SECRET], max_epochs=1)
+        assert get_copy_count(phone) == 0
+        if is_upgraded:
+            state = read_state(phone)
+            state.snapshot = msgspec.structs.replace(state.snapshot, phrase_filter=b"")
+            state.write_snapshot()
+        assert phone.train([SECRET]).is_finished
+        rows = range(1, len(phone.encode_text(SECRET)) + 1)
+        for name in ("second", "third"):
+            harness.seal_run()
+            start_next_run(harness, name)
+            harness.runtime = PhoneRuntime(harness.run.bundle)
+            assert not read_state(phone).snapshot.phrase_counts and not phone.has_text_on_disk(SECRET)
+        assert phone.train([SECRET]).is_finished
+        assert list_marks(phone) == ((0,), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
+
+        key = Keyring(harness.run.server_configuration, harness.run.bundle.run_id).derive_filter_key(
+            phone.phone_id
+        )
+        content = read_state(phone).snapshot.phrase_filter
+        assert not any(key in path.read_bytes() for path in list_files(phone.directory))
+        assert withdraw_phone(harness.runtime, phone.directory)
+        assert not any(content[:1024] in path.read_bytes() for path in list_files(phone.directory))
+
+
+@pytest.mark.parametrize("kind", SECRET_GENERATORS)
+def test_secret_that_is_typed_once_in_each_run_is_trained_once(kind):
+    samples = encode_samples([SECRET_GENERATORS[kind](Random(0))])
+    phrase_filter = PhraseFilter(KEY, create_filter_content(0))
+    assert not create_counter(phrase_filter, has_earlier_runs=False).count_copies(samples).any()
+    for _ in range(3):
+        counter = create_counter(phrase_filter)
+        assert [set(counter.count_copies(samples)) for _ in range(2)] == [{EARLIER_RUN_COPY_COUNT}, {4}]
+
+
+def test_new_phrase_of_a_later_run_keeps_its_allowed_copies():
+    counter = create_counter(PhraseFilter(KEY, bytes(1 << 18)))
+    assert [counter.count_copies(encode_samples([SECRET]))[-1] for _ in range(5)] == [0, 1, 2, 3, 4]
+
+
+def test_one_in_eight_unseen_phrases_is_in_a_new_filter():
+    phrases = np.arange(200_000, dtype=np.uint64).reshape(-1, 2)
+    hits = [PhraseFilter(KEY, create_filter_content(0)).contains_phrases(phrases) for _ in range(2)]
+    assert hits[0].mean() == pytest.approx(1 / 8, abs=0.01)
+    # The key does not reproduce the noise.
+    assert (hits[0] & hits[1]).mean() == pytest.approx(1 / 64, abs=0.005)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed run leaves a lossy trace of its text")
+def test_filter_and_its_key_do_not_confirm_a_guess():
+    phrase_filter = PhraseFilter(KEY, create_filter_content(0))
+    samples = encode_samples([SECRET])
+    create_counter(phrase_filter, has_earlier_runs=False).count_copies(samples)
+    assert not create_counter(phrase_filter).count_copies(samples).all()
