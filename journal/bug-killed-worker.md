@@ -11,3 +11,9 @@ the server computes in its own threads. `pass_processes` counts a shard's worker
 `test_parent_computes_the_same_weights_after_its_child_is_killed`.
 
 **Cost.** The server is slower until its next restart: no worker is replaced.
+
+## A shard took its lease before it could serve
+
+A test of rebalancing failed now and then, and was made to wait: a phone that was sent to a starting shard was
+refused there. The shard read its versions only after its first renewal. It now reads the run without a lease first,
+which costs one transaction. The wait is removed. Test: `test_shard_takes_no_lease_before_it_can_serve`.

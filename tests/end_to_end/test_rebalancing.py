@@ -52,8 +52,6 @@ def test_saturated_shard_moves_running_phones_to_an_added_shard(tmp_path):
 
         harness.start_shard(1, new_url)
         wait_until(lambda: "rebalanced" in {event.code for event in read_events(tmp_path, RefusalEvent)})
-        # A phone keeps its shard if the target refuses its `join`, as one that is still starting does.
-        wait_until(lambda: "shard-1" in {event.shard_id for event in read_events(tmp_path, GrantEvent)})
         marker_path.touch()
 
         results = future.result()

@@ -204,3 +204,19 @@ def test_watermark_that_is_damaged_or_of_another_run_is_ignored(sqlite_ledger, t
     create_small_run(sqlite_ledger.settings, b"next run")
     with Ledger(sqlite_ledger.settings, b"next run") as ledger:
         run_scenario(ledger, lambda tracker: tracker.refresh_view(), watermark_path=path)
+
+
+def test_shard_takes_no_lease_before_it_can_serve(sqlite_ledger):
+    read_version = sqlite_ledger.read_version
+    lease_counts = []
+
+    def count_leases_and_read(*arguments):
+        lease_counts.append(len(sqlite_ledger.observe_leases()))
+        return read_version(*arguments)
+
+    async def scenario(tracker):
+        await wait_for_condition(lambda: tracker.view.shards)
+
+    sqlite_ledger.read_version = count_leases_and_read
+    run_scenario(sqlite_ledger, scenario)
+    assert lease_counts == [0, 0]

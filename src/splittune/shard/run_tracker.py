@@ -146,16 +146,21 @@ class RunTracker:
         self, build_lease: Callable[[], ShardLease], on_view: Callable[[], None]
     ) -> NoReturn:
         while True:
+            # A lease attracts phones, so the shard first loads all that it needs to serve them.
+            writes_lease = self.has_view
             try:
-                await self._renew_lease(build_lease())
+                await self._renew_lease(build_lease(), writes_lease=writes_lease)
                 if self._is_run_missing:
                     self._halt_reason, self._is_run_missing = None, False
                 if self._halt_reason is not None and not self._is_halt_saved:
                     # The write in `halt_run` has failed, and the other shards still serve.
                     with contextlib.suppress(RefusalError):
                         await self.halt_run(self._halt_reason)
-                on_view()
                 self._has_failed = False
+                if not writes_lease:
+                    continue
+                self._first_view_time = min(self._first_view_time, time.monotonic())
+                on_view()
             except StoreUnavailableError as error:
                 if not self._has_failed:
                     logger.warning("no contact with the store: %s", error)
@@ -189,13 +194,13 @@ class RunTracker:
         """Use the tracker's own thread, so that phones' requests cannot delay a renewal or a version."""
         return await asyncio.get_running_loop().run_in_executor(self._executor, method, *arguments)
 
-    async def _renew_lease(self, lease: ShardLease) -> None:
+    async def _renew_lease(self, lease: ShardLease, *, writes_lease: bool) -> None:
         start_time = time.monotonic()
         is_refresh = self._refresh_time >= self._view_time
         self._refresh_requested.clear()
         earlier_numbers = {stream: version.number for stream, version in self._versions.items()}
         try:
-            view = await self._call_ledger(self._ledger.renew_lease, lease)
+            view = await self._call_ledger(self._ledger.renew_lease, lease if writes_lease else None)
         except LedgerRollbackError as error:
             raise _MissingRunError(str(error)) from None
         if view.run_state is not RunState.HALTED:
@@ -211,7 +216,6 @@ class RunTracker:
             self._watermark.record_view(view, stamps)
         self.view = view
         self._view_time = start_time
-        self._first_view_time = min(self._first_view_time, time.monotonic())
 
     async def _apply_revocations(self, shard_id: str) -> None:
         entries = await self._call_ledger(self._ledger.list_revocations, self._revocation_count)

@@ -282,9 +282,11 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
             transaction.halt_run(reason)
 
-    def renew_lease(self, lease: ShardLease) -> RunView:
+    def renew_lease(self, lease: ShardLease | None) -> RunView:
+        """Without `lease`, only read the view."""
         with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
-            write_lease(transaction, lease)
+            if lease is not None:
+                write_lease(transaction, lease)
             transaction.defer_totals()
             fetch_revocation_count = transaction.defer_statement(_COUNT_REVOCATIONS)
             fetch_aggregators = request_aggregator_leases(transaction)
