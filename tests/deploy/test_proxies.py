@@ -17,6 +17,8 @@ from splittune.protocol.shard_url import parse_shard_url
 from splittune.run.initialization import renew_certificate
 from splittune.simulation.local_cluster import LocalCluster, reserve_shard_urls
 from tests.cluster_harness import Harness, create_messages, run_command
+from tests.end_to_end.manual_phone import ManualPhone
+from tests.pausing import hold_write_lock, pause_process
 from tests.phone.harness_phone import HarnessPhone, assert_run_verifies
 from tests.polling import wait_until
 
@@ -127,6 +129,23 @@ def test_phone_downloads_trains_and_changes_shards_through_one_address(tmp_path,
         assert_run_verifies(harness)
         if prepare_proxy is not prepare_haproxy:
             assert run_command("admin", harness.run.path, "pause").returncode == 0
+
+
+def test_first_join_through_nginx_passes_over_a_paused_shard(tmp_path):
+    def join_phones():
+        for _ in range(4):
+            with ManualPhone(harness) as phone:
+                assert phone.token
+
+    with start_proxied_run(tmp_path, prepare_nginx) as harness:
+        join_phones()
+        process = harness.cluster.processes["shard-0"]
+        with hold_write_lock(harness.run):
+            pause_process(process.pid)
+        try:
+            join_phones()
+        finally:
+            process.kill()
 
 
 @pytest.mark.parametrize(

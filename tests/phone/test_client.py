@@ -48,9 +48,9 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
     assert waits == [HINT_SECONDS] * expected_wait_count
 
 
-def run_with_client(send_requests, max_bytes=None):
+def run_with_client(send_requests, max_bytes=None, ssl_context=None):
     runtime = SimpleNamespace(
-        ssl_context=create_client_context(AUTHORITY[0]),
+        ssl_context=ssl_context or create_client_context(AUTHORITY[0]),
         settings=SimpleNamespace(samples=SampleSettings()),
         spec=SimpleNamespace(hidden_size=8, phone_layout=SimpleNamespace(value_count=8)),
     )

@@ -8,13 +8,13 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from http import HTTPStatus
-from typing import Any
+from typing import Any, NoReturn
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.errors import ByteLimitError, RefusalError, ShardUnreachableError
 from splittune.futures import suppress_exception_log
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES, ByteBudget
-from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link
+from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, HandshakeError, Link
 from splittune.phone.history import FailureEvent, HistoryWriter, build_refusal_event
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.workers import Workers
@@ -38,8 +38,14 @@ PROBE_TIMEOUT_SECONDS = 4.0
 """It includes the TLS handshake. A probe on an open connection has only the connect timeout."""
 PROBE_RESERVATION_TIMEOUT_SECONDS = 10.0
 """For a probe whose bytes are held by unanswered requests. A healthy shard queues `admit` no longer."""
+LOST_REQUEST_FACTOR = 2
+"""Liveness intervals after which a probe asks whether the shard has the request."""
+MAX_LOST_REQUEST_INTERVAL_SECONDS = 32.0
+WATCHED_TCP_TIMEOUT_SECONDS = 120
+"""Probes detect a dead shard. The kernel cannot tell one from a link that queues the phone's own upload."""
 REPLY_TIMEOUT_SECONDS = 1800.0
-"""For a shard that keeps answering probes."""
+"""For a shard that keeps confirming that it has the request."""
+HANDSHAKE_RETRY_SECONDS = 1.0
 SMALL_REPLY_PATHS = ("ping", "update", "leave")
 
 
@@ -60,10 +66,11 @@ class ShardClient:
             + get_max_frame_bytes(1, runtime.spec.phone_layout.value_count)
         )
         self._idle_connections: defaultdict[str, list[Connection]] = defaultdict(list)
+        self._busy_connections: defaultdict[str, set[Connection]] = defaultdict(set)
         self._failure_counts: defaultdict[str, int] = defaultdict(int)
         self._reply_times: dict[str, float] = {}
         self._probes: dict[str, asyncio.Task[Message]] = {}
-        """By URL, as are the three fields above."""
+        """By URL, as are the four fields above."""
 
     async def send_request(
         self,
@@ -81,10 +88,17 @@ class ShardClient:
         `step_count` is that of `ByteBudget.reserve_bytes`. `on_progress` receives the count of unsent bytes.
         """
         body = b"" if message is None else encode_message(message)
-        request_name = path.partition("/")[0]
+        request_name = _parse_request_name(path)
         initial_failure_count = self._failure_counts[url]
         try:
-            status, reply = await self._post_body(url, path, body, token, step_count, on_progress)
+            while True:
+                try:
+                    status, reply = await self._post_body(url, path, body, token, step_count, on_progress)
+                    break
+                except HandshakeError:
+                    if request_name == "ping" or not self._is_transferring(url):
+                        raise
+                await asyncio.sleep(HANDSHAKE_RETRY_SECONDS)
             self._reply_times[url] = time.monotonic()
             if status == REPLY_TOO_LARGE_STATUS and self.budget.is_limited:
                 raise ByteLimitError(f"the reply to `{request_name}` would exceed max_bytes")
@@ -116,13 +130,15 @@ class ShardClient:
         step_count: int | None,
         on_progress: Callable[[int], None] | None,
     ) -> tuple[int, bytes]:
-        is_probe = path == "ping"
-        expected_reply_bytes = MIN_REPLY_BYTES if path in SMALL_REPLY_PATHS else self._max_reply_bytes
+        request_name = _parse_request_name(path)
+        is_probe = request_name == "ping"
+        expected_reply_bytes = MIN_REPLY_BYTES if request_name in SMALL_REPLY_PATHS else self._max_reply_bytes
         idle_connections = self._idle_connections[url]
         if idle_connections:
             connection = idle_connections.pop()
         else:
             connection = Connection(url, self._ssl_context, self._link, CONNECT_TIMEOUT_SECONDS)
+            connection.tcp_timeout_seconds = WATCHED_TCP_TIMEOUT_SECONDS
         try:
             async with asyncio.timeout(PROBE_RESERVATION_TIMEOUT_SECONDS if is_probe else None):
                 reservation = await self.budget.reserve_bytes(
@@ -159,7 +175,11 @@ class ShardClient:
             lambda _: self.budget.release_bytes(reservation, connection.total_bytes - start_bytes)
         )
         try:
-            await (asyncio.wait([exchange]) if is_probe else self._watch_exchange(connection, path, exchange))
+            await (
+                asyncio.wait([exchange])
+                if is_probe
+                else self._watch_exchange(connection, path, token, exchange)
+            )
             reply = exchange.result()
             if isinstance(reply, Exception):
                 raise reply
@@ -173,32 +193,97 @@ class ShardClient:
         self._idle_connections[url].append(connection)
         return reply
 
-    async def _watch_exchange(self, connection: Connection, path: str, exchange: asyncio.Future[Any]) -> None:
-        """Await the reply, or raise the error of a probe. A paused process is silent, but TCP stays up."""
-        interval_seconds = LIVENESS_INTERVAL_SECONDS * (QUEUED_LIVENESS_FACTOR if path == "admit" else 1)
-        while not exchange.done():
-            reply_age_seconds = time.monotonic() - self._reply_times.get(connection.url, -math.inf)
-            delay_seconds = interval_seconds - min(connection.silent_seconds, reply_age_seconds)
-            if delay_seconds > 0:
-                await asyncio.wait([exchange], timeout=delay_seconds)
-                continue
-            probe = self._start_probe(connection.url)
-            futures: list[asyncio.Future[Any]] = [exchange, probe]
-            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+    async def _watch_exchange(
+        self, connection: Connection, path: str, token: str, exchange: asyncio.Future[Any]
+    ) -> None:
+        """Await the reply, or raise once the shard is silent or does not have the request."""
+        watchers = [
+            asyncio.create_task(self._detect_silent_shard(connection, path)),
+            asyncio.create_task(self._detect_lost_request(connection, path, token)),
+        ]
+        self._busy_connections[connection.url].add(connection)
+        try:
+            done, _ = await asyncio.wait([exchange, *watchers], return_when=asyncio.FIRST_COMPLETED)
             if not exchange.done():
-                probe.result()
+                done.pop().result()
+        finally:
+            self._busy_connections[connection.url].remove(connection)
+            for watcher in watchers:
+                suppress_exception_log(watcher)
+                watcher.cancel()
 
-    def _start_probe(self, url: str) -> asyncio.Task[Message]:
-        """All pending requests to a shard share one probe."""
+    async def _detect_silent_shard(self, connection: Connection, path: str) -> NoReturn:
+        """Raise the error of a probe. A paused process is silent, but TCP stays up."""
+        interval_seconds = LIVENESS_INTERVAL_SECONDS * (QUEUED_LIVENESS_FACTOR if path == "admit" else 1)
+        url = connection.url
+        while True:
+            reply_age_seconds = time.monotonic() - self._reply_times.get(url, -math.inf)
+            silent_seconds = min(connection.silent_seconds, self._get_idle_seconds(url), reply_age_seconds)
+            if silent_seconds < interval_seconds:
+                await asyncio.sleep(interval_seconds - silent_seconds)
+            else:
+                await self._run_probe(url)
+
+    async def _detect_lost_request(self, connection: Connection, path: str, token: str) -> NoReturn:
+        """Raise once the shard says twice in a row that it is not handling the request.
+
+        A proxy can lose one flow, or pass it to a paused shard, while probes get replies. A timeout would
+        instead fail every pass that takes longer. The first denial may have overtaken the request or reply.
+        """
+        url = connection.url
+        min_seconds = delay_seconds = LOST_REQUEST_FACTOR * LIVENESS_INTERVAL_SECONDS
+        was_denied = False
+        while True:
+            await asyncio.sleep(delay_seconds)
+            while True:
+                silent_seconds = min(connection.silent_seconds, self._get_idle_seconds(url))
+                if silent_seconds < min_seconds:
+                    was_denied, delay_seconds = False, min_seconds
+                    await asyncio.sleep(min_seconds - silent_seconds)
+                elif url in self._probes and not self._probes[url].done():
+                    await self._run_probe(url)
+                else:
+                    break
+            is_denied = await self._run_probe(url, f"ping?pending={path}", token)
+            if is_denied and was_denied:
+                raise ShardUnreachableError(f"`{path}` or its reply was lost on the way to {url}")
+            was_denied = is_denied
+            delay_seconds = (
+                min_seconds if is_denied else min(2 * delay_seconds, MAX_LOST_REQUEST_INTERVAL_SECONDS)
+            )
+
+    def _get_idle_seconds(self, url: str) -> float:
+        """Return the time since any pending request to `url` transferred data. Probes do not count."""
+        return min((connection.idle_seconds for connection in self._busy_connections[url]), default=math.inf)
+
+    def _is_transferring(self, url: str) -> bool:
+        """If so, probes and handshakes may time out in the link's queue, behind the phone's own data."""
+        return self._get_idle_seconds(url) < LIVENESS_INTERVAL_SECONDS
+
+    async def _run_probe(self, url: str, path: str = "ping", token: str = "") -> bool:
+        """Return whether the shard refused it. All pending requests to a shard share one probe."""
         if url not in self._probes or self._probes[url].done():
-            self._probes[url] = asyncio.create_task(self.send_request(url, "ping", None, Message, token=""))
+            self._probes[url] = asyncio.create_task(self.send_request(url, path, None, Message, token=token))
             suppress_exception_log(self._probes[url])
-        return self._probes[url]
+        probe = self._probes[url]
+        await asyncio.wait([probe])
+        try:
+            probe.result()
+        except RefusalError:
+            return True
+        except ShardUnreachableError:
+            if not self._is_transferring(url):
+                raise
+        return False
 
 
 def convert_refusal(refusal: Refusal) -> RefusalError:
     """For a refusal inside a reply, of an admission or an update that the request included."""
     return RefusalError(refusal.code, refusal.detail, refusal.retry_after_milliseconds / 1000)
+
+
+def _parse_request_name(path: str) -> str:
+    return path.partition("?")[0].partition("/")[0]
 
 
 def _capture_error(post: Callable[[], tuple[int, bytes]]) -> tuple[int, bytes] | Exception:

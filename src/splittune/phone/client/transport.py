@@ -2,8 +2,10 @@
 
 import contextlib
 import http.client
+import math
 import socket
 import ssl
+import struct
 import sys
 import threading
 import time
@@ -24,15 +26,17 @@ from splittune.phone.client.dialing import (
 from splittune.protocol.shard_url import parse_shard_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
-# A peer that acknowledges neither data nor keep-alive probes for 5 s is dead (journal/transport.md).
+TCP_TIMEOUT_SECONDS = 5
+"""A peer that acknowledges neither data nor keep-alive probes for this long is dead."""
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
     "TCP_KEEPIDLE": 2,
     "TCP_KEEPALIVE": 2,  # The name of TCP_KEEPIDLE on macOS.
     "TCP_KEEPINTVL": 1,
-    "TCP_KEEPCNT": 3,
-    "TCP_USER_TIMEOUT": 5000,
 }
+# Of Linux's `struct tcp_info`: last_data_recv and last_ack_recv in milliseconds, then the counters
+# bytes_acked, data_segs_in and delivered. The last two also advance while TCP recovers from a loss.
+_TCP_INFO = struct.Struct("=52xII60xQ24xI36xI")
 # One full TLS record. Larger writes would grow the TLS buffer, which never shrinks.
 _CHUNK_BYTES = 16384
 # X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED of OpenSSL.
@@ -42,6 +46,10 @@ _VALIDITY_PERIOD_CODES = (_NOT_YET_VALID_CODE, 10)
 _OP_TLSEXT_PADDING = 0x10
 
 _Result = TypeVar("_Result")
+
+
+class HandshakeError(ShardUnreachableError):
+    """No connection was established, so the request was not sent."""
 
 
 class Link:
@@ -129,6 +137,20 @@ class _MeteredSocket(socket.socket):
         self.remaining_bytes = sys.maxsize
         self.wait_start_time: float | None = None
         """Of the read or write that is blocked now."""
+        self._progress_time = -math.inf
+        self._progress_counters: list[int] = []
+
+    def read_progress_time(self) -> float:
+        """Return when data last arrived or was acknowledged. The kernel sends long after `send` returns."""
+        if sys.platform in ("linux", "android"):
+            with contextlib.suppress(OSError):
+                info = self.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                data_age, ack_age, *counters = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+                if counters != self._progress_counters:
+                    self._progress_counters = counters
+                    segment_time = time.monotonic() - min(data_age, ack_age) / 1000
+                    self._progress_time = max(self._progress_time, segment_time)
+        return self._progress_time
 
     def sendall(self, data: Any, flags: int = 0) -> None:
         unsent = memoryview(data)
@@ -182,7 +204,9 @@ class _MeteredSocket(socket.socket):
         self.settimeout(self.deadline - now)
         self.wait_start_time = now
         try:
-            return operation(argument)
+            result = operation(argument)
+            self._progress_time = time.monotonic()
+            return result
         finally:
             self.wait_start_time = None
 
@@ -190,7 +214,7 @@ class _MeteredSocket(socket.socket):
 class HttpConnection:
     """One keep-alive connection, opened on first use. A failure closes it, and raises ShardUnreachableError.
 
-    For one thread at a time, except that any thread may call `abort` and read `silent_seconds`.
+    For one thread at a time, except that any thread may call `abort` and read the two ages in seconds.
     """
 
     def __init__(
@@ -203,6 +227,8 @@ class HttpConnection:
             http.client.HTTP_PORT if parts.scheme == "http" else http.client.HTTPS_PORT
         )
         self.url = url
+        self.tcp_timeout_seconds = TCP_TIMEOUT_SECONDS
+        """Applies to sockets that are opened later."""
         self.uplink_bytes = 0
         self.downlink_bytes = 0
         self._host_header = parts.netloc.encode("idna").decode()
@@ -228,10 +254,18 @@ class HttpConnection:
 
     @property
     def silent_seconds(self) -> float:
-        """Time for which the current request has been blocked on its socket."""
+        """Time for which the current request has been blocked on its socket, with no data in transfer."""
         metered = self._socket
         start_time = metered.wait_start_time if metered else None
-        return 0.0 if start_time is None else time.monotonic() - start_time
+        return 0.0 if start_time is None else min(time.monotonic() - start_time, self.idle_seconds)
+
+    @property
+    def idle_seconds(self) -> float:
+        """Time since data was last transferred. It is infinite before the end of the handshake."""
+        with self._close_lock:
+            if self._socket is None or self._stream is None:
+                return math.inf
+            return time.monotonic() - self._socket.read_progress_time()
 
     @contextlib.contextmanager
     def stream_reply(
@@ -256,6 +290,7 @@ class HttpConnection:
     ) -> Iterator[http.client.HTTPResponse]:
         head = self._format_head(method, target, headers)
         end_bytes = self.total_bytes + max_total_bytes
+        error_type: type[ShardUnreachableError] = HandshakeError
         try:
             self._set_in_request(True)
             if not self.is_open:
@@ -269,6 +304,7 @@ class HttpConnection:
                 self._stream = SSLTransport(
                     self._socket, self._ssl_context, self._host, suppress_ragged_eofs=False
                 )
+            error_type = ShardUnreachableError
             self._socket.deadline = deadline
             # Probes on an idle connection would cost bytes and keep the radio on.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -289,7 +325,7 @@ class HttpConnection:
                 raise _build_certificate_error(self.url, error) from error
             if isinstance(error, OSError | http.client.HTTPException):
                 reason = str(error) or type(error).__name__
-                failure = ShardUnreachableError(
+                failure = error_type(
                     f"{method} {self._scheme}://{self._host_header}{target} failed: {reason}"
                 )
                 failure.is_timeout = isinstance(error, TimeoutError)
@@ -359,7 +395,11 @@ class HttpConnection:
             if self._is_aborted:
                 raise ConnectionAbortedError("the request was cancelled")
         self._peer_address = self._socket.getpeername()
-        for name, value in _TCP_OPTIONS.items():
+        timeout_options = {
+            "TCP_KEEPCNT": self.tcp_timeout_seconds - _TCP_OPTIONS["TCP_KEEPIDLE"],
+            "TCP_USER_TIMEOUT": 1000 * self.tcp_timeout_seconds,
+        }
+        for name, value in (_TCP_OPTIONS | timeout_options).items():
             if hasattr(socket, name):
                 self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
         self._link.wait_for_round_trip()

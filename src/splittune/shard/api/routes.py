@@ -1,8 +1,9 @@
 """The HTTP routes of a shard."""
 
 import functools
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from aiohttp import web
@@ -42,6 +43,7 @@ from splittune.shard.api.request_reader import (
 )
 from splittune.shard.api.response_writer import Handler, ResponseWriter, remove_optional_headers
 from splittune.shard.api.succession import SuccessionService
+from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.step.attempts import RequestName
 from splittune.shard.step.service import StepService
 from splittune.shard.store_client import StoreClient
@@ -76,6 +78,8 @@ class HttpApi:
     membership: MembershipService
     package_files: PackageFileService
     succession: SuccessionService
+    _pending_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """Of the requests that are being handled, by `Authorization` header and path after `PATH_PREFIX`."""
 
     def build_application(self, extra_routes: Sequence[PhoneRoute] = ()) -> web.Application:
         handlers: dict[str, Handler] = {
@@ -101,7 +105,7 @@ class HttpApi:
         application = web.Application()
         for prefix in {"", self.url_path}:
             for path, handler in handlers.items():
-                respond = functools.partial(self.writer.build_response, handler)
+                respond = functools.partial(self._track_request, handler)
                 application.router.add_post(prefix + path, respond)
             application.router.add_get(prefix + FILE_ROUTE, self.package_files.serve_file, allow_head=False)
             application.router.add_get(
@@ -118,7 +122,20 @@ class HttpApi:
     def _max_row_count_list_bytes(self) -> int:
         return MAX_PIPELINE_DEPTH * self.samples.max_batch_token_count
 
+    async def _track_request(self, handler: Handler, request: web.Request) -> web.Response:
+        key = (request.headers.get("Authorization", ""), request.path.rpartition(f"{PATH_PREFIX}/")[2])
+        self._pending_counts[key] += 1
+        try:
+            return await self.writer.build_response(handler, request)
+        finally:
+            self._pending_counts[key] -= 1
+            if not self._pending_counts[key]:
+                del self._pending_counts[key]
+
     async def _handle_ping(self, request: web.Request) -> Message:
+        path = request.query.get("pending")
+        if path is not None and (request.headers.get("Authorization", ""), path) not in self._pending_counts:
+            raise build_retryable_refusal(RefusalCode.ATTEMPT_EXPIRED, "no such request is pending")
         return Message()
 
     async def _refuse_old_protocol(self, request: web.Request) -> Message:
