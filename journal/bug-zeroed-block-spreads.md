@@ -22,6 +22,9 @@ it while a comparison is possible. A standby that stayed up is compared too, bec
 Without the checkpoints, the intact server may have the page only in its cache. Page LSNs alone are not compared: two
 backends can log the same page's hint bits, and only the first sets the primary's LSN.
 
+A comparison that cannot finish must not stop the store. A file that cannot be read counts as damage. A member whose
+comparison or clone keeps failing suspects the new primary, which [resigns](bug-primary-that-cannot-commit.md) if all do.
+
 **Cost.** Each failover waits for two checkpoints and one read of all tables. `docs/operating/store.md` has the times.
 
 **Test.** `tests/replication/test_undetected_damage.py`. The tester's script, with and without `--truncate`, loses no step.

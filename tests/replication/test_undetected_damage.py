@@ -27,6 +27,7 @@ def overwrite_last_block(path, content):
 DAMAGES = {
     "zeroed_block": lambda path: overwrite_last_block(path, bytes(PAGE_BYTES)),
     "truncated_file": lambda path: os.truncate(path, PAGE_BYTES),
+    "unreadable_file": lambda path: path.chmod(0),
     "missing_file": lambda path: path.unlink(),
     "zeroed_commit_log": lambda path: overwrite_last_block(
         path.parents[2] / "pg_xact/0000",
@@ -105,7 +106,7 @@ def test_standby_that_returns_with_damage_is_cloned(store, damage):
 
 
 @pytest.mark.replicated_store
-@pytest.mark.parametrize("damage", ["truncated_file", "zeroed_commit_log"])
+@pytest.mark.parametrize("damage", ["truncated_file", "unreadable_file", "zeroed_commit_log"])
 def test_damaged_member_with_the_newest_wal_serves_no_client(store, load, damage):
     relative_path = insert_rows(store)
     write_checkpoints(store)
@@ -127,6 +128,22 @@ def test_standby_that_is_damaged_while_it_runs_serves_no_client(store):
     inode = get_data_path(store, damaged).stat().st_ino
     lag_standby_and_kill_members(store, other, primary)
     assert_repair(store, damaged, inode)
+
+
+@pytest.mark.replicated_store
+def test_new_primary_that_cannot_write_a_checkpoint_is_replaced(store, load):
+    primary, faulty, other = find_roles(store)
+    # Only a checkpoint reads this directory.
+    path = get_data_path(store, faulty) / "pg_logical/snapshots"
+    path.chmod(0)
+    try:
+        lag_standby_and_kill_members(store, other, primary)
+        wait_until(lambda: not run_query(store, faulty, "SELECT pg_is_in_recovery()"))
+        store.wipe_member(primary)
+        store.restart_member(primary)
+        assert store.find_primary() != faulty
+    finally:
+        path.chmod(0o700)
 
 
 @pytest.mark.replicated_store

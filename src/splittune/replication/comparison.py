@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import psycopg
+from psycopg import errors
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import build_superuser_options
@@ -22,6 +23,7 @@ from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
 _POLL_SECONDS = 0.02
 _RETRY_SECONDS = 0.5
 _RECHECK_COUNT = 2
+_MAX_FAILURE_COUNT = 16
 _MAX_PAGE_COUNT = 1000
 """The differences that are kept for each file."""
 _XID_COUNT = 1 << 32
@@ -30,8 +32,10 @@ _PAGE_HEADER = struct.Struct("=III")
 """The two halves of the page's LSN, and the bounds of its free space."""
 
 _HEADERS_QUERY = r"""
-    WITH directories AS (SELECT 'global' AS path UNION ALL SELECT 'base/' || pg_ls_dir('base')),
-    files AS MATERIALIZED (
+    WITH directories AS (
+        SELECT 'global' AS path
+        UNION ALL SELECT 'base/' || name FROM pg_ls_dir('base') AS name WHERE name ~ '^\d+$'
+    ), files AS MATERIALIZED (
         SELECT path || '/' || name AS path FROM directories, pg_ls_dir(path, true, false) AS name
         WHERE name ~ '^\d+(\.\d+)?$' AND (%(paths)s::text[] IS NULL OR path || '/' || name = ANY(%(paths)s))
     )
@@ -71,6 +75,12 @@ class Difference(NamedTuple):
     """Of the other server's page. Zero for `pg_xact`."""
 
 
+class UnreadableFileError(Exception):
+    def __init__(self, connection: psycopg.Connection[Any], message: str) -> None:
+        super().__init__(message)
+        self.connection = connection
+
+
 def find_missing_pages(headers: bytes, reference_headers: bytes, redo_lsn: int) -> Iterator[tuple[int, int]]:
     """Yield the index and LSN of each reference page before `redo_lsn` that is absent, zeroed or outdated."""
     if headers == reference_headers:
@@ -104,10 +114,15 @@ class CopyComparison:
         self.target = target
         self.result: ComparisonResult | None = None
         self.error = ""
+        self.failure_count = 0
         self._settings = settings
         self._on_result = on_result
         self._stop = threading.Event()
         threading.Thread(target=self._run_attempts, daemon=True).start()
+
+    @property
+    def keeps_failing(self) -> bool:
+        return self.result is None and self.failure_count >= _MAX_FAILURE_COUNT
 
     def cancel(self) -> None:
         self._stop.set()
@@ -117,8 +132,12 @@ class CopyComparison:
             try:
                 with self._connect(is_primary=True) as primary, self._connect(is_primary=False) as standby:
                     self.result = self._compare_servers(primary, standby)
+            except UnreadableFileError as error:
+                damages = (str(error), "") if error.connection is primary else ("", str(error))
+                self.result = ComparisonResult(*damages)
             except psycopg.Error as error:
                 self.error = f"the comparison with the primary failed: {str(error).splitlines()[0]}"
+                self.failure_count += 1
                 self._stop.wait(_RETRY_SECONDS)
         self._on_result()
 
@@ -192,8 +211,15 @@ class CopyComparison:
         return False
 
 
+def _read_files(connection: psycopg.Connection[Any], query: str, parameters: Any) -> list[Any]:
+    try:
+        return connection.execute(query, parameters, binary=True).fetchall()
+    except (errors.IoError, errors.InsufficientPrivilege, errors.WrongObjectType) as error:
+        raise UnreadableFileError(connection, str(error).splitlines()[0]) from None
+
+
 def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) -> dict[str, bytes]:
-    rows = connection.execute(_HEADERS_QUERY, {"paths": paths}, binary=True)
+    rows = _read_files(connection, _HEADERS_QUERY, {"paths": paths})
     return {path: headers or b"" for path, headers in rows}
 
 
@@ -210,7 +236,7 @@ def _compare_commit_logs(
         primary_mask, standby_mask = (
             parse_committed_xids(segment, *index_range)
             for server in (primary, standby)
-            for (segment,) in server.execute(query, [path, _XIDS_PER_SEGMENT // 4], binary=True)
+            for (segment,) in _read_files(server, query, [path, _XIDS_PER_SEGMENT // 4])
         )
         # Nearly all transactions commit, so random bytes also lower the count.
         if primary_mask != standby_mask:

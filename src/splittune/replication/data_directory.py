@@ -70,6 +70,8 @@ class DataDirectory:
         self.is_new = False
         """The data was cloned or created, and its server has not been a voter yet."""
         self.clone_error = ""
+        self.clone_failure_count = 0
+        """In the current term."""
         self.term = NO_TERM
         # The rule tolerates a forgotten term, as on an old disk.
         with contextlib.suppress(DamagedDataError):
@@ -89,6 +91,7 @@ class DataDirectory:
         if term != self.term:
             _write_record(self._term_path, term)
             self.term = term
+            self.clone_failure_count = 0
         if origin != self.origin:
             # A clone fails on a file in the data that the server cannot read yet.
             staged_path = self._parent / ORIGIN_FILE_NAME
@@ -144,6 +147,7 @@ class DataDirectory:
 
     def postpone_clone(self, error: str) -> None:
         self.clone_error = error
+        self.clone_failure_count += 1
         self._next_clone_seconds = time.monotonic() + _CLONE_RETRY_SECONDS
 
     def cancel_clone(self) -> None:
@@ -164,6 +168,7 @@ class DataDirectory:
         self.origin = self._load_origin()
         self.is_damaged = False
         self.is_new = True
+        self.clone_failure_count = 0
         self.clone_error = ""
 
     def _install_complete_data(self, divergence: Divergence) -> None:

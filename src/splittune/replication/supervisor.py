@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.2
 _DISK_PROBE_SECONDS = 1.0
 _RESTART_DELAY_SECONDS = 1.0
+_MAX_CLONE_FAILURE_COUNT = 3
 
 
 def run_member(settings: MemberSettings, stop: threading.Event) -> None:
@@ -143,7 +144,7 @@ class _Supervisor:
         previous = self._state
         server_status = server.observe_status()
         peer_states, final_terms = self._peers.get_snapshot()
-        server_status = replace(server_status, suspected_membership=self._find_suspected_membership())
+        server_status = replace(server_status, suspected_membership=self._find_suspected_membership(server))
         state = advance_member(previous, server_status, peer_states, final_terms)
         if state.is_voter:
             self._diagnosis.record_success()
@@ -193,14 +194,19 @@ class _Supervisor:
         if target and self._comparison is None:
             self._comparison = CopyComparison(self._settings, target, self._peers.has_changed.set)
 
-    def _find_suspected_membership(self) -> Membership | None:
+    def _find_suspected_membership(self, server: Server) -> Membership | None:
         """Probe the primary, if it is another member and is new or has the standbys to confirm a commit."""
         copies = self._get_status().list_copies()
         target = None
         is_new = bool(copies) and not copies[0].membership.is_established
         if (is_new or len(copies) >= rule.COPY_COUNT) and self._state.role is not Role.PRIMARY:
             target = ProbeTarget(self._settings.members[copies[0].index], copies[0].membership)
-        return copies[0].membership if self._probe.is_target_failing(target) else None
+        is_failing = self._probe.is_target_failing(target)
+        # No member can clone a primary that cannot write a checkpoint, or be compared with it.
+        if is_new and target:
+            is_failing |= server.data.clone_failure_count >= _MAX_CLONE_FAILURE_COUNT
+            is_failing |= bool(self._comparison and self._comparison.keeps_failing)
+        return copies[0].membership if is_failing else None
 
     def _kill_stalled_server(self) -> None:
         if postmaster := self._diagnosis.trial_postmaster:

@@ -141,7 +141,9 @@ def _awaits_comparison(primary: MemberState, peers: Sequence[MemberState]) -> bo
     return not primary.membership.is_established and any(
         peer.role is Role.STANDBY or (peer.end_lsn is not None and rule.can_stream(peer, primary))
         for peer in peers
-        if peer.incarnation in primary.visible_peers and primary.incarnation in peer.visible_peers
+        if peer.incarnation in primary.visible_peers
+        and primary.incarnation in peer.visible_peers
+        and peer.suspected_membership != primary.membership
     )
 
 
