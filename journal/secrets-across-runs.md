@@ -13,6 +13,8 @@ and one entry for each label. Its key comes with `join`, and `init --after` keep
 - **A first attempt forgot shared phrases.** Each message of an earlier run became one long marked phrase, whose total loss exceeded 4 nats. With 100
   phones, a second run decoded 0 of 6 phrases of the first, although all phones still typed them. Now each run trains on one copy of
   a label whose own loss is at most 1.5 nats, and decoded 6 of 6, and all 6 new ones.
+- **Only trained text enters it.** A batch holds its hashes until the run closes or it loses a message. Adding them at once would have
+  discarded the text that an app passes again because a paused run never trained on it. If a phone never learns of any saved step of a batch, its phrases get one more copy.
 
 Tests: `tests/phone/test_phrase_filter.py` and `test_known_label_of_an_earlier_run_is_trained_between_unknown_ones`.
 

@@ -10,15 +10,22 @@ import pytest
 from splittune import withdraw_phone
 from splittune.audit.canaries import SECRET_GENERATORS
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT
-from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
+from splittune.phone.data.phrase_filter import (
+    PhraseFilter,
+    add_filter_hashes,
+    create_filter_content,
+    encode_filter_hashes,
+)
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.runtime import PhoneRuntime
 from splittune.run.keyring import Keyring
+from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
 from tests.phone.test_phrase_marking import SECRET, get_copy_count, read_state
 from tests.phone.test_repetition import TOKENIZER, encode_samples
+from tests.polling import wait_until
 
 KEY = b"k" * 16
 
@@ -27,23 +34,37 @@ def create_counter(phrase_filter, has_earlier_runs=True):
     return RepetitionCounter(TOKENIZER, 4, phrase_filter=phrase_filter, has_earlier_runs=has_earlier_runs)
 
 
+def create_filter(samples):
+    """Return the filter after a first run on `samples`."""
+    content = create_filter_content(0)
+    counter = create_counter(PhraseFilter(KEY, content), has_earlier_runs=False)
+    counter.count_copies(samples)
+    return PhraseFilter(KEY, add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)]))
+
+
 def list_marks(phone):
     (batch,) = read_state(phone).snapshot.batches
     return batch.omitted_label_indices, batch.repetitions
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, is_upgraded):
+@pytest.mark.parametrize("case", ["kept", "deleted", "upgraded"])
+def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
     with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         phone = HarnessPhone(harness)
         phone.train([SECRET], max_epochs=1)
         assert get_copy_count(phone) == 0
-        if is_upgraded:
+        if case == "upgraded":
             state = read_state(phone)
-            state.snapshot = msgspec.structs.replace(state.snapshot, phrase_filter=b"")
+            state.snapshot = msgspec.structs.replace(
+                state.snapshot,
+                phrase_filter=b"",
+                batches=[msgspec.structs.replace(state.snapshot.batches[0], filter_hashes=b"")],
+            )
             state.write_snapshot()
         assert phone.train([SECRET]).is_finished
+        if case == "deleted":
+            phone.train([], max_bytes=0)
         rows = range(1, len(phone.encode_text(SECRET)) + 1)
         for name in ("second", "third"):
             harness.seal_run()
@@ -65,8 +86,7 @@ def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, is_upgrad
 @pytest.mark.parametrize("kind", SECRET_GENERATORS)
 def test_secret_that_is_typed_once_in_each_run_is_trained_once(kind):
     samples = encode_samples([SECRET_GENERATORS[kind](Random(0))])
-    phrase_filter = PhraseFilter(KEY, create_filter_content(0))
-    assert not create_counter(phrase_filter, has_earlier_runs=False).count_copies(samples).any()
+    phrase_filter = create_filter(samples)
     for _ in range(3):
         counter = create_counter(phrase_filter)
         assert [set(counter.count_copies(samples)) for _ in range(2)] == [{EARLIER_RUN_COPY_COUNT}, {4}]
@@ -87,7 +107,27 @@ def test_one_in_eight_unseen_phrases_is_in_a_new_filter():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed run leaves a lossy trace of its text")
 def test_filter_and_its_key_do_not_confirm_a_guess():
-    phrase_filter = PhraseFilter(KEY, create_filter_content(0))
     samples = encode_samples([SECRET])
-    create_counter(phrase_filter, has_earlier_runs=False).count_copies(samples)
-    assert not create_counter(phrase_filter).count_copies(samples).all()
+    assert not create_counter(create_filter(samples)).count_copies(samples).all()
+
+
+def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path):
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
+        stack.callback(lambda: harness.ledger.close())
+        harness.ledger.set_run_state(RunState.PAUSED)
+        phone = HarnessPhone(harness)
+
+        def is_marked_after_session():
+            assert phone.train([SECRET], {"max_wait_seconds": 0}).untrained_message_indexes == (0,)
+            return list_marks(phone) == ((), ())
+
+        wait_until(is_marked_after_session, timeout_seconds=60)
+        state = read_state(phone)
+        # Without the filter's noise, no label is marked by chance.
+        state.snapshot.phrase_filter = bytes(len(state.snapshot.phrase_filter))
+        state.write_snapshot()
+        harness.seal_run()
+        start_next_run(harness, "second")
+        harness.runtime = PhoneRuntime(harness.run.bundle)
+        assert not any(read_state(phone).snapshot.phrase_filter)
+        assert phone.train([SECRET]).is_finished and list_marks(phone) == ((), ())

@@ -12,6 +12,7 @@ import numpy as np
 from splittune.config.data import SampleSettings
 from splittune.model.batch import Repetitions, build_token_batch
 from splittune.phone.data.batches import Sample, SequenceSpec, build_samples, group_samples
+from splittune.phone.data.phrase_filter import encode_filter_hashes
 from splittune.phone.data.repetition import (
     RepetitionCounter,
     build_repetitions,
@@ -37,6 +38,8 @@ class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
     """None until `mark_repetitions` has counted the batch."""
     omitted_label_indices: tuple[int, ...] = ()
     """The samples whose first label is a repetition. The batch's references depend on it."""
+    filter_hashes: bytes = b""
+    """The batch's phrases. They enter the phrase filter at a deletion, or at the close, if trained."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -97,14 +100,19 @@ def mark_repetitions(
         group = batches[start : start + BATCHES_PER_COUNT]
         batch_samples = [build_samples(batch.segments, spec, settings) for batch in group]
         copy_counts = counter.count_copies(list(itertools.chain.from_iterable(batch_samples)))
+        hashes = counter.filter_hashes
         for batch, samples in zip(group, batch_samples, strict=True):
             batch_counts, copy_counts = np.split(copy_counts, [sum(len(sample) - 1 for sample in samples)])
+            batch_hashes, hashes = np.split(hashes, [len(batch_counts)])
             repetitions = batch.repetitions or build_repetitions(batch_counts, samples)
             omitted_indices = batch.omitted_label_indices
             if batch.repetitions is None:
                 omitted_indices = find_omitted_labels(batch_counts, samples, settings.max_phrase_repetitions)
             yield msgspec.structs.replace(
-                batch, repetitions=repetitions, omitted_label_indices=omitted_indices
+                batch,
+                repetitions=repetitions,
+                omitted_label_indices=omitted_indices,
+                filter_hashes=encode_filter_hashes(batch_hashes),
             )
 
 
@@ -131,6 +139,7 @@ def _delete_segments(
         reference_key=secrets.token_bytes(32),
         repetitions=repetitions,
         omitted_label_indices=omitted_indices,
+        filter_hashes=b"",
     )
 
 

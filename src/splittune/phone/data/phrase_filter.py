@@ -1,6 +1,7 @@
 """A lossy, keyed record of the phrases that a phone has had in any run (journal/secrets-across-runs.md)."""
 
 import secrets
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -10,6 +11,7 @@ NOISE_EXPONENT = 3
 """A new filter has each bit set with probability 2**-3, so a hit is at most 3 bits of evidence."""
 MIN_FILTER_BYTES = 1 << 18
 FILTER_BYTES_PER_TOKEN = 8
+_HASH_TYPE = np.dtype("<u4")
 
 
 def create_filter_content(token_count: int) -> bytes:
@@ -19,23 +21,36 @@ def create_filter_content(token_count: int) -> bytes:
     return np.bitwise_and.reduce(noise.reshape(NOISE_EXPONENT, byte_count)).tobytes()
 
 
+def add_filter_hashes(content: bytes, encoded_hashes: Iterable[bytes]) -> bytes:
+    """Add results of `encode_filter_hashes`. It needs no key, so it also works offline."""
+    hashes = np.frombuffer(b"".join(encoded_hashes), _HASH_TYPE)
+    if not hashes.size:
+        return content
+    values = np.frombuffer(content, np.uint8).copy()
+    np.bitwise_or.at(values, *_locate_bits(hashes, len(values)))
+    return values.tobytes()
+
+
+def encode_filter_hashes(hashes: np.ndarray) -> bytes:
+    return np.unique(hashes).astype(_HASH_TYPE).tobytes()
+
+
 class PhraseFilter:
-    """A Bloom filter with one hash function. `phrases` are uint64 [count, 2]."""
+    """A Bloom filter with one hash function."""
 
     def __init__(self, key: bytes, content: bytes) -> None:
         self._key = key
-        self._bytes = np.frombuffer(content, np.uint8).copy()
+        self._values = np.frombuffer(content, np.uint8)
 
-    def encode_content(self) -> bytes:
-        return self._bytes.tobytes()
+    def hash_phrases(self, phrases: np.ndarray) -> np.ndarray:
+        return hash_phrases(self._key, phrases)
 
     def contains_phrases(self, phrases: np.ndarray) -> np.ndarray:
-        byte_indices, masks = self._locate_bits(phrases)
-        return self._bytes[byte_indices] & masks > 0
+        """`phrases` are uint64 [count, 2]."""
+        byte_indices, masks = _locate_bits(self.hash_phrases(phrases), len(self._values))
+        return self._values[byte_indices] & masks > 0
 
-    def add_phrases(self, phrases: np.ndarray) -> None:
-        np.bitwise_or.at(self._bytes, *self._locate_bits(phrases))
 
-    def _locate_bits(self, phrases: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        byte_indices, bit_indices = np.divmod(hash_phrases(self._key, phrases), 8)
-        return byte_indices % len(self._bytes), (1 << bit_indices).astype(np.uint8)
+def _locate_bits(hashes: np.ndarray, byte_count: int) -> tuple[np.ndarray, np.ndarray]:
+    byte_indices, bit_indices = np.divmod(hashes, 8)
+    return byte_indices % byte_count, (1 << bit_indices).astype(np.uint8)

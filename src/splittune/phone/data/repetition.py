@@ -25,7 +25,7 @@ MIN_CODE_DIGIT_COUNT = 3
 SYMBOL_WIDTH = 0.5
 """Of a space, a symbol, or a token that holds only some of a character's bytes."""
 _NEW_PHRASE_FLAG = np.uint64(1 << 63)
-"""In the label of a count, for the phrases that this run has added to the filter."""
+"""In the label of a count, for the phrases that were new to the filter in this run."""
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -45,9 +45,11 @@ class RepetitionCounter:
     ) -> None:
         """`eos_token_id` separates the messages of a packed sample.
 
-        With `has_uncounted_messages`, any long number may repeat one that `counts` lacks. All phrases are
-        added to `phrase_filter`. With `has_earlier_runs`, those that it already has are past the limit.
+        With `has_uncounted_messages`, any long number may repeat one that `counts` lacks. With
+        `has_earlier_runs`, the phrases in `phrase_filter` are past the limit.
         """
+        self.filter_hashes = np.zeros(0, np.uint32)
+        """With `phrase_filter`, one for each count of the latest `count_copies`."""
         self._max_repetition_count = max_repetition_count
         self._counts = counts or PhraseCounts()
         self._eos_token_id = eos_token_id
@@ -108,7 +110,7 @@ class RepetitionCounter:
             phrases = np.column_stack([contexts, token_ids[all_indices]])
             if self._has_earlier_runs:
                 is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
-            self._phrase_filter.add_phrases(phrases)
+            self.filter_hashes = self._phrase_filter.hash_phrases(phrases)
         if self._has_uncounted_messages:
             copy_counts += _mask_long_numbers([texts[index] for index in text_indices])
         # A short code has only one or two tokens to learn, so a few copies could give it away.
@@ -129,7 +131,7 @@ class RepetitionCounter:
         return copy_counts
 
     def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:
-        """Return which `phrases` the filter had before this run added them, and record the others."""
+        """Return which `phrases` the filter had before this run, and record the others."""
         flagged = phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
         is_earlier = phrase_filter.contains_phrases(phrases) & ~self._counts.contains_phrases(flagged)
         self._counts.add_phrases(flagged[~is_earlier])

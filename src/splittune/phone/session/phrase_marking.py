@@ -3,6 +3,8 @@
 import functools
 from dataclasses import replace
 
+import msgspec
+
 from splittune.errors import FrameError
 from splittune.phone.context import SessionContext
 from splittune.phone.data.dataset import StoredBatch, mark_repetitions
@@ -29,34 +31,39 @@ async def mark_new_batches(
     if phrase_key is None:
         raise FrameError("the reply to `join` has no phrase_key")
     counts = PhraseCounts(phrase_key, snapshot.phrase_counts)
-    phrase_filter = None
-    if filter_key is not None:
-        stored_token_count = sum(len(segment) for batch in snapshot.batches for segment in batch.segments)
-        phrase_filter = PhraseFilter(
-            filter_key, snapshot.phrase_filter or create_filter_content(stored_token_count)
+    content = snapshot.phrase_filter
+    if creates_filter:
+        content = create_filter_content(
+            sum(len(segment) for batch in snapshot.batches for segment in batch.segments)
         )
     create_counter = functools.partial(
         RepetitionCounter,
         runtime.tokenizer,
         settings.max_phrase_repetitions,
         eos_token_id=runtime.spec.eos_token_id,
-        phrase_filter=phrase_filter,
+        phrase_filter=PhraseFilter(filter_key, content) if filter_key else None,
     )
 
     def mark_batches() -> dict[bytes, StoredBatch]:
+        hashed = {}
         if creates_filter and snapshot.phrase_counts:
             # Release 0.3.0 counted these batches, and had no filter.
-            list(mark_repetitions(snapshot.batches, create_counter(), runtime.spec, settings))
+            recounted = mark_repetitions(snapshot.batches, create_counter(), runtime.spec, settings)
+            hashed = {
+                batch.batch_id: msgspec.structs.replace(batch, filter_hashes=other.filter_hashes)
+                for batch, other in zip(snapshot.batches, recounted, strict=True)
+            }
         counter = create_counter(
             counts,
             has_uncounted_messages=snapshot.has_deleted_messages,
             has_earlier_runs=snapshot.has_earlier_phrases,
         )
-        return {batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)}
+        return hashed | {
+            batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)
+        }
 
     marked = await context.workers.run_computation(mark_batches)
-    if phrase_filter is not None:
-        snapshot.phrase_filter = phrase_filter.encode_content()
+    snapshot.phrase_filter = content
     snapshot.batches = [marked.get(batch.batch_id, batch) for batch in snapshot.batches]
     snapshot.phrase_counts = counts.encode_table()
     with report_storage_errors(context.state.directory):

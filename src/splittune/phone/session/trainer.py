@@ -16,6 +16,7 @@ from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples, encode_messages
 from splittune.phone.data.dataset import DatasetChange, apply_messages, find_message_batches
+from splittune.phone.data.phrase_filter import add_filter_hashes
 from splittune.phone.data.reader import clean_message
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
@@ -222,6 +223,11 @@ def _write_change(state: PhoneState, change: DatasetChange) -> None:
     if (change.batches, change.excluded_message_count) == (snapshot.batches, snapshot.excluded_sample_count):
         return
     stored_ids = {batch.batch_id for batch in snapshot.batches}
+    changed_ids = set(change.changed_batch_ids)
+    snapshot.phrase_filter = add_filter_hashes(
+        snapshot.phrase_filter,
+        (batch.filter_hashes for batch in snapshot.batches if batch.batch_id in changed_ids),
+    )
     snapshot.batches = change.batches
     snapshot.excluded_sample_count = change.excluded_message_count
     if change.changed_batch_ids:

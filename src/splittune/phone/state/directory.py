@@ -9,6 +9,7 @@ from pathlib import Path
 from splittune.config.evaluation import PhoneRole
 from splittune.errors import ConfigurationError, DataError
 from splittune.files import replace_file, sync_directory
+from splittune.phone.data.phrase_filter import add_filter_hashes
 from splittune.phone.history import (
     FORMER_HISTORIES_DIRECTORY_NAME,
     HISTORY_FILE_NAME,
@@ -72,10 +73,16 @@ class PhoneState:
         """Erase the text. Keep the identity, role and phrase filter for later runs. Raises OSError."""
         old = self.snapshot
         if not old.is_run_closed:
+            # The next run may get the untrained text again. Without the progress, all text may be trained.
+            trained_hashes = (
+                batch.filter_hashes
+                for batch in old.batches
+                if self.progress.enrolment is None or batch.batch_id in self.progress.saved_epoch_counts
+            )
             self.snapshot = Snapshot(
                 run_id=old.run_id,
                 secret=old.secret,
-                phrase_filter=old.phrase_filter,
+                phrase_filter=add_filter_hashes(old.phrase_filter, trained_hashes),
                 has_earlier_phrases=bool(old.phrase_filter),
                 is_run_closed=True,
                 former_role=self._find_role(),
