@@ -5,6 +5,7 @@ import pytest
 from splittune.cli.init import _read_previous_run
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
+from splittune.files import lock_directory
 from splittune.run import rotation
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
@@ -136,3 +137,10 @@ def test_phone_that_missed_a_run_can_be_revoked(run):
         assert [(entry.phone_id, entry.is_revoked) for entry in ledger.list_revocations()] == [
             (b"absent", True)
         ]
+
+
+def test_signing_key_is_rotated_during_another_rotation(run):
+    with lock_directory(run.admin_secret_path.parent):
+        rotate_secret(run, SecretKind.SIGNING_KEY)
+    with run.open_ledger() as ledger:
+        assert [rotation.kind for rotation in ledger.list_rotations()] == [SecretKind.SIGNING_KEY]

@@ -1,5 +1,6 @@
 """An operator's rotation of a secret. It writes to the store, so it needs neither a shard nor a secret."""
 
+import contextlib
 import secrets
 
 from splittune.errors import ConfigurationError
@@ -37,9 +38,12 @@ def _read_valid_values(run: RunDirectory, kind: SecretKind) -> list[bytes]:
 
 
 def _add_value(run: RunDirectory, kind: SecretKind, keeps_previous: bool) -> None:
-    run.admin_secret_path.parent.mkdir(mode=0o700, exist_ok=True)
-    # Two commands could otherwise write the files in one order, and the store in the other.
-    with lock_directory(run.admin_secret_path.parent), run.open_ledger() as ledger:
+    with contextlib.ExitStack() as stack:
+        if kind is not SecretKind.SIGNING_KEY:
+            run.admin_secret_path.parent.mkdir(mode=0o700, exist_ok=True)
+            # Two commands could otherwise write the files in one order, and the store in the other.
+            stack.enter_context(lock_directory(run.admin_secret_path.parent))
+        ledger = stack.enter_context(run.open_ledger())
         # An unreachable store must leave the files unchanged, and an unwritable file the store.
         ledger.list_rotations()
         ledger.append_rotation(Rotation(kind, _create_value(run, kind), keeps_previous))
