@@ -75,3 +75,15 @@ def test_incomplete_restore_is_refused(run, script, message):
     with pytest.raises(ConfigurationError, match=message):
         move_store(run, None, "copy")
     assert read_state(run) is RunState.OPEN
+
+
+def test_copy_that_is_newer_than_a_rolled_back_store_is_not_called_outdated(run):
+    with run.open_ledger() as ledger:
+        ledger.enrol_phone(b"phone")
+    copy_database(run.path / "store.sqlite", run.path / "copy")
+    with contextlib.closing(sqlite3.connect(run.path / "copy")) as connection:
+        connection.executescript("UPDATE phones SET acknowledged_token_count = 100")
+    with pytest.raises(ConfigurationError, match=r"rolled back.*--old-store-lost"):
+        move_store(run, None, "copy")
+    move_store(run, None, "copy", is_old_store_lost=True)
+    assert read_state(run) is RunState.OPEN

@@ -70,9 +70,13 @@ def move_run(source: StoreCopy, target: StoreCopy, *, is_source_lost: bool = Fal
         if was_moved and token_count <= target_token_count:
             return
         # A store that has rolled back may give way to a newer backup.
-        has_rolled_back = is_source_lost or _read_state(transaction) is RunState.HALTED
-        if not (has_rolled_back and token_count < target_token_count):
+        if token_count >= target_token_count:
             _require_equal_summaries(_read_summary(transaction), target_summary)
+        elif not (is_source_lost or _read_state(transaction) is RunState.HALTED):
+            raise ConfigurationError(
+                f"the new store has {target_token_count} acknowledged tokens, and the old one only "
+                f"{token_count}. If the old store has rolled back, stop all servers and add --old-store-lost"
+            )
         transaction.update_rows(schema.runs, state=MOVED_STATE_PREFIX + _read_state(transaction))
 
     source_error, was_moved = None, False
