@@ -62,13 +62,13 @@ class KeyboardApp:
         return DAY_SECONDS if result.retry_after_seconds is None else result.retry_after_seconds
 
     def withdraw_user(self) -> bool:
-        """Erase the user's text. Call again later until the server has confirmed, and this returns True."""
+        """Erase the user's text. Call again later until the server has confirmed, and this returns True.
+
+        The used times stay, so that a user who opts in again is not trained on twice.
+        """
         state_directory = self.directory / "state"
         try:
             with self._lock_directory():
-                for file_name in (USED_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME, *CUTOFF_FILE_NAMES):
-                    (self.directory / file_name).unlink(missing_ok=True)
-                    (self.directory / f"{file_name}.partial").unlink(missing_ok=True)
                 if not (state_directory.exists() and any(state_directory.iterdir())):
                     # No session has stored text or enrolled.
                     return True

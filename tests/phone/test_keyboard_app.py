@@ -92,7 +92,7 @@ def test_withdrawal_during_the_first_download_is_not_confirmed(app, monkeypatch)
     monkeypatch.setattr(splittune, "download_phone_package", withdraw_and_download)
     app.train_when_idle([Message(1, "hello")], threading.Event())
     assert [*results, app.withdraw_user()] == [False, True]
-    assert not list_files(app.directory / "state") and not list(app.directory.glob("*times*"))
+    assert not list_files(app.directory / "state")
 
 
 @contextlib.contextmanager
