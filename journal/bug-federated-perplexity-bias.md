@@ -1,0 +1,11 @@
+# Open: federated perplexity is biased by the quantized weights (K18)
+
+- **Found** by a developer (a model). With `--prior-file`, a trained pythia-1b read 1.5% high. A tiny model with much
+  more noise read 0.1% low at the start, and 2.6% and 2.9% low after training, in two runs.
+- **Cause:** The shard subtracts one constant, which `init` measures without adapters. The real difference depends on
+  the adapters and on the users' tokens.
+- **Fix:** None. The error has either sign, so neither another factor nor a divergence measured for each candidate
+  removes it. Measuring it needs the labels and the exact weights in one place. `evaluate --eval-data` and
+  `package.quantize = false` are not affected.
+- **Test:** `test_federated_perplexity_with_a_prior_file_is_within_one_percent`, expected to fail.
+- **Cost:** None.
