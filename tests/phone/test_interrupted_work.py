@@ -33,8 +33,8 @@ def test_message_deleted_on_full_storage_is_never_trained_on(phone, monkeypatch)
     assert not samples
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exceeded_budget never expires")
-def test_one_overrun_of_max_bytes_does_not_block_later_sessions(phone, monkeypatch):
+@pytest.mark.parametrize(("overrun_count", "skipped_count"), [(1, 0), (2, 4)])
+def test_overruns_of_max_bytes_do_not_block_later_sessions(phone, monkeypatch, overrun_count, skipped_count):
     send_request = ShardClient.send_request
 
     async def exceed_limit_in_step(client, url, path, *arguments, **options):
@@ -45,11 +45,13 @@ def test_one_overrun_of_max_bytes_does_not_block_later_sessions(phone, monkeypat
     phone.train(["hello"], max_epochs=1)
     with monkeypatch.context() as patch:
         patch.setattr(ShardClient, "send_request", exceed_limit_in_step)
-        phone.train(None, max_bytes=20_000_000)
+        for _ in range(overrun_count):
+            phone.train(None, max_bytes=20_000_000)
     results = [phone.train(None, max_bytes=20_000_000) for _ in range(10)]
     # An unfinished phone would delay the phones of other tests.
     phone.train(None)
     assert results[-1].is_finished
+    assert sum(result.is_byte_limit_too_low for result in results) == skipped_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run revokes only its enrolled phones")

@@ -15,29 +15,34 @@ from splittune.phone.data.batches import Sample
 def require_step_budget(context: SessionContext, samples: Sequence[Sample]) -> Iterator[None]:
     """Raise ByteLimitError if the body, which starts with a step on `samples`, is known not to fit.
 
-    A compressed step's size is unknown in advance, so a budget that it has exceeded is recorded instead.
+    A compressed step's size is unknown in advance, so a budget that it has exceeded is recorded instead. An
+    audit, a large sync or a reconnection can cause an overrun too. So the first overrun is retried at once,
+    and overrun number n > 1 of the same budget after 2**n sessions.
     """
     progress = context.state.progress
     budget_bytes = context.client.budget.step_bytes
     row_count = sum(len(sample) - 2 for sample in samples)
-    min_bytes = 0
-    if progress.exceeded_budget is not None:
-        exceeded_bytes, exceeded_row_count = progress.exceeded_budget
-        min_bytes = exceeded_bytes * min(row_count, exceeded_row_count) // exceeded_row_count
     if context.runtime.settings.codec.name == "none" and not progress.is_evaluating:
-        tensor_bytes = count_half_precision_bytes(row_count, context.runtime.spec.hidden_size)
-        min_bytes = max(min_bytes, len(TensorKind) * tensor_bytes)
-    if budget_bytes < min_bytes:
-        raise ByteLimitError(f"the next step needs at least {min_bytes} bytes")
+        min_bytes = len(TensorKind) * count_half_precision_bytes(row_count, context.runtime.spec.hidden_size)
+        if budget_bytes < min_bytes:
+            raise ByteLimitError(f"the next step needs at least {min_bytes} bytes")
+    exceeded_bytes = 0
+    if progress.exceeded_budget is not None:
+        recorded_bytes, recorded_row_count = progress.exceeded_budget
+        exceeded_bytes = recorded_bytes * min(row_count, recorded_row_count) // recorded_row_count
+    is_retry = budget_bytes < exceeded_bytes
+    if is_retry and progress.overrun_count > 1 and progress.skipped_session_count < 2**progress.overrun_count:
+        progress.skipped_session_count += 1
+        raise ByteLimitError(f"the next step needs at least {exceeded_bytes} bytes")
     receipt_count = progress.saved_step_count + progress.replayed_step_count
-    had_adapters = progress.highest_phone_version is not None
     try:
         yield
     except ByteLimitError:
-        # The first sync is the largest, and the phone keeps it, so the same budget may suffice next time.
-        if row_count and (had_adapters or progress.highest_phone_version is None):
+        if row_count and not is_retry:
             # The margin covers the variation in the bytes of `join`.
             progress.exceeded_budget = (budget_bytes + HANDSHAKE_BYTES, row_count)
+        progress.overrun_count = progress.overrun_count + 1 if is_retry else 1
+        progress.skipped_session_count = 0
         raise
     finally:
         if progress.saved_step_count + progress.replayed_step_count > receipt_count:

@@ -87,6 +87,10 @@ class Progress(msgspec.Struct, kw_only=True):
     next_run_url: str | None = None
     exceeded_budget: tuple[int, int] | None = None
     """The bytes that did not suffice for the next step, and that step's row count."""
+    overrun_count: int = 0
+    """Consecutive sessions whose step exceeded a budget below `exceeded_budget`."""
+    skipped_session_count: int = 0
+    """Since the last of those."""
 
     @property
     def is_evaluating(self) -> bool:
