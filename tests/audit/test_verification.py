@@ -1,5 +1,6 @@
 """Each check of `verify` passes on a correct run, and catches a planted violation."""
 
+import dataclasses
 import shutil
 
 import numpy as np
@@ -12,6 +13,7 @@ from splittune.errors import ConfigurationError
 from splittune.phone import history
 from splittune.store import schema
 from splittune.store.records import Stream
+from tests.audit import recorded_run
 from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
 from tests.ledger_fixtures import PHONE_IDS, execute_statement
 
@@ -140,6 +142,20 @@ def test_records_of_another_run_are_skipped(run):
     assert (verify(False).foreign_history_count, verify(False).violation_counts) == (1, {})
     run.edit_event("start", 0, run_id=run.ledger.run_id.hex())
     assert Check.ACKNOWLEDGED_SAVED in verify(True).violation_counts
+
+
+def test_run_with_denormal_gradients_passes(tmp_path, monkeypatch):
+    build_update = recorded_run.build_update
+
+    def build_denormal_update(*arguments, **keywords):
+        update = build_update(*arguments, **keywords)
+        return dataclasses.replace(update, gradient=update.gradient * np.float32(1e-43), weight=0.3)
+
+    monkeypatch.setattr(recorded_run, "build_update", build_denormal_update)
+    run = RecordedRun(tmp_path)
+    with run.ledger:
+        run.finish_run()
+        assert not run.verify().violation_counts
 
 
 def test_stray_record_does_not_hide_the_histories_below_it(run):

@@ -19,6 +19,8 @@ from splittune.store.versions import compute_content_digest
 
 SKETCH_TOLERANCE = 1e-5
 """Rounding error of float32 sums, relative to the sum of the updates' sketch norms."""
+MIN_SKETCH_TOLERANCE = 1e-30
+"""The rounding error of denormal values is absolute."""
 DISCARDED_WEIGHT = 1e-4
 """Only the limit on an update's norm gives a lower weight."""
 MAX_DISCARDED_FRACTION = 0.25
@@ -104,7 +106,7 @@ class RoundChecker:
                     f"{name} has {expected_counts} updates, samples and tokens; its updates have {counts}",
                 )
             distance = np.linalg.norm(self._sketch_sums[target] - self._expected_sketches[target])
-            tolerance = SKETCH_TOLERANCE * self._sketch_norm_sums[target]
+            tolerance = SKETCH_TOLERANCE * self._sketch_norm_sums[target] + MIN_SKETCH_TOLERANCE
             if not distance <= tolerance:
                 add_violation(
                     Check.SKETCHES_MATCH,

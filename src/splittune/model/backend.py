@@ -12,6 +12,13 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
 
+_CAPABILITIES_BY_ISA_LIMIT: dict[str, tuple[str, ...]] = {
+    **dict.fromkeys(("SSE41", "AVX", "AVX2", "AVX512_CORE"), ()),
+    **dict.fromkeys(("AVX2_VNNI", "AVX2_VNNI_2"), ("avx_vnni",)),
+    "AVX512_CORE_VNNI": ("avx512_vnni",),
+}
+"""What oneDNN may still use under ONEDNN_MAX_CPU_ISA, which PyTorch's list of capabilities ignores."""
+
 
 @dataclass(frozen=True)
 class Backend:
@@ -66,7 +73,9 @@ def has_native_int8() -> bool:
 
 def _has_any_capability(*names: str) -> bool:
     capabilities = torch.cpu.get_capabilities()
-    return any(capabilities.get(name) for name in names)
+    limit = (os.environ.get("ONEDNN_MAX_CPU_ISA") or os.environ.get("DNNL_MAX_CPU_ISA") or "").upper()
+    allowed_names = _CAPABILITIES_BY_ISA_LIMIT.get(limit, names)
+    return any(capabilities.get(name) for name in names if name in allowed_names)
 
 
 def upload_tensor(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
