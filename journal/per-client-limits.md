@@ -20,3 +20,6 @@ enrolments behind a proxy.
 
 Behind a proxy all clients have one address, so only the proxy can separate those without a credential. A preempted download resumes
 with a range request. One address can now have 96 enrolments in progress, not 128.
+
+The first version also stopped metering a refused enrolment, so shards counted 3% fewer bytes than phones in
+`test_status_and_report_need_no_file_of_a_phone`. The meter and the limit now use separate fields.

@@ -57,6 +57,8 @@ class _Connection(web.RequestHandler):
     is_authenticated = False
     phone_id: bytes | None = None
     """Of the latest request with a token. A proxy may use one connection for many phones."""
+    enrolled_phone_id: bytes | None = None
+    """`phone_id`, unless its enrolment was refused."""
     remote: str | None = None
     large_reply_phone_id: bytes | None = None
     """Of the latest large reply. It outlasts later requests, since those do not prove that it was read."""
@@ -100,11 +102,14 @@ class _Connection(web.RequestHandler):
             self.transport.abort()
 
 
-def mark_authenticated(request: web.Request, phone_id: bytes | None = None) -> None:
+def mark_authenticated(
+    request: web.Request, phone_id: bytes | None = None, *, is_enrolled: bool = True
+) -> None:
     """Exempt the connection from the limits on unauthenticated ones, and meter it for `phone_id`."""
     assert isinstance(request.protocol, _Connection)
     request.protocol.is_authenticated = True
     request.protocol.phone_id = phone_id
+    request.protocol.enrolled_phone_id = phone_id if is_enrolled else None
     request.protocol.remote = request.remote
 
 
@@ -123,11 +128,11 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
     authenticated = [connection for connection in connections if connection.is_authenticated]
     shared = [
         connection
-        for rank, connection in rank_by_client(authenticated, lambda connection: connection.phone_id)
-        if connection.phone_id is None or rank >= RESERVED_CONNECTIONS_PER_PHONE
+        for rank, connection in rank_by_client(authenticated, lambda connection: connection.enrolled_phone_id)
+        if connection.enrolled_phone_id is None or rank >= RESERVED_CONNECTIONS_PER_PHONE
     ]
     for connection in select_excess_items(
-        shared, lambda connection: connection.phone_id or connection.remote, MAX_SHARED_CONNECTIONS
+        shared, lambda connection: connection.enrolled_phone_id or connection.remote, MAX_SHARED_CONNECTIONS
     ):
         connection.abort_transport()
     replied = [connection for connection in authenticated if connection.large_reply_phone_id]

@@ -166,7 +166,7 @@ class HttpApi:
                 return await self.membership.join_run(phone_id, message, get_token(request))
             except RefusalError as refusal:
                 # Any key yields an ID, so only an enrolled one gets a phone's allowance of connections.
-                mark_authenticated(request)
+                mark_authenticated(request, phone_id, is_enrolled=False)
                 return self.succession.report_closure_or_raise(refusal, message.manifest_digest)
 
     async def _handle_withdraw(self, request: web.Request) -> Message:
