@@ -12,6 +12,7 @@ from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.protocol.messages import AdminRequest
 from splittune.run.certificates import create_authority, issue_server_certificate
 from splittune.run.directory import RunDirectory
+from splittune.run.initialization import OperatorCertificates
 from splittune.shard import process
 from splittune.shard.api.admin_service import apply_admin_action
 from splittune.shard.store_client import StoreClient
@@ -106,6 +107,24 @@ def test_renewal_does_not_revert_a_changed_authority(run):
     run.certificate_path.unlink()
     run_command("admin", run, "renew-certificate", "localhost")
     assert RunDirectory(run.path).uses_own_authority()
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="init checks the unfiltered file")
+def test_comments_in_the_authority_file_are_ignored(run, newline):
+    comment = "".join(f"# {line}\n" for line in ("Caf\u00e9", *create_authority()[0].splitlines()))
+    path = run.path / "commented.pem"
+    path.write_text(comment + run.bundle.authority_pem, encoding="utf-8", newline=newline)
+    certificates = OperatorCertificates(path, run.certificate_path, run.certificate_key_path)
+    created = initialize_next_run(run, certificates=certificates)
+    assert created.bundle.authority_pem == run.bundle.authority_pem
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter matches inside a comment")
+def test_existing_run_ignores_a_certificate_in_a_comment(run):
+    comment = "".join(f"# {line}\n" for line in create_authority()[0].splitlines())
+    (run.phone_path / "authority.pem").write_text(comment + run.bundle.authority_pem)
+    assert RunDirectory(run.path).bundle.authority_pem == run.bundle.authority_pem
 
 
 @pytest.mark.parametrize(
