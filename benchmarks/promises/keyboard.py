@@ -76,7 +76,7 @@ class Slot:
         sessions = [row for row in rows if row["event"] == "session"]
         if any(row.get("is_run_closed") for row in rows):
             for phone_index in sorted({session["phone_index"] for session in sessions})[-3:]:
-                self._run_session(phone_index, MAX_SESSION_COUNT, phone_index == sessions[-1]["phone_index"])
+                self._run_session(phone_index, MAX_SESSION_COUNT)
             return
         last = sessions[-1] if sessions else {"phone_index": 0, "session_index": -1}
         first_session_index = last["session_index"] + 1
@@ -98,17 +98,6 @@ class Slot:
             count = self._count_stored_messages(*self.pending_searches.popitem())
             append_row(self.record_path, {"event": "first_request", "undeleted_count": count})
         append_row(self.record_path, row)
-        if row.get("reply", {}).get("is_run_closed"):
-            self._back_up_current_phone()
-
-    def _back_up_current_phone(self) -> None:
-        """A phone that has seen the run close never joins again, so it cannot contradict a restored store."""
-        *_, session = (row for row in read_rows(self.record_path) if row["event"] == "session")
-        directory = self.disk_directory / session["phone"]
-        backup_directory = directory.with_suffix(".backup")
-        backup_directory.mkdir(exist_ok=True)
-        for path in directory.glob("*.msgpack"):
-            _copy_durably(str(path), str(backup_directory))
 
     def _count_stored_messages(self, directory: Path, messages: list[str]) -> int:
         content = _read_directory(directory)
@@ -144,7 +133,7 @@ class Slot:
         create_message = functools.partial(self._create_message, phone)
         return [PLANTED_MESSAGE, *map(create_message, current)], list(map(create_message, deleted))
 
-    def _run_session(self, phone_index: int, session_index: int, restores_backup: bool = False) -> Row:
+    def _run_session(self, phone_index: int, session_index: int) -> Row:
         phone = f"{self.name}-{phone_index}"
         directory = self.disk_directory / phone
         generator = random.Random(f"{phone} session {session_index}")
@@ -167,7 +156,7 @@ class Slot:
                 "row_counts": [len(self._encode_text(message)) for message in messages],
             }
         )
-        _replace_or_back_up(directory, kind == "old_disk" or restores_backup, session_index == 1)
+        _replace_or_back_up(directory, kind == "old_disk", session_index == 1)
         self.pending_searches.clear()
         if deleted_messages:
             self.pending_searches[directory] = deleted_messages

@@ -12,6 +12,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -115,6 +116,20 @@ class Machine:
         subprocess.run(["cp", "-a", self._snapshot_directory / subdirectory, target], check=True)
         # A restored volume is durable, so a later power loss must not drop the copy.
         subprocess.run(["sync", "--file-system", self.disk_directory], check=True)
+
+    def start_shard_and_wait(self) -> None:
+        """A phone that has finished asks only once for the run's state, so the shard must answer first."""
+        path = self.record_directory / "metrics.jsonl"
+        previous_count = len(read_rows(path))
+        self.start_program()
+        wait_until(
+            lambda: (
+                any(row["store_contact"] for row in read_rows(path)[previous_count:])
+                or self._query_store("SELECT state FROM runs") == "halted"
+            )
+        )
+        host, port = self.deployment.addresses[self.name].split(":")
+        wait_until(lambda: socket.create_connection((host, int(port)), 2).close() is None)
 
     def wait_for_load(self) -> None:
         paths = [self.record_directory / f"slot{index}.jsonl" for index in range(self.deployment.slot_count)]

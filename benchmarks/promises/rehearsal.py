@@ -59,7 +59,9 @@ def run_rehearsal(directory: Path, deployment: Deployment) -> None:
         run_action(Machine.record_state, *ROLES)
         run_action(Machine.kill_program, *ROLES)
         run_action(Machine.restore_snapshot, "store")
-        run_action(Machine.start_program, *ROLES)
+        run_action(Machine.start_program, "store", "aggregator")
+        run_action(Machine.start_shard_and_wait, "shard")
+        run_action(Machine.start_program, "phones")
         run_action(Machine.record_restored_ledger, OPERATOR_MACHINE)
     finally:
         run_action(Machine.kill_program, *ROLES)
