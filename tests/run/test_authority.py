@@ -110,7 +110,6 @@ def test_renewal_does_not_revert_a_changed_authority(run):
 
 
 @pytest.mark.parametrize("newline", ["\n", "\r\n"])
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="init checks the unfiltered file")
 def test_comments_in_the_authority_file_are_ignored(run, newline):
     comment = "".join(f"# {line}\n" for line in ("Caf\u00e9", *create_authority()[0].splitlines()))
     path = run.path / "commented.pem"
@@ -120,7 +119,6 @@ def test_comments_in_the_authority_file_are_ignored(run, newline):
     assert created.bundle.authority_pem == run.bundle.authority_pem
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter matches inside a comment")
 def test_existing_run_ignores_a_certificate_in_a_comment(run):
     comment = "".join(f"# {line}\n" for line in create_authority()[0].splitlines())
     (run.phone_path / "authority.pem").write_text(comment + run.bundle.authority_pem)

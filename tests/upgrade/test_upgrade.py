@@ -1,5 +1,6 @@
 """A run that release 0.1.0 began, and that was killed while it trained, opens whole and resumes."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +12,8 @@ from splittune.audit.findings import Check
 from splittune.errors import StoreUnavailableError
 from splittune.store.migrations import two_streams
 from splittune.store.records import RunState, Stream
+from splittune.training.progress import RunProgress
+from splittune.training.update_weight import UpdateWeigher
 from tests.cluster_harness import run_command
 from tests.ledger_fixtures import execute_statement
 from tests.upgrade.old_run import (
@@ -20,6 +23,12 @@ from tests.upgrade.old_run import (
 )
 
 FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_1_0.tar.xz")
+
+
+def test_update_that_the_old_release_would_clip_keeps_its_weight(run):
+    assert json.loads(run.bundle.manifest_json)["settings"]["training"]["max_update_norm"] == 10
+    weigher = UpdateWeigher(run.bundle.manifest.settings.training)
+    assert weigher.compute_weight(b"phone", np.array([30.0], np.float32), 1, RunProgress()) == 1
 
 
 def test_every_receipt_version_and_weight_survives_the_migration(run, old_tables):

@@ -13,6 +13,7 @@ import msgspec
 from splittune.codec.weights.package_files import PROFILE_FILE, FileEntry, PackageFiles
 from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
+from splittune.config.training import TrainingSettings
 from splittune.errors import ConfigurationError, ModelError
 from splittune.files import DECODE_ERRORS, replace_file
 
@@ -23,7 +24,7 @@ if TYPE_CHECKING:
 MANIFEST_FORMAT_VERSION = 2
 """Format 1 has no package: its phones read the checkpoint, and `profile.bin` beside the manifest."""
 FILES_DIRECTORY_NAME = "files"
-_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-]+-----END \1-----")
+_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----")
 
 
 class _FormatHeader(msgspec.Struct):
@@ -79,7 +80,18 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
     # A run that was created without this setting keeps its noise targets at every size.
     calibrated = dataclasses.replace(manifest.settings.codec.calibrated, data_rich_noise_factor=1.0)
     codec = dataclasses.replace(manifest.settings.codec, calibrated=calibrated)
-    return msgspec.structs.replace(manifest, settings=dataclasses.replace(manifest.settings, codec=codec))
+    training = manifest.settings.training
+    if format_version == 1:
+        # Release 0.1.0 clipped an update at this norm. Now an update past it loses nearly all its weight.
+        max_update_norm = max(training.max_update_norm, TrainingSettings().max_update_norm)
+        training = dataclasses.replace(training, max_update_norm=max_update_norm)
+    settings = dataclasses.replace(manifest.settings, codec=codec, training=training)
+    return msgspec.structs.replace(manifest, settings=settings)
+
+
+def extract_certificates(pem: str) -> str:
+    """An operator's PEM file may also hold comments, and private keys, which must never reach a phone."""
+    return "".join(f"{match[0]}\n" for match in _CERTIFICATE_PATTERN.finditer(pem))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -94,9 +106,7 @@ class PhoneBundle:
     """Shards to ask first. Any of them names the others."""
 
     def __post_init__(self) -> None:
-        # An operator's PEM file may also hold private keys, which must never reach a phone.
-        blocks = (f"{match[0]}\n" for match in _CERTIFICATE_PATTERN.finditer(self.authority_pem))
-        object.__setattr__(self, "authority_pem", "".join(blocks))
+        object.__setattr__(self, "authority_pem", extract_certificates(self.authority_pem))
 
     @cached_property
     def manifest(self) -> RunManifest:

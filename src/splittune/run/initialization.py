@@ -25,6 +25,7 @@ from splittune.protocol.manifest import (
     PhoneBundle,
     RunManifest,
     encode_manifest,
+    extract_certificates,
     write_phone_bundle,
 )
 from splittune.protocol.shard_url import parse_shard_url
@@ -75,7 +76,7 @@ def _install_certificates(
         )
     if supplied is not None:
         context = create_server_context(supplied.certificate_path, supplied.key_path)
-        authority_pem = read_text_file(supplied.authority_path)
+        authority_pem = extract_certificates(read_text_file(supplied.authority_path))
         for host_name in host_names:
             require_accepted_certificate(context, authority_pem, host_name)
         replace_file(run.certificate_path, supplied.certificate_path.read_bytes())
