@@ -10,6 +10,7 @@
   such row, and its user has no other message, the file is refused.
 - **Second fix:** a header below a chat export's rows still hid among them. The last row with both names is now refused too,
   if other rows follow and no user from it on has an earlier row.
+- **Third fix:** such a row is also refused if a header follows it, since that header may be its first data row.
 - **Test:** `test_data_row_does_not_replace_a_header_that_lacks_a_column`,
   `test_further_header_in_formerly_ignored_columns_is_no_message`.
 - **Cost:** A file with exactly one message of that form, from a user without others, needs JSON Lines.

@@ -99,6 +99,11 @@ def test_further_header_below_rows_that_hold_both_names_is_refused(read_content)
         read_content("a.csv", chat + "id,user,text,date\n1,c,yes,2025\n")
 
 
+def test_further_header_whose_rows_look_like_headers_is_refused(read_content):
+    with pytest.raises(DataError, match="line 3: the row may be a message or a header"):
+        read_content("a.csv", "user,id,date,text\na,7,2024,hi\ntype,user,text,role\ntext,b,yes,user\n")
+
+
 def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')

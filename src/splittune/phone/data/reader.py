@@ -323,11 +323,11 @@ class _CsvLayout:
             self._possible_header_line = 0
         self._last_line_number = line_number
 
-    def require_unambiguous_rows(self) -> None:
+    def require_unambiguous_rows(self, *, precedes_header: bool = False) -> None:
         """Call it after the last row. A lone row with both names and an unknown user may be a header."""
         if 0 < self._possible_header_line < self._last_line_number:
             raise _LineError(self._possible_header_line, _AMBIGUOUS_HEADER_CAUSE)
-        if len(self._header_like_rows) == 1 and self._has_later_row:
+        if len(self._header_like_rows) == 1 and (self._has_later_row or precedes_header):
             [(fields, line_number)] = self._header_like_rows.items()
             if fields[self.user_index] not in self._users:
                 raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
@@ -381,7 +381,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
         for fields in reader:
             if layout.is_header(fields, line_number):
                 # Concatenated files repeat the header, possibly with other columns or in another order.
-                layout.require_unambiguous_rows()
+                layout.require_unambiguous_rows(precedes_header=True)
                 layout = _CsvLayout(fields, delimiter, settings, line_number)
             elif any(field.strip() for field in fields):
                 if cause := layout.find_ambiguity(fields, last_line):
