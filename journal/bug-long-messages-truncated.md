@@ -15,5 +15,9 @@ repeats one token instead.
 earlier figures on text with long messages. In the first session after an upgrade, `deleted_message_count` omits
 truncated messages that are deleted together with others. They are erased all the same.
 
+**Two regressions**, found by an independent tester (a model). A long message with a CRLF after its first part was taken for format 1, and its later
+parts were replaced in the next session (`test_unchanged_long_message_with_a_late_crlf_is_kept`). And parts were matched one by one, so an edit that left
+the last part alone was not counted. A message now keeps its later parts only if all are stored (`test_edited_long_message_is_counted_once`).
+
 **Tests.** `test_long_message_is_divided_into_samples` and
 `test_truncated_stored_message_keeps_its_batch_and_gains_its_remainder` in `tests/phone/test_batches.py`.

@@ -14,6 +14,7 @@ from splittune.errors import DataError
 from splittune.phone.data.batches import build_samples, group_samples
 from splittune.phone.history import CommitEvent, DatasetEvent, GrantEvent
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.state.records import Snapshot, decode_record
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages
 from tests.phone.harness_phone import (
@@ -142,9 +143,19 @@ def test_message_of_format_1_matches_although_it_is_now_encoded_differently(
     batches = group_samples(build_samples(encoded, runtime.spec, samples), samples)
     snapshot = {"format_version": 1, "run_id": runtime.bundle.run_id, "secret": bytes(32), "batches": batches}
     (tmp_path / "snapshot.msgpack").write_bytes(msgspec.msgpack.encode(snapshot))
-    results = [train_phone(runtime, texts, tmp_path, max_bytes=0) for texts in (None, messages, messages[1:])]
+    results = [train_phone(runtime, texts, tmp_path, max_bytes=0) for texts in (None, messages)]
+    stored = decode_record((tmp_path / "snapshot.msgpack").read_bytes(), Snapshot, b"")
+    remainder = [*encodings[0], runtime.spec.eos_token_id][len(encoded[0]) :]
+    stored_ids = [token_id for batch in stored.batches for segment in batch.segments for token_id in segment]
+    assert stored_ids == [*encoded[0], *encoded[1], *remainder]
+    results.append(train_phone(runtime, messages[1:], tmp_path, max_bytes=0))
     assert [result.deleted_message_count for result in results] == [0, 0, 1]
     # The tokens that format 1 truncated are added, and no others.
-    remainder_count = len(encodings[0]) + 1 - len(encoded[0])
-    added_step_count = -(-remainder_count // samples.batch_token_count) * runtime.settings.training.epochs
+    added_step_count = -(-len(remainder) // samples.batch_token_count) * runtime.settings.training.epochs
     assert results[1].planned_step_count == results[0].planned_step_count + added_step_count
+
+
+def test_unchanged_long_message_with_a_late_crlf_is_kept(harness, tmp_path):
+    messages = [" ".join(create_messages(80)) + "\r\nsee you soon"]
+    first, second = (train_phone(harness.runtime, messages, tmp_path, max_bytes=0) for _ in range(2))
+    assert (second.deleted_message_count, second.planned_step_count) == (0, first.planned_step_count)

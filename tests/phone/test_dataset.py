@@ -3,6 +3,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -80,3 +81,15 @@ def test_marks_stay_with_their_tokens_after_a_deletion(messages, settings, rando
     for batch in apply_messages(batches, kept, SPEC, settings).batches:
         for row, token in enumerate(list_labels(batch), start=1):
             assert token not in marked_ids or dict(batch.repetitions)[row] == token
+
+
+@pytest.mark.parametrize("edited_index", [0, 1, 2])
+def test_edited_long_message_is_counted_once(edited_index):
+    settings = SampleSettings(max_sample_tokens=4)
+    parts = [[10, 11, 12, 13], [14, 15, 16, 17], [18, SPEC.eos_token_id]]
+    batches = apply_messages([], [*parts, [19, SPEC.eos_token_id]], SPEC, settings).batches
+    parts[edited_index] = [20, *parts[edited_index][1:]]
+    change = apply_messages(batches, parts, SPEC, settings)
+    assert (change.added_message_count, change.deleted_message_count) == (1, 2)
+    assert [segment for batch in change.batches for segment in batch.segments] == parts
+    assert apply_messages(change.batches, parts, SPEC, settings).batches == change.batches

@@ -61,12 +61,13 @@ def apply_messages(
 ) -> DatasetChange:
     """Return the batches that hold exactly the encoded `messages`, whose order does not matter."""
     unmatched_counts = Counter(map(tuple, messages))
+    reusable_counts = _count_reusable_parts(list_stored_messages(batches, spec, settings), messages, spec)
     kept_masks: list[list[bool]] = [[] for _ in batches]
     kept_count = 0
     deleted = []
     for parts in _iterate_messages(batches, spec, settings):
         message = tuple(itertools.chain.from_iterable(segment for _, segment in parts))
-        is_kept = _take_message(unmatched_counts, message)
+        is_kept = _take_message(reusable_counts, message) and _take_message(unmatched_counts, message)
         kept_count += is_kept
         if not is_kept:
             deleted.append(message)
@@ -208,6 +209,23 @@ def _iterate_messages(
             if not settings.pack or segment[-1] == spec.eos_token_id:
                 yield parts
                 parts = []
+
+
+def _count_reusable_parts(
+    stored_parts: Iterable[tuple[int, ...]], parts: Sequence[list[int]], spec: SequenceSpec
+) -> Counter[tuple[int, ...]]:
+    """A message with a new part reuses at most its first part, which is all that release 0.3.0 stored."""
+    stored_counts = Counter(stored_parts)
+    reusable_counts: Counter[tuple[int, ...]] = Counter()
+    first_parts = []
+    ends = {index + 1 for index, part in enumerate(parts) if part[-1] == spec.eos_token_id}
+    for start, end in itertools.pairwise(sorted({0, *ends, len(parts)})):
+        counts = Counter(map(tuple, parts[start:end]))
+        if all(reusable_counts[part] + count <= stored_counts[part] for part, count in counts.items()):
+            reusable_counts.update(counts)
+        else:
+            first_parts.append(tuple(parts[start]))
+    return reusable_counts + Counter(first_parts)
 
 
 def _count_messages(parts: Sequence[Sequence[int]], spec: SequenceSpec) -> int:

@@ -103,7 +103,7 @@ def encode_as_stored(
                 if tokens not in stored and tokens[:_PREFIX_TOKEN_COUNT] in prefixes:
                     token_ids = runtime.tokenizer.encode(message, add_special_tokens=False).ids
                     tokens = (*token_ids, spec.eos_token_id)
-                if tokens in stored:
+                if tokens in stored and [list(tokens)] != current[:1]:
                     former = [list(tokens), *parts[1:]]
         encoded_messages += former or current
     return encoded_messages
