@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from splittune.run.enrolment_tokens import issue_enrolment_token as issue_enrolment_token
     from splittune.simulation.simulate import simulate as simulate
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 
 _MODULE_NAMES = {
     "DownloadResult": "phone.download",
