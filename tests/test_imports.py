@@ -36,6 +36,12 @@ def test_packages_import_only_from_lower_layers():
         assert not violations, path
 
 
+def test_aggregator_imports_only_the_listener_from_the_shard():
+    source = "".join(path.read_text() for path in (ROOT / "aggregator").rglob("*.py"))
+    statements = set(re.findall(r"(?:from|import) splittune\.shard\b.*", source))
+    assert statements <= {"from splittune.shard.api import listener"}
+
+
 def test_phone_imports_no_server_library():
     script = "import sys, splittune.phone.session.trainer, splittune.codec.registry; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())

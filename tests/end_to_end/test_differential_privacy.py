@@ -82,4 +82,4 @@ def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tm
         result = harness.train_phone(0, create_messages(100))
         assert result.is_finished and not result.is_run_closed
         status = harness.ledger.read_status()
-    assert status.phone_stream.token_count == status.token_count > 0
+    assert 0 < status.phone_stream.token_count == status.token_count <= 400

@@ -130,6 +130,7 @@ def test_phone_killed_between_the_two_updates_of_a_step_saves_each_once(tmp_path
         saved_indexes = [step.step_index for step in cluster.ledger.iterate_updates()]
         commit_indexes = [commit.step_index for commit in cluster.read_events(0, CommitEvent)]
         assert sorted(commit_indexes) == sorted(saved_indexes + uncovered_indexes)
+        assert list(dict.fromkeys(commit_indexes)) == list(range(len(saved_indexes)))
         assert not cluster.list_steps_without_phone_update()
 
 

@@ -76,8 +76,9 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
 
         expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, batch)
         assert (result.gradient - expected_gradient).norm() < 0.03 * expected_gradient.norm()
-        if not omitted_indices:
-            assert result.loss_sum == pytest.approx(expected_loss_sum, rel=0.02)
+        # An omitted label counts as a token, and the estimate of its loss is the entropy of row 0.
+        omitted_loss_sum = len(omitted_indices) * float(head.compute_prediction(current_hidden).entropies[0])
+        assert result.loss_sum == pytest.approx(expected_loss_sum + omitted_loss_sum, rel=0.02)
         shard.encode(TensorKind.CUT_GRADIENT, result.gradient)
         if link := shard.build_link():
             reference = extend_reference(reference, *link)
