@@ -1,6 +1,7 @@
 """Moving a store, changing the authority, and starting the next run."""
 
 import asyncio
+import contextlib
 import subprocess
 
 import pytest
@@ -13,10 +14,12 @@ from splittune.errors import (
     StoreUnavailableError,
 )
 from splittune.protocol.messages import AdminRequest
+from splittune.references.cache import ReferenceCache
 from splittune.run.certificates import create_authority, issue_server_certificate
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import OperatorCertificates, initialize_run
 from splittune.shard.api.admin_service import apply_admin_action
+from splittune.shard.reference_storage import ReferenceStorage
 from splittune.shard.store_client import StoreClient
 from splittune.simulation.local_cluster import reserve_shard_urls
 from splittune.store.records import RunState
@@ -103,12 +106,19 @@ def test_shard_that_starts_before_its_store_exists_recovers(sqlite_ledger):
     run_scenario(sqlite_ledger, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each start replays all reference deletions")
-def test_restart_does_not_repeat_a_reference_deletion(sqlite_ledger):
+def test_restart_does_not_repeat_a_reference_deletion(sqlite_ledger, tmp_path, monkeypatch):
     sqlite_ledger.delete_phone_references(PHONE_IDS[0])
     deleted_ids = []
+    delete_phone = ReferenceCache.delete_phone
+
+    def record_deletion(cache, phone_id):
+        deleted_ids.append(phone_id)
+        return delete_phone(cache, phone_id)
+
+    monkeypatch.setattr(ReferenceCache, "delete_phone", record_deletion)
     for _ in range(2):
-        run_scenario(sqlite_ledger, lambda tracker: asyncio.sleep(0), deleted_ids.append)
+        with contextlib.closing(ReferenceStorage(tmp_path, 10**8, sqlite_ledger.run_id)) as storage:
+            run_scenario(sqlite_ledger, lambda tracker: asyncio.sleep(0), storage.apply_orders)
     assert deleted_ids == [PHONE_IDS[0]]
 
 
