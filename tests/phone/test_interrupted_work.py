@@ -54,12 +54,11 @@ def test_overruns_of_max_bytes_do_not_block_later_sessions(phone, monkeypatch, o
     assert sum(result.is_byte_limit_too_low for result in results) == skipped_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run revokes only its enrolled phones")
 def test_withdrawal_before_enrolment_in_a_run_revokes_the_phone(phone):
     phone.train(["hello"], max_bytes=0)
     path = phone.directory / "snapshot.msgpack"
     backup = path.read_bytes()
-    withdraw_phone(phone.harness.runtime, phone.directory)
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
     path.write_bytes(backup)
-    with contextlib.suppress(SplittuneError):
-        assert not phone.train(None).acknowledged_step_count
+    with pytest.raises(SplittuneError, match="the phone is revoked"):
+        phone.train(None)

@@ -4,7 +4,7 @@ import pytest
 
 from splittune.cli.init import _read_previous_run
 from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, RefusalError
 from splittune.files import lock_directory
 from splittune.run import rotation
 from splittune.run.credentials import hash_secret
@@ -13,7 +13,7 @@ from splittune.run.initialization import initialize_run
 from splittune.run.keyring import list_valid_values
 from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
 from splittune.store.ledger import Ledger
-from splittune.store.records import RunState
+from splittune.store.records import Revocation, RunState
 from splittune.store.rotations import SecretKind
 from splittune.store.succession import EnrolmentPolicy, RevokedPhone
 from tests.faults.test_store_rollback import copy_database
@@ -121,6 +121,41 @@ def test_phone_of_an_earlier_run_can_be_revoked_before_it_returns(ledger, is_tok
     assert ledger.enrol_phone(b"absent").is_revoked
     with pytest.raises(ConfigurationError, match="no such phone"):
         ledger.revoke_phone(b"misspelled")
+
+
+@pytest.mark.parametrize("phone_id", [b"absent", b"unknown"])
+def test_withdrawal_revokes_a_phone_that_has_not_enrolled(ledger, phone_id):
+    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
+    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
+    progress = ledger.read_status().progress
+    for _ in range(2):
+        ledger.withdraw_phone(phone_id)
+    assert ledger.list_revocations() == [Revocation(phone_id=phone_id, is_revoked=True)]
+    assert ledger.enrol_phone(phone_id, planned_token_count=100).is_revoked
+    assert ledger.read_status().progress == progress
+    assert not ledger.enrol_phone(b"opted in again", token_id=b"token").is_revoked
+    assert ledger.read_enrolment_policy().revoked_phones == []
+
+
+def test_withdrawal_before_enrolment_does_not_protect_a_token_from_revocation(ledger):
+    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
+    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
+    ledger.withdraw_phone(b"absent")
+    ledger.revoke_phone(b"absent")
+    assert ledger.read_enrolment_policy().revoked_phones == [absent]
+
+
+def test_withdrawal_limit_refuses_only_unknown_phones(ledger, monkeypatch):
+    monkeypatch.setattr("splittune.store.succession.MAX_WITHDRAWN_PHONE_COUNT", 1)
+    absent = RevokedPhone(phone_id=b"absent", token_id=None)
+    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
+    ledger.enrol_phone(b"enrolled")
+    for phone_id in (b"unknown", b"absent", b"enrolled", b"unknown"):
+        ledger.withdraw_phone(phone_id)
+        assert ledger.read_phone(phone_id).is_revoked
+    with pytest.raises(RefusalError, match="never enrolled"):
+        ledger.withdraw_phone(b"above the limit")
+    assert ledger.read_phone(b"above the limit") is None
 
 
 def test_phone_that_missed_a_run_can_be_revoked(run):

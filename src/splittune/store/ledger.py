@@ -374,8 +374,9 @@ class Ledger(EvaluationLedger):
             self._append_revocation(transaction, phone_id, None)
 
     def withdraw_phone(self, phone_id: bytes) -> None:
-        """Revoke the phone at its own request, unless it is unknown or already revoked."""
+        """Revoke the phone at its own request, also before it enrols, unless it is already revoked."""
         with self._open_transaction(Access.WRITE) as transaction:
+            succession.insert_withdrawing_phone(transaction, phone_id)
             record = write_plan(transaction, phone_id, 0)
             if record is not None and not record.is_revoked:
                 is_phone = phones.c.phone_id == phone_id

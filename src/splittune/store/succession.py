@@ -4,9 +4,13 @@ from dataclasses import dataclass, field
 
 import sqlalchemy as sa
 
+from splittune.errors import RefusalCode, RefusalError
 from splittune.store.rotations import Rotation, SecretKind, decode_rotations, encode_rotations
 from splittune.store.schema import former_phones, phones, revocations, runs
 from splittune.store.transaction import RunTransaction
+
+MAX_WITHDRAWN_PHONE_COUNT = 100_000
+"""Beyond it, only a phone of this or an earlier run may withdraw. Any `enrolment_key` yields a phone ID."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,12 +61,39 @@ def write_enrolment_policy(transaction: RunTransaction, policy: EnrolmentPolicy)
 
 
 def insert_former_phone(transaction: RunTransaction, phone_id: bytes) -> None:
-    """Add a phone of an earlier run as revoked, unless it has enrolled. It keeps a token ID that is free."""
+    """Add a phone of an earlier run as revoked, unless it has a row. It keeps a token ID that is free."""
     if phone := transaction.find_record(former_phones, RevokedPhone, phone_id=phone_id):
-        statement = transaction.database.build_insert(phones).on_conflict_do_nothing()
         for token_id in (phone.token_id, None):
-            row = _build_revoked_row(phone) | {"run_id": transaction.run_id, "token_id": token_id}
-            transaction.connection.execute(statement, row)
+            _insert_missing_row(transaction, _build_revoked_row(phone) | {"token_id": token_id})
+        if phone.token_id is not None:
+            # The row of `insert_withdrawing_phone` has no token ID.
+            owners = transaction.select_rows(phones, [phones.c.phone_id], phones.c.token_id == phone.token_id)
+            conditions = (phones.c.token_id.is_(None), ~owners.correlate(None).exists())
+            transaction.update_rows(
+                phones, phones.c.phone_id == phone_id, *conditions, token_id=phone.token_id
+            )
+
+
+def insert_withdrawing_phone(transaction: RunTransaction, phone_id: bytes) -> None:
+    """Give a phone that has not enrolled the row that the caller revokes. Its user's token ID stays free."""
+    if transaction.find_record(phones, RevokedPhone, phone_id=phone_id):
+        return
+    if (
+        transaction.find_record(former_phones, RevokedPhone, phone_id=phone_id) is None
+        and transaction.read_value(phones, sa.func.count(), phones.c.is_withdrawn)
+        >= MAX_WITHDRAWN_PHONE_COUNT
+    ):
+        raise RefusalError(
+            RefusalCode.UNAUTHORIZED,
+            f"the phone has never enrolled, and the run already has {MAX_WITHDRAWN_PHONE_COUNT} withdrawals",
+        )
+    row = _build_revoked_row(RevokedPhone(phone_id=phone_id, token_id=None))
+    _insert_missing_row(transaction, row | {"is_revoked": False})
+
+
+def _insert_missing_row(transaction: RunTransaction, row: dict[str, object]) -> None:
+    statement = transaction.database.build_insert(phones).on_conflict_do_nothing()
+    transaction.connection.execute(statement, row | {"run_id": transaction.run_id})
 
 
 def _build_revoked_row(phone: RevokedPhone) -> dict[str, object]:
