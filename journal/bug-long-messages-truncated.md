@@ -11,7 +11,8 @@ and the remainder joins a new batch in the next session that passes the messages
 `max_sample_tokens`, that changes the first sample, which an upgraded phone would train on again. The last sample
 repeats one token instead.
 
-**Cost.** The added tokens cost traffic and time. Held-out perplexity now covers them too, so it is not comparable with
+**Cost.** The added tokens cost traffic, time and memory: batching one message of 3 million words raised the peak by 78 MB instead of 17 MB,
+in one run each. Held-out perplexity now covers them too, so it is not comparable with
 earlier figures on text with long messages. In the first session after an upgrade, `deleted_message_count` omits
 truncated messages that are deleted together with others. They are erased all the same.
 

@@ -25,7 +25,7 @@ backends can log the same page's hint bits, and only the first sets the primary'
 A comparison that cannot finish must not stop the store. A file that cannot be read counts as damage. A member whose
 comparison or clone keeps failing suspects the new primary, which [resigns](bug-primary-that-cannot-commit.md) if all do.
 
-**Cost.** Each failover waits for two checkpoints and one read of all tables. `docs/operating/store.md` has the times.
+**Cost.** Each failover waits for two checkpoints and one read of all tables. The times in `docs/operating/store.md` are from before this fix.
 
 **Test.** `tests/replication/test_undetected_damage.py`. The tester's script, with and without `--truncate`, loses no step.
 
