@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
@@ -7,6 +8,7 @@ from hypothesis import strategies as st
 
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError, DataError
+from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, PhoneState
 from splittune.phone.state.records import Progress, decode_record, encode_record
@@ -35,11 +37,13 @@ FORMAT_1_BATCH_IDS = ["b675b23d495a2812d5bbfb8cdb1f2de5", "75ffa6ce2f7a745094887
 
 
 def create_runtime(run_id=RUN_ID):
-    return SimpleNamespace(
+    runtime = mock.NonCallableMock(PhoneRuntime)
+    runtime.configure_mock(
         bundle=SimpleNamespace(run_id=run_id, manifest=SimpleNamespace(previous_runs={})),
         spec=SimpleNamespace(eos_token_id=1, vocabulary_size=4),
         settings=RunSettings(),
     )
+    return runtime
 
 
 def open_state(directory, run_id=RUN_ID):

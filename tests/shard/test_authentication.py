@@ -26,7 +26,8 @@ def test_shard_accepts_no_secret_of_its_files_before_it_has_read_the_store():
         store=StoreSettings(),
     )
     keyring = Keyring(configuration, b"run")
-    authenticator = Authenticator(keyring, RunTracker(StoreClient(None), None, print))
+    store = StoreClient(SimpleNamespace(run_id=b"run"))
+    authenticator = Authenticator(keyring, RunTracker(store, None, print))
     for authenticate in (
         lambda: authenticator.require_secret(build_request("secret"), SecretKind.ADMIN_SECRET),
         lambda: authenticator.authenticate_phone(build_request(keyring.signer.issue_credential(bytes(16)))),
