@@ -17,6 +17,9 @@ The phone omits a repeated first label from its loss, and `omitted_label_count` 
 need no share. Any other first token is omitted only if the whole message is repeated: limiting "I" or "Do" would flatten the distribution of first words.
 Contexts end at EOS. The flag of 0.2.0 is read again, and keeps its rule until the run closes.
 
+A reviewer (a model) noticed that a shard of 0.3.0 ignores that field, and would scale row 0 wrongly. A phone now refuses such a shard at `join`
+(`test_shard_of_release_0_3_0_is_refused`).
+
 Rejected on paper: scaling the kept labels up, which needs no new field, but amplifies the one allowed copy.
 
 ## Tests and cost

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
+from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError, SplittuneError
 from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.protocol.messages import Enrolment, JoinReply, ShardAddress
@@ -19,7 +19,7 @@ def create_unreachable_error(is_timeout):
     return error
 
 
-def list_joins(error, silent_names):
+def list_joins(error, silent_names, **reply_fields):
     """Return the asked and the preferred shard of each `join` that follows `error` on shard a1."""
     joins = []
 
@@ -28,7 +28,7 @@ def list_joins(error, silent_names):
         joins.append((name, request.preferred_shard_id))
         if name in silent_names:
             raise create_unreachable_error(is_timeout=True)
-        return JoinReply([ShardAddress(name, url)], None)
+        return JoinReply([ShardAddress(name, url)], None, **reply_fields)
 
     progress = Progress(
         shards=[ShardAddress(*item) for item in URLS.items()], enrolment=Enrolment(bytes(16), "credential")
@@ -65,3 +65,9 @@ def test_silent_shard_and_its_machine_are_asked_last(is_timeout, silent_names, e
 def test_rebalanced_phone_keeps_its_shard_if_the_target_is_silent(silent_names, expected_joins):
     refusal = RefusalError(RefusalCode.REBALANCED, f"{URLS['c1']} c1")
     assert list_joins(refusal, silent_names) == expected_joins
+
+
+def test_shard_of_release_0_3_0_is_refused():
+    with pytest.raises(SplittuneError, match="upgrade the servers") as caught:
+        list_joins(create_unreachable_error(is_timeout=False), [], phrase_key=bytes(16))
+    assert caught.value.is_retryable

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from splittune.errors import (
     ByteLimitError,
     CertificateError,
+    OutdatedShardError,
     RefusalCode,
     RefusalError,
     ShardUnreachableError,
@@ -72,6 +73,9 @@ class MembershipClient:
         while True:
             reply = await self._ask_shards(planned_token_count, first_step_index)
             self._progress.enrolment = reply.enrolment or self._progress.enrolment
+            if reply.phrase_key and not reply.phrase_filter_key:
+                # Such a shard ignores `omitted_label_count`, and would compute a wrong gradient.
+                raise OutdatedShardError("the run's shards have release 0.3.0; upgrade the servers first")
             self._progress.shards = reply.shards
             self._progress.is_run_closed |= reply.is_run_closed
             self.accepts_updates = not reply.is_run_closed
