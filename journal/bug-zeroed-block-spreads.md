@@ -25,6 +25,16 @@ backends can log the same page's hint bits, and only the first sets the primary'
 A comparison that cannot finish must not stop the store. A file that cannot be read counts as damage. A member whose
 comparison or clone keeps failing suspects the new primary, which [resigns](bug-primary-that-cannot-commit.md) if all do.
 
+A second independent tester (a model) broke that fix in three ways:
+
+| Fault on one member | Result | Fix |
+| --- | --- | --- |
+| A zeroed `pg_xact`, then its election after a clean stop | Autovacuum removed committed rows on all three before the comparison. The test had turned vacuum off. | Autovacuum is off until the comparison |
+| A page written at another block's offset | It looked newer, so both intact members were called damaged | A page is evidence only if its checksum is valid |
+| A paused checkpointer, then a failover | The comparison waited without end | A server whose checkpointer is paused for 10 s restarts |
+
+By reading, a stray relation file or an extra commit bit on one member also condemns the others. The store then waits, and deletes nothing.
+
 **Cost.** Each failover waits for two checkpoints and one read of all tables. The times in `docs/operating/store.md` are from before this fix.
 
 **Test.** `tests/replication/test_undetected_damage.py`. The tester's script, with and without `--truncate`, loses no step.

@@ -10,6 +10,8 @@ import pytest
 
 from splittune.replication.comparison import find_missing_pages, parse_committed_xids
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
+from splittune.replication.records import Membership, MemberState, Role, Term
+from splittune.replication.server_configuration import build_role_parameters
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import get_data_path, list_set_aside_paths, read_own_state
@@ -26,6 +28,9 @@ def overwrite_last_block(path, content):
 
 DAMAGES = {
     "zeroed_block": lambda path: overwrite_last_block(path, bytes(PAGE_BYTES)),
+    "misdirected_block": lambda path: path.write_bytes(
+        path.read_bytes()[-PAGE_BYTES:] + path.read_bytes()[PAGE_BYTES:]
+    ),
     "truncated_file": lambda path: os.truncate(path, PAGE_BYTES),
     "unreadable_file": lambda path: path.chmod(0),
     "missing_file": lambda path: path.unlink(),
@@ -95,7 +100,7 @@ def lag_standby_and_kill_members(store, lagging, *indices):
 
 
 @pytest.mark.replicated_store
-@pytest.mark.parametrize("damage", ["zeroed_block", "missing_file", "random_commit_log"])
+@pytest.mark.parametrize("damage", ["zeroed_block", "misdirected_block", "missing_file", "random_commit_log"])
 def test_standby_that_returns_with_damage_is_cloned(store, damage):
     relative_path = insert_rows(store)
     write_checkpoints(store)
@@ -144,6 +149,25 @@ def test_new_primary_that_cannot_write_a_checkpoint_is_replaced(store, load):
         assert store.find_primary() != faulty
     finally:
         path.chmod(0o700)
+
+
+@pytest.mark.replicated_store
+def test_server_whose_checkpointer_is_paused_is_restarted(store, load):
+    _, index, _ = find_roles(store)
+    incarnation = read_own_state(store, index).incarnation
+    with pause_processes(find_processes(store, index, "checkpointer")):
+        wait_until(lambda: read_own_state(store, index).incarnation != incarnation)
+
+
+@pytest.mark.replicated_store
+def test_only_a_compared_primary_runs_autovacuum(store):
+    primary, *standbys = find_roles(store)
+    wait_until(lambda: run_query(store, primary, "SHOW autovacuum") == "on")
+    assert [run_query(store, index, "SHOW autovacuum") for index in standbys] == ["off", "off"]
+    elected = MemberState(
+        index=0, incarnation="a", role=Role.PRIMARY, membership=Membership(term=Term(1, "a"))
+    )
+    assert build_role_parameters(store.members[0], elected, None)["autovacuum"] == "off"
 
 
 @pytest.mark.replicated_store

@@ -18,6 +18,7 @@ from psycopg import errors
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import build_superuser_options
+from splittune.replication.page_checksum import PAGE_BYTES, has_valid_checksum
 from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
 
 _POLL_SECONDS = 0.02
@@ -26,6 +27,7 @@ _RECHECK_COUNT = 2
 _MAX_FAILURE_COUNT = 16
 _MAX_PAGE_COUNT = 1000
 """The differences that are kept for each file."""
+_PAGES_PER_FILE = 1 << 17
 _XID_COUNT = 1 << 32
 _XIDS_PER_SEGMENT = 1 << 20
 _PAGE_HEADER = struct.Struct("=III")
@@ -73,6 +75,7 @@ class Difference(NamedTuple):
     description: str
     page_lsn: int = 0
     """Of the other server's page. Zero for `pg_xact`."""
+    page_index: int = 0
 
 
 class UnreadableFileError(Exception):
@@ -160,6 +163,10 @@ class CopyComparison:
                 self._stop.wait(_RETRY_SECONDS)
                 paths = sorted({difference.path for difference in differences})
                 differences &= self._find_differences(primary, standby, paths)
+        differences = {
+            _verify_reference_page(standby if item.is_primary_damaged else primary, item)
+            for item in differences
+        }
         # `pg_xact` comes first: with its damage, a read of the catalogs would mark their rows as aborted.
         descriptions = {
             (bool(item.page_lsn), not item.is_primary_damaged, item.path): item.description
@@ -190,7 +197,7 @@ class CopyComparison:
         with ThreadPoolExecutor(2) as executor:
             headers = list(executor.map(_read_headers, (primary, standby), (paths, paths)))
         return _compare_commit_logs(primary, standby, oldest_xid, end_xid) | {
-            Difference(is_primary, path, f"lacks block {index}, which another member has", page_lsn)
+            Difference(is_primary, path, f"lacks block {index}, which another member has", page_lsn, index)
             for is_primary, (own_headers, other_headers) in ((True, headers), (False, headers[::-1]))
             for path, reference in other_headers.items()
             for index, page_lsn in itertools.islice(
@@ -223,6 +230,25 @@ def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) 
     return {path: headers or b"" for path, headers in rows}
 
 
+def _read_range(connection: psycopg.Connection[Any], path: str, offset: int, byte_count: int) -> bytes:
+    query = "SELECT coalesce(pg_read_binary_file(%s, %s, %s, true), '')"
+    return bytes(_read_files(connection, query, [path, offset, byte_count])[0][0])
+
+
+def _verify_reference_page(reference: psycopg.Connection[Any], difference: Difference) -> Difference:
+    """Assign the damage to the server `reference` if its seemingly newer page is corrupt."""
+    if not difference.page_lsn:
+        return difference
+    page = _read_range(reference, difference.path, difference.page_index * PAGE_BYTES, PAGE_BYTES)
+    block_number = int(difference.path.partition(".")[2] or 0) * _PAGES_PER_FILE + difference.page_index
+    if len(page) < PAGE_BYTES or has_valid_checksum(page, block_number):
+        return difference
+    return difference._replace(
+        is_primary_damaged=not difference.is_primary_damaged,
+        description=f"has an incorrect checksum in block {difference.page_index}",
+    )
+
+
 def _compare_commit_logs(
     primary: psycopg.Connection[Any], standby: psycopg.Connection[Any], oldest_xid: int, end_xid: int
 ) -> set[Difference]:
@@ -232,11 +258,9 @@ def _compare_commit_logs(
     for first_xid in range(oldest_xid - oldest_xid % _XIDS_PER_SEGMENT, end_xid, _XIDS_PER_SEGMENT):
         path = f"pg_xact/{first_xid % _XID_COUNT // _XIDS_PER_SEGMENT:04X}"
         index_range = max(oldest_xid - first_xid, 0), min(end_xid - first_xid, _XIDS_PER_SEGMENT)
-        query = "SELECT coalesce(pg_read_binary_file(%s, 0, %s, true), '')"
         primary_mask, standby_mask = (
-            parse_committed_xids(segment, *index_range)
+            parse_committed_xids(_read_range(server, path, 0, _XIDS_PER_SEGMENT // 4), *index_range)
             for server in (primary, standby)
-            for (segment,) in _read_files(server, query, [path, _XIDS_PER_SEGMENT // 4])
         )
         # Nearly all transactions commit, so random bytes also lower the count.
         if primary_mask != standby_mask:

@@ -123,11 +123,10 @@ class Postmaster:
                     return match[1]
         return None
 
-    @property
-    def has_paused_process(self) -> bool:
+    def has_paused_process(self, title: str = "") -> bool:
         for process in self._list_processes():
             with contextlib.suppress(psutil.Error):
-                if process.status() == psutil.STATUS_STOPPED:
+                if process.status() == psutil.STATUS_STOPPED and title in " ".join(process.cmdline()):
                     return True
         return False
 

@@ -165,6 +165,8 @@ class Server:
                     connection.execute(_WRITE_RECORD)
             if self._postmaster.role_parameters["splittune.rejects_clients"] == "off":
                 _check_client_database(self._postmaster)
+            # After a failover, the comparison of files would wait for a checkpoint without end.
+            self._limit_pause("checkpointer", is_paused=self._postmaster.has_paused_process("checkpointer"))
 
     def stop_server(self, shutdown_signal: signal.Signals) -> None:
         if self._postmaster:
@@ -218,15 +220,16 @@ class Server:
                 segment = postmaster.find_awaited_segment()
                 if segment and self._stall_timer.measure_stall(segment) > _MISSING_WAL_TIMEOUT_SECONDS:
                     raise DamagedDataError(f"the WAL from segment {segment} on is incomplete") from None
-                pause_seconds = self._pause_timer.measure_stall(
-                    postmaster.has_paused_process or time.monotonic()
-                )
-                if pause_seconds > self._settings.stall_timeout_seconds:
-                    raise TimeoutError(f"PostgreSQL's start was paused for {pause_seconds:.0f} s") from None
+                self._limit_pause("start", is_paused=postmaster.has_paused_process())
             # Any other reply comes from a server that has finished its start.
             elif "FATAL" in str(error) or self._stall_timer.measure_stall("") > self._replay_timeout_seconds:
                 raise
             return False
+
+    def _limit_pause(self, name: str, *, is_paused: bool) -> None:
+        pause_seconds = self._pause_timer.measure_stall(is_paused or time.monotonic())
+        if pause_seconds > self._settings.stall_timeout_seconds:
+            raise TimeoutError(f"PostgreSQL's {name} was paused for {pause_seconds:.0f} s") from None
 
     def _observe_primary(self, postmaster: Postmaster) -> ServerStatus:
         row = postmaster.run_query(_PRIMARY_QUERY)

@@ -37,6 +37,8 @@ DETACHED_PARAMETERS = {
     "primary_slot_name": "",
     "default_transaction_read_only": "on",
     "splittune.rejects_clients": "off",
+    # Before a new primary is compared, vacuum could remove rows that a damaged pg_xact calls aborted.
+    "autovacuum": "off",
 }
 KEEPALIVE_OPTIONS = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 3}
 _LIMIT_LABELS = {
@@ -91,6 +93,7 @@ def build_role_parameters(
         # Until a standby has compared its files, even a client's read could write damage to the WAL.
         if state.membership.is_established:
             parameters["default_transaction_read_only"] = "off"
+            del parameters["autovacuum"]
         else:
             parameters["splittune.rejects_clients"] = "on"
     if state.role is Role.STANDBY:
