@@ -12,6 +12,8 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 SINGLE_THREAD_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
@@ -54,17 +56,39 @@ def configure_library_threads(command_name: str) -> None:
         os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cores()))
 
 
-def read_cpu_quotas(mount_directory: Path, membership_path: Path) -> list[float]:
-    """Return the quotas, in cores, of this process's cgroup and its ancestors, in cgroup v1 or v2."""
+def measure_available_bytes() -> int:
+    """Return the memory that this process may still take, limited by its container's."""
+    limits = read_memory_limits(Path("/sys/fs/cgroup"), Path("/proc/self/cgroup"))
+    own_bytes = psutil.Process().memory_info().rss
+    return min([psutil.virtual_memory().available, *(limit - own_bytes for limit in limits)])
+
+
+def read_memory_limits(mount_directory: Path, membership_path: Path) -> list[int]:
+    """Return the limits, in bytes, of this process's cgroup and its ancestors, in cgroup v1 or v2."""
+    limits = []
+    for group in _list_control_groups(membership_path, "memory"):
+        for path in (Path("memory", group, "memory.limit_in_bytes"), group / "memory.max"):
+            # "max" stands for no limit.
+            with contextlib.suppress(OSError, ValueError):
+                limits.append(int((mount_directory / path).read_text()))
+    return limits
+
+
+def _list_control_groups(membership_path: Path, controller: str) -> set[Path]:
     groups = {Path()}
     with contextlib.suppress(OSError):
         for line in membership_path.read_text().splitlines():
             _, controllers, name = line.split(":", 2)
-            if not controllers or "cpu" in controllers.split(","):
+            if not controllers or controller in controllers.split(","):
                 group = Path(name.lstrip("/"))
                 groups.update([group, *group.parents])
+    return groups
+
+
+def read_cpu_quotas(mount_directory: Path, membership_path: Path) -> list[float]:
+    """Return the quotas, in cores, of this process's cgroup and its ancestors, in cgroup v1 or v2."""
     quotas = []
-    for group in groups:
+    for group in _list_control_groups(membership_path, "cpu"):
         version_1_paths = [
             mount_directory / "cpu" / group / f"cpu.cfs_{name}_us" for name in ("quota", "period")
         ]

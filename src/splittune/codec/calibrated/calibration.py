@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import torch
-
 from splittune.codec.calibrated.basis_fit import fit_basis
 from splittune.codec.calibrated.calibration_text import (
     build_calibration_batches,
@@ -13,6 +11,7 @@ from splittune.codec.calibrated.calibration_text import (
 from splittune.codec.calibrated.profile import PROFILE_FORMAT_VERSION, serialize_profile
 from splittune.codec.calibrated.statistics import TensorStatistics, measure_statistics
 from splittune.codec.calibration_cache import load_or_calibrate
+from splittune.codec.calibration_threads import select_calibration_thread_count
 from splittune.codec.interface import ProgressCallback, TensorKind
 from splittune.config.calibrated import CalibratedSettings
 from splittune.config.model import ComputeSettings
@@ -37,7 +36,7 @@ def load_or_build_profile(
     messages = None if file_name is None else read_public_messages(Path(file_name))
 
     def calibrate_profile() -> bytes:
-        with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
+        with use_threads(select_calibration_thread_count(spec, _MAX_THREAD_COUNT)):
             statistics = measure_model(spec, messages, on_progress)
         return fit_profile(spec, statistics, on_progress)
 

@@ -9,6 +9,7 @@ import torch
 
 from splittune.codec.calibrated.calibration_text import read_public_messages
 from splittune.codec.calibration_cache import load_or_calibrate
+from splittune.codec.calibration_threads import select_calibration_thread_count
 from splittune.codec.interface import ProgressCallback
 from splittune.codec.weights.calibration_text import read_message_groups
 from splittune.codec.weights.package import ModelDescription
@@ -50,7 +51,7 @@ def build_model_files(
         # Imported on use, because numba takes time and memory that a 16-bit package does not need.
         from splittune.codec.weights.calibration import PackageCalibration
 
-        with use_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT)):
+        with use_threads(select_calibration_thread_count(spec, _MAX_THREAD_COUNT)):
             calibration = PackageCalibration(spec, groups, public_messages, on_progress)
             result = calibration.build_matrices(modules, tensor_file, noise_factor)
         return msgspec.msgpack.encode(_assemble_files(spec, tensor_file, *result))
