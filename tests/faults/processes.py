@@ -11,6 +11,7 @@ import signal
 import sys
 import threading
 
+import psutil
 import torch
 
 from splittune.aggregator.combiner import CommitCombiner
@@ -98,6 +99,9 @@ class HeldProcess:
 
     def resume(self):
         os.kill(self._process.pid, signal.SIGCONT)
+
+    def list_children(self):
+        return psutil.Process(self._process.pid).children()
 
     def kill(self):
         self._process.kill()

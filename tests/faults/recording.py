@@ -2,16 +2,20 @@
 
 Every process saves the tensors that it encodes and decodes, and every shard the gradients that it tries to
 commit. The checks compare the two ends of each frame, and recompute the final weights from the gradients.
-Each round's sum is checked too, which alone is possible if the weights depend on 16-bit sums or secret noise.
+Each round's sum is checked too, which alone is possible if the weights depend on secret noise. A large
+stream's sums are rounded to 16 bits, so its weights are recomputed from those checked sums. After a change of
+aggregator, it may continue with the momentum and covariances of an earlier committed round.
 """
 
 import dataclasses
 import hashlib
 import secrets
+import zlib
 from collections import defaultdict
 
 import numpy as np
 
+from splittune.aggregator.open_round import OpenRound
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import TensorKind
 from splittune.phone.history import JoinEvent, PhoneReceiptEvent, PhoneUpdateEvent, ReceiptEvent, read_history
@@ -29,7 +33,7 @@ def install_recorders(directory):
     """Patch the codec and the ledger of this process to save their tensors under `directory`."""
     create_codec = PhoneBundle.create_codec
     commit_group = Ledger.commit_group
-    commit_round = Ledger.commit_round
+    build_proposal = OpenRound.build_proposal
 
     def create_recorded_codec(bundle, *arguments):
         codec = create_codec(bundle, *arguments)
@@ -43,14 +47,37 @@ def install_recorders(directory):
             _save_arrays(directory, name, gradient=_sample_values(update.gradient))
         return commit_group(ledger, shard_id, updates, submit)
 
-    def commit_recorded_round(ledger, proposal):
-        name = f"round-{proposal.head.version.digest.hex()}"
-        _save_arrays(directory, name, gradient_sum=_sample_values(proposal.gradient_sum))
-        return commit_round(ledger, proposal)
+    def build_recorded_proposal(open_round, *arguments):
+        proposal = build_proposal(open_round, *arguments)
+        _save_arrays(
+            directory,
+            f"round-{proposal.head.version.digest.hex()}",
+            gradient_sum=proposal.gradient_sum,
+            state_digests=[_digest_state(head.optimizer) for head in (open_round.parent, proposal.head)],
+        )
+        return proposal
 
     PhoneBundle.create_codec = create_recorded_codec
     Ledger.commit_group = commit_recorded_group
-    Ledger.commit_round = commit_recorded_round
+    OpenRound.build_proposal = build_recorded_proposal
+
+
+def _digest_state(state):
+    return zlib.crc32(state.covariances, zlib.crc32(state.momentum))
+
+
+def _find_resumed_numbers(records, round_paths, initial_state):
+    """Map the number of each round that used an older state than its parent's to that state's round."""
+    numbers = {_digest_state(initial_state): 0}
+    resumed_numbers = {}
+    for record in records:
+        with np.load(round_paths[record.digest.hex()][0]) as arrays:
+            parent_digest, digest = arrays["state_digests"]
+        assert parent_digest in numbers, f"round {record.number} used the state of no committed round"
+        if numbers[parent_digest] != record.number - 1:
+            resumed_numbers[record.number] = numbers[parent_digest]
+        numbers[digest] = record.number
+    return resumed_numbers
 
 
 def _sample_values(vector):
@@ -163,8 +190,12 @@ def _check_stream(directory, ledger, optimizer, initial_head, acknowledged_ids):
     weights = initial_head.version.weights
     state = initial_head.optimizer
     round_paths = _group_files(directory, "round")
-    is_replayable = weights.size < LARGE_STREAM_VALUE_COUNT and ledger.run_constants.clip_norm is None
-    for record in ledger.list_rounds(stream):
+    is_replayable = ledger.run_constants.clip_norm is None
+    is_large = weights.size >= LARGE_STREAM_VALUE_COUNT
+    records = list(ledger.list_rounds(stream))
+    resumed_numbers = _find_resumed_numbers(records, round_paths, state) if is_large else {}
+    resumed_states = {0: state}
+    for record in records:
         updates = [update for group_id in record.group_ids for update in updates_by_group[group_id]]
         terms = []
         for update in updates:
@@ -175,19 +206,25 @@ def _check_stream(directory, ledger, optimizer, initial_head, acknowledged_ids):
         relative_error = 2.01 * BFLOAT16_ERROR if ledger.run_constants.rounds_sums(stream) else 1e-5
         applied_sum = _load_arrays(round_paths[record.digest.hex()][0])["gradient_sum"]
         assert np.all(
-            np.abs(applied_sum - gradient_sum) <= relative_error * np.abs(terms).sum(axis=0) + 1e-30
+            np.abs(_sample_values(applied_sum) - gradient_sum)
+            <= relative_error * np.abs(terms).sum(axis=0) + 1e-30
         )
         if not is_replayable:
             continue
         total = RoundSum(
-            gradient_sum=gradient_sum,
+            gradient_sum=applied_sum if is_large else gradient_sum,
             token_count=sum(update.token_count for update in updates),
             weighted_token_count=sum(update.weight * update.token_count for update in updates),
             mean_staleness=record.mean_staleness,
         )
+        if record.number in resumed_numbers:
+            resumed = resumed_states[resumed_numbers[record.number]]
+            state = dataclasses.replace(state, momentum=resumed.momentum, covariances=resumed.covariances)
         step = optimizer.apply_round(weights, state, total, record.progress)
         weights = step.weights
         state = step.state
+        if record.number in resumed_numbers.values():
+            resumed_states[record.number] = state
     assert not acknowledged_ids, "acknowledged attempts are in no round"
     change = np.linalg.norm(weights - initial_head.version.weights)
     if is_replayable:
