@@ -12,11 +12,13 @@ from splittune.phone.history import (
     RefusalEvent,
 )
 from splittune.protocol.messages import StepStage
+from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import RoundStage
 
 ONE_STEP_AT_A_TIME = {"phone.pipeline_depth": 1}
 LATER_EPOCH_STEP_INDEX = 5
+MAX_BACKLOG_TOKEN_COUNT = 2048
 
 
 def assert_one_replay(events):
@@ -229,15 +231,27 @@ def test_aggregator_killed_or_paused_at_every_stage(tmp_path):
 
 def test_shards_refuse_with_a_hint_while_no_aggregator_runs(tmp_path):
     with FaultCluster(tmp_path, {"training.computing_token_count": 512}, aggregator_count=0) as cluster:
-        # Any fixed number of phones can finish before their shards have polled the backlog.
-        cluster.running_phone_count = 3
+        # Together, they have about twice the limit's tokens.
+        for index in range(3):
+            cluster.start_phone(index)
         cluster.wait_until(
-            lambda: any(
-                event.code == "aggregation_backlog" and event.retry_after_seconds > 0
-                for index in cluster.phones
-                for event in cluster.read_events(index, RefusalEvent)
+            lambda: (
+                sum(update.token_count for update in cluster.ledger.iterate_updates())
+                > MAX_BACKLOG_TOKEN_COUNT
             )
         )
+        # After this time, a shard has either polled the backlog or stopped serving.
+        cluster.wait_for_duration(MAX_VIEW_AGE_SECONDS)
+        cluster.start_phone(3)
+
+        def is_refused():
+            refusals = cluster.read_events(3, RefusalEvent)
+            assert not cluster.read_events(3, GrantEvent)
+            return any(
+                event.code == "aggregation_backlog" and event.retry_after_seconds > 0 for event in refusals
+            )
+
+        cluster.wait_until(is_refused)
         assert not cluster.verify_run().violation_counts
         cluster.start_aggregator(0)
         cluster.finish_and_check()
