@@ -10,6 +10,7 @@ from splittune.shard import run_tracker
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
+from splittune.shard.watermark import Watermark, WatermarkFile
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
@@ -204,6 +205,18 @@ def test_watermark_that_is_damaged_or_of_another_run_is_ignored(sqlite_ledger, t
     create_small_run(sqlite_ledger.settings, b"next run")
     with Ledger(sqlite_ledger.settings, b"next run") as ledger:
         run_scenario(ledger, lambda tracker: tracker.refresh_view(), watermark_path=path)
+
+
+def test_watermark_with_a_flipped_bit_is_ignored(sqlite_ledger, tmp_path):
+    path = tmp_path / "watermark.json"
+    commit_rounds(sqlite_ledger, 0)
+    run_scenario(sqlite_ledger, lambda tracker: wait_for_condition(path.exists), watermark_path=path)
+    run_id = sqlite_ledger.run_id
+    assert WatermarkFile(path, run_id).latest.counts
+    content = path.read_bytes()
+    for bit_index in range(8 * len(content)):
+        path.write_bytes((int.from_bytes(content) ^ 1 << bit_index).to_bytes(len(content)))
+        assert WatermarkFile(path, run_id).latest == Watermark(run_id)
 
 
 def test_shard_takes_no_lease_before_it_can_serve(sqlite_ledger):

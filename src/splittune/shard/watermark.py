@@ -5,6 +5,7 @@ import logging
 import math
 import threading
 import time
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -36,14 +37,27 @@ def collect_counts(view: RunView) -> dict[str, int]:
     }
 
 
+def _encode_watermark(watermark: Watermark) -> bytes:
+    content = msgspec.json.encode(watermark)
+    return msgspec.json.encode((zlib.crc32(content), msgspec.Raw(content)))
+
+
+def _decode_watermark(data: bytes) -> Watermark:
+    """Raise one of `DECODE_ERRORS` for damaged `data`, whose values could halt an intact run."""
+    checksum, content = msgspec.json.decode(data, type=tuple[int, msgspec.Raw])
+    if checksum != zlib.crc32(bytes(content)):
+        raise ValueError("the watermark's checksum does not match its content")
+    return msgspec.json.decode(content, type=Watermark)
+
+
 class WatermarkFile:
-    """The file only detects a loss sooner, so a shard serves also if it is missing or cannot be written."""
+    """The file only detects a loss sooner, so a shard serves also if it is missing, damaged or read-only."""
 
     def __init__(self, path: Path | None, run_id: bytes) -> None:
         self.latest = Watermark(run_id)
         self._path = path
         with contextlib.suppress(OSError, *DECODE_ERRORS):
-            if path and (stored := msgspec.json.decode(path.read_bytes(), type=Watermark)).run_id == run_id:
+            if path and (stored := _decode_watermark(path.read_bytes())).run_id == run_id:
                 self.latest = stored
         self._saved = self.latest
         self._save_time = -math.inf
@@ -69,7 +83,7 @@ class WatermarkFile:
     def _write_file(self, path: Path) -> None:
         watermark = self.latest
         try:
-            replace_file(path, msgspec.json.encode(watermark), is_durable=False)
+            replace_file(path, _encode_watermark(watermark), is_durable=False)
             self._saved = watermark
         except OSError as error:
             if not self._has_warned:
