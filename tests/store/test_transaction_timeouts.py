@@ -119,3 +119,31 @@ def test_servers_end_a_paused_transaction_after_its_own_timeout(replicated_store
                 renew_lease(ledger)
             time.sleep(0.1)
         assert long_connection.exec_driver_sql("SELECT 1").scalar() == 1
+
+
+@pytest.mark.replicated_store
+def test_servers_keep_a_dump_that_shares_their_application_name(replicated_store):
+    url = f"{replicated_store.url}&application_name=keyboard"
+    settings = StoreSettings(url=url, timeout_seconds=TIMEOUT_SECONDS)
+    with (
+        contextlib.closing(open_database(settings)) as database,
+        psycopg.connect(url) as dump,
+        contextlib.closing(psycopg.connect(url)) as old_server,
+        psycopg.connect(url, autocommit=True) as observer,
+    ):
+        dump.execute("SELECT FROM pg_class")
+        old_server.execute("SELECT pg_advisory_xact_lock(1)")
+        query = f"SELECT FROM pg_stat_activity WHERE pid = {old_server.info.backend_pid}"
+        time.sleep(TIMEOUT_SECONDS)
+
+        def is_old_server_terminated():
+            database.terminate_expired_transactions()
+            with (
+                contextlib.suppress(StoreUnavailableError),
+                database.open_transaction(Access.WRITE) as connection,
+            ):
+                connection.exec_driver_sql("SELECT pg_advisory_xact_lock(1)")
+            return not observer.execute(query).rowcount
+
+        wait_until(is_old_server_terminated)
+        dump.execute("SELECT 1")

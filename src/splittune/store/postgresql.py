@@ -58,7 +58,10 @@ _TERMINATE_STATEMENT = sa.text(
     "AND xact_start < clock_timestamp() - CAST(:timeout_fraction AS float8) * coalesce("
     "(SELECT max(objid::bigint) * interval '1 ms' FROM pg_locks WHERE pg_locks.pid = pg_stat_activity.pid "
     f"AND locktype = 'advisory' AND classid = {_TIMEOUT_LOCK_CLASS} AND objsubid = 2), "
-    "current_setting('statement_timeout')::interval)"
+    # A transaction without that lock is an earlier release's, or a backup with the URL's application_name.
+    "CASE WHEN :has_own_name OR (:is_blocked AND pid IN "
+    "(SELECT pid FROM pg_locks WHERE locktype IN ('advisory', 'transactionid'))) "
+    "THEN current_setting('statement_timeout')::interval END)"
 )
 
 # A backend that waits for a standby does not notice that its client has timed out, and keeps its connection.
@@ -190,6 +193,7 @@ class PostgresqlDatabase(Database):
         self._timeout_seconds = settings.timeout_seconds
         self._is_declared_durable = settings.declared_durable
         self._is_local_server = is_single_local_server(url_parameters)
+        self._has_own_name = "application_name" not in url_parameters
         self._has_confirmed = False
         self._thread_state = threading.local()
         timeout_milliseconds = int(settings.timeout_seconds * 1000)
@@ -291,7 +295,7 @@ class PostgresqlDatabase(Database):
                     "the store rolled a transaction back after an invalid cast"
                 ) from None
             if isinstance(error.orig, psycopg.errors.LockNotAvailable):
-                self._terminate_stalled_transactions(LOCK_TIMEOUT_FRACTION)
+                self._terminate_stalled_transactions(is_blocked=True)
             if isinstance(error.orig, _READ_ONLY_ERRORS):
                 self.engine.dispose()
                 raise StoreUnavailableError("the store's server is no longer the primary") from None
@@ -313,15 +317,20 @@ class PostgresqlDatabase(Database):
         # Even without a lock that others need, an open transaction keeps vacuum from removing any later row.
         if time.monotonic() >= self._termination_time + self._timeout_seconds:
             self._termination_time = time.monotonic()
-            self._terminate_stalled_transactions(1.0)
+            self._terminate_stalled_transactions(is_blocked=False)
 
-    def _terminate_stalled_transactions(self, timeout_fraction: float) -> None:
-        """Roll back transactions that wait for their clients after `timeout_fraction` of their timeouts."""
+    def _terminate_stalled_transactions(self, *, is_blocked: bool) -> None:
+        """Roll back transactions that wait for clients past their timeouts, or sooner if `is_blocked`."""
+        parameters = {
+            "timeout_fraction": LOCK_TIMEOUT_FRACTION if is_blocked else 1.0,
+            "is_blocked": is_blocked,
+            "has_own_name": self._has_own_name,
+        }
         with (
             contextlib.suppress(StoreUnavailableError),
             self.open_transaction(Access.UNCONFIRMED_READ) as connection,
         ):
-            connection.execute(_TERMINATE_STATEMENT, {"timeout_fraction": timeout_fraction})
+            connection.execute(_TERMINATE_STATEMENT, parameters)
 
     def _commit_replicated(self, connection: sa.Connection, fetch_durability: FetchRows) -> None:
         """Send COMMIT with the deferred statements. `fetch_durability` is from the transaction's start."""
