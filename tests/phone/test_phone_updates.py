@@ -1,6 +1,7 @@
 """Every saved step gets its phone update, however its session ended."""
 
 import threading
+import time
 
 import pytest
 
@@ -11,6 +12,7 @@ from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PROGRESS_FILE_NAME
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.protocol.messages import StepReply, StepStage
+from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
 from tests.cluster_harness import create_messages, start_harness
 from tests.phone.harness_phone import (
     EPOCH_COUNT,
@@ -19,6 +21,7 @@ from tests.phone.harness_phone import (
     assert_run_verifies,
     create_crash_hooks,
 )
+from tests.polling import wait_until
 
 
 def crash_session(phone, messages, stage=StepStage.REFERENCE_STORED, count=1):
@@ -79,6 +82,18 @@ def test_replay_leaves_out_a_deleted_message(phone, stage):
     assert phone.train(["keep this"], hooks=PhoneHooks(observe_samples=samples.extend)).is_finished
     assert [sample[1:-1] for sample in samples] == [phone.encode_text("keep this")] * EPOCH_COUNT
     assert_all_steps_covered(phone)
+
+
+def test_only_replays_are_admitted_after_the_cool_down(tmp_path):
+    with start_harness(tmp_path, {"training.epochs": EPOCH_COUNT}, has_aggregator=False) as harness:
+        phone, last_phone = HarnessPhone(harness), HarnessPhone(harness)
+        crash_session(phone, ["hello there"])
+        harness.ledger.finish_run()
+        crash_session(last_phone, ["hello there"])
+        # After this time, a shard that serves has read the end of the cool-down.
+        time.sleep(MAX_VIEW_AGE_SECONDS)
+        wait_until(lambda: phone.train(None, {"max_wait_seconds": 1}) and phone.list_covered_step_indexes())
+        assert [step.step_index for step in phone.list_saved_steps()] == [0]
 
 
 def test_deleted_batch_is_not_replayed(phone):

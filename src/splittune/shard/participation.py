@@ -5,9 +5,15 @@ import random
 from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.errors import RefusalCode, RefusalError
 from splittune.shard.run_tracker import RunTracker
+from splittune.shard.store_client import StoreClient
 
 MIN_HINT_SECONDS = 0.1
 MAX_HINT_SECONDS = 600.0
+
+
+async def is_step_saved(store: StoreClient, phone_id: bytes, step_index: int) -> bool:
+    steps = await store.call_ledger(store.ledger.list_saved_steps, phone_id, step_index, 1)
+    return any(step.step_index == step_index for step in steps)
 
 
 async def require_participation(
@@ -28,8 +34,7 @@ async def require_participation(
     if not has_step_in_flight:
         participation = await store.call_ledger(store.ledger.read_participation, phone_id)
         if participation.token_count + token_count > settings.max_phone_token_count:
-            steps = await store.call_ledger(store.ledger.list_saved_steps, phone_id, step_index, 1)
-            if steps and steps[0].step_index == step_index:
+            if await is_step_saved(store, phone_id, step_index):
                 # The replay of a saved step adds no tokens.
                 return
             await store.call_ledger(store.ledger.report_plan, phone_id, 0)

@@ -46,6 +46,14 @@ class RunGate:
     def is_run_closed(self) -> bool:
         return self.tracker.view.run_state in (RunState.DRAINING, RunState.SEALED)
 
+    @property
+    def is_finishing(self) -> bool:
+        """After the cool-down, phones end their sessions and send their updates before the run drains."""
+        if not self.tracker.is_current:
+            return False
+        view = self.tracker.view
+        return view.run_state is RunState.OPEN and view.progress.cool_down_fraction == 1
+
     def compute_round_plan(self) -> RoundPlan:
         if not self.tracker.has_view:
             progress = RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0)
@@ -59,11 +67,11 @@ class RunGate:
             phone_end_token_count=self.plan_traffic(view.progress).phone_end_token_count,
         )
 
-    def require_open_run(self) -> None:
-        """Refuse unless a new step may start."""
+    def require_open_run(self, is_replay: bool = False) -> None:
+        """Refuse unless a new step, or with `is_replay` another attempt of a saved one, may start."""
         self.tracker.require_current()
         self.require_future_steps()
-        if code := self._find_outage():
+        if code := self._find_outage(is_replay):
             raise build_retryable_refusal(code)
 
     def require_future_steps(self) -> None:
@@ -87,15 +95,13 @@ class RunGate:
             self._outage_start_time = time.monotonic()
         return code
 
-    def _find_outage(self) -> RefusalCode | None:
+    def _find_outage(self, is_replay: bool = False) -> RefusalCode | None:
         if not self.tracker.is_current:
             return RefusalCode.STORE_UNAVAILABLE
         if self._drain.is_draining:
             return RefusalCode.SHARD_DRAINING
         view = self.tracker.view
-        # After the cool-down, phones must end their sessions and send their updates before the run drains.
-        is_finishing = view.run_state is RunState.OPEN and view.progress.cool_down_fraction == 1
-        if view.run_state is RunState.PAUSED or is_finishing:
+        if view.run_state is RunState.PAUSED or (self.is_finishing and not is_replay):
             return RefusalCode.RUN_PAUSED
         if view.unclaimed_token_counts[Stream.SHARD] > self.compute_round_plan().max_unclaimed_token_count:
             return RefusalCode.AGGREGATION_BACKLOG

@@ -22,7 +22,7 @@ from splittune.protocol.messages import (
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
 from splittune.shard.admission.service import Admission
-from splittune.shard.participation import require_participation
+from splittune.shard.participation import is_step_saved, require_participation
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.routing import Router, estimate_keyframe_fraction
 from splittune.shard.run_gate import RunGate
@@ -148,9 +148,16 @@ class GrantService:
             self.admission.remove_phone(phone_id)
             raise RefusalError(RefusalCode.REBALANCED, f"{target.url} {target.shard_id}")
 
+    async def _require_open_run(self, phone_id: bytes, offer: StepOffer) -> None:
+        gate = self.gate
+        gate.require_open_run(
+            is_replay=gate.is_finishing
+            and await is_step_saved(gate.tracker.store, phone_id, offer.step_index)
+        )
+
     async def _build_context(self, phone_id: bytes, offer: StepOffer) -> StepContext:
         layout = parse_layout(offer, self.settings)
-        self.gate.require_open_run()
+        await self._require_open_run(phone_id, offer)
         progress = self.gate.tracker.view.progress
         plan = self.gate.plan_traffic(progress)
         return StepContext(
@@ -176,5 +183,5 @@ class GrantService:
                 )
                 await self.attempts.add_attempt(attempt, may_wait=may_wait)
             # The run may have been paused or closed during the wait.
-            self.gate.require_open_run()
+            await self._require_open_run(attempt.phone_id, attempt.offer)
         self.observe_stage(StepStage.ADMITTED)
