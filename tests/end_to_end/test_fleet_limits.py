@@ -1,6 +1,9 @@
 """Admission while shards join and leave the fleet, and while the run pauses."""
 
 import contextlib
+import math
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -8,11 +11,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.errors import RefusalCode, RefusalError
+from splittune.phone.history import CommitEvent, JoinEvent
 from splittune.simulation.local_cluster import reserve_shard_urls
+from splittune.store.database import Access
 from splittune.store.records import RunState
-from tests.cluster_harness import start_harness
+from tests.cluster_harness import create_messages, read_events, start_harness
 from tests.end_to_end.manual_phone import (
+    SHAPE,
     TOKEN_COUNT,
     ManualPhone,
     assert_refused,
@@ -22,6 +29,7 @@ from tests.end_to_end.manual_phone import (
 )
 
 SETTINGS = {"codec.name": "none", "shard.turn_timeout_seconds": 600, "training.pace_phones": False}
+STEP_KEYFRAME_BYTES = count_half_precision_bytes(2 * TOKEN_COUNT, SHAPE[1])
 DELAY_SECONDS = 6
 DELAYING_SHARD_SCRIPT = f"""
 import functools
@@ -34,13 +42,28 @@ drain.DRAIN_GRACE_SECONDS = 0
 grants.Slot = functools.partial(grants.Slot, next_step_delay_seconds={DELAY_SECONDS})
 main()
 """
+PRELOADED_SHARD_SCRIPT = """
+import sys
+
+import splittune.shard.process
+from splittune.cli.main import main
+
+print(flush=True)
+sys.stdin.read()
+main()
+"""
+
+
+def start_shard_script(harness, script, index, url, **options):
+    command = [sys.executable, "-c", script, "shard", harness.run.path, "--url", url]
+    command += ["--id", f"shard-{index}", "--listen", "127.0.0.1", "--config", harness.config_path]
+    process = subprocess.Popen([*command, "--state-dir", harness.get_shard_directory(index)], **options)
+    harness.cluster.processes["scripted-shard"] = process
+    return process
 
 
 def start_limited_harness(directory, step_count, **keywords):
-    values = SETTINGS | {
-        "store.lease_seconds": 600,
-        "training.in_flight_token_count": step_count * TOKEN_COUNT,
-    }
+    values = SETTINGS | {"training.in_flight_token_count": step_count * TOKEN_COUNT}
     return start_harness(directory, values, has_aggregator=False, **keywords)
 
 
@@ -102,10 +125,7 @@ def test_admission_in_the_last_request_of_a_step_gets_its_slot(tmp_path):
 
 def test_drained_shard_outlasts_the_delay_in_a_grant(tmp_path):
     with start_limited_harness(tmp_path, 8) as harness, reserve_shard_urls(1) as (url,):
-        command = [sys.executable, "-c", DELAYING_SHARD_SCRIPT, "shard", harness.run.path, "--url", url]
-        command += ["--id", "shard-1", "--listen", "127.0.0.1", "--config", harness.config_path]
-        process = subprocess.Popen([*command, "--state-dir", harness.get_shard_directory(1)])
-        harness.cluster.processes["shard-1"] = process
+        process = start_shard_script(harness, DELAYING_SHARD_SCRIPT, 1, url)
         harness.wait_for_shards(2)
         with ManualPhone(harness, url) as phone:
             request_time = time.monotonic()
@@ -141,3 +161,108 @@ def test_step_is_admitted_if_each_share_is_below_one_token(tmp_path):
         for url in harness.shard_urls:
             with ManualPhone(harness, url) as phone:
                 assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants
+
+
+@pytest.mark.parametrize("waits_for_renewal", [False, True])
+def test_step_of_a_shard_that_was_paused_past_its_lease_is_refused(tmp_path, waits_for_renewal):
+    with start_limited_harness(tmp_path, 4, shard_count=2) as harness, contextlib.ExitStack() as stack:
+        phone = stack.enter_context(ManualPhone(harness, harness.shard_urls[1]))
+        reply = retry_refused(phone.start_step, RefusalCode.OVERLOADED, RefusalCode.ATTEMPT_EXPIRED)
+        process = harness.cluster.processes["shard-1"]
+        with harness.ledger._open_transaction(Access.WRITE):
+            # The paused process must not hold SQLite's write lock.
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+        try:
+            for _ in range(4):
+                retry_refused(stack.enter_context(ManualPhone(harness)).admit, RefusalCode.OVERLOADED)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        if waits_for_renewal:
+            retry_refused(phone.join)
+
+        with pytest.raises(RefusalError, match=r"attempt_expired|store_unavailable"):
+            phone.backward(reply)
+        assert not phone.list_saved_steps()
+
+
+@pytest.mark.parametrize("phone_limit", [1, 4])
+def test_active_phone_limit_holds_for_the_sum_of_the_shards(tmp_path, phone_limit):
+    values = SETTINGS | {"training.active_phone_limit": phone_limit}
+    with (
+        start_harness(tmp_path, values, shard_count=2, has_aggregator=False) as harness,
+        ManualPhone(harness, harness.shard_urls[1]) as phone,
+    ):
+        with contextlib.ExitStack() as holders:
+            for _ in range(phone_limit):
+                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.TOO_MANY_PHONES)
+            assert_refused(RefusalCode.TOO_MANY_PHONES, retry_refused, phone.admit)
+
+        assert retry_refused(phone.admit, RefusalCode.TOO_MANY_PHONES).grants
+
+
+def start_keyframe_harness(directory, step_count):
+    """The budget of one window is that of `step_count` steps."""
+    values = SETTINGS | {"shard.keyframe_bytes_per_second": step_count * STEP_KEYFRAME_BYTES // 10}
+    return start_harness(directory, values, has_aggregator=False)
+
+
+def test_new_shard_admits_no_keyframe_while_another_has_reserved_the_whole_budget(tmp_path):
+    with (
+        start_keyframe_harness(tmp_path, 4) as harness,
+        reserve_shard_urls(1) as (new_url,),
+        contextlib.ExitStack() as stack,
+    ):
+        with contextlib.ExitStack() as holders:
+            for _ in range(4):
+                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.KEYFRAME_BUDGET)
+            harness.start_shard(1, new_url)
+            harness.wait_for_shards(2)
+            phone = stack.enter_context(ManualPhone(harness, new_url))
+            assert_refused(RefusalCode.KEYFRAME_BUDGET, retry_refused, phone.admit)
+
+        assert retry_refused(phone.admit, RefusalCode.KEYFRAME_BUDGET).grants
+
+
+@pytest.mark.parametrize("next_index", [0, 1], ids=["restart", "replacement"])
+def test_keyframes_of_a_stopped_shard_count_for_one_window(tmp_path, next_index):
+    codes = (RefusalCode.KEYFRAME_BUDGET, RefusalCode.ATTEMPT_EXPIRED)
+    with start_keyframe_harness(tmp_path, 1) as harness:
+        process = start_shard_script(
+            harness,
+            PRELOADED_SHARD_SCRIPT,
+            next_index,
+            harness.shard_urls[0],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        process.stdout.readline()
+        with ManualPhone(harness) as phone:
+            start_time = time.monotonic()
+            retry_refused(phone.run_step, *codes)
+        harness.stop_shard(0)
+        process.stdin.close()
+        process.stdout.close()
+        harness.wait_for_shards(1)
+
+        with ManualPhone(harness) as phone:
+            retry_refused(phone.admit, *codes)
+        assert time.monotonic() - start_time >= 10
+
+
+def test_keyframes_of_later_visits_stay_within_the_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr("splittune.codec.svd.codec.fit_residual", lambda *arguments: None)
+    bytes_per_second = 4000
+    values = {
+        "codec.name": "svd",
+        "training.epochs": 3,
+        "shard.keyframe_bytes_per_second": bytes_per_second,
+    }
+    with start_harness(tmp_path, values) as harness:
+        harness.train_phone(0, create_messages(8))
+        end_time = time.time()
+
+    commits = read_events(tmp_path, CommitEvent)
+    assert any(event.reference_version and event.keyframe_bytes for event in commits)
+    window_count = math.ceil((end_time - read_events(tmp_path, JoinEvent)[0].time) / 10)
+    assert sum(event.keyframe_bytes for event in commits) <= window_count * 10 * bytes_per_second

@@ -8,7 +8,7 @@ from splittune.errors import ConfigurationError
 from splittune.store import ledger as ledger_module
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
-from splittune.store.records import ShardLease, Stream
+from splittune.store.records import ShardClaim, ShardLease, Stream
 from splittune.store.schema import shard_leases
 from tests.ledger_fixtures import (
     RUN_ID,
@@ -106,3 +106,12 @@ def test_stopped_shard_stays_known_and_cannot_be_drained(ledger):
     assert sorted(ledger.find_known_shards(("a", "b", "b", "c"))) == ["a", "b"]
     with pytest.raises(ConfigurationError, match="shard_id is 'b'"):
         ledger.drain_shard("b")
+
+
+def test_view_keeps_an_expired_claim_and_counts_the_expiries(ledger, renew_after):
+    lease = dataclasses.replace(SECOND, claimed_phone_count=3, claimed_keyframe_bytes=1e19)
+    ledger.renew_lease(lease)
+    assert [renew_after(1) for _ in range(LEASE_SECONDS + 1)][-1] == (FIRST,)
+    assert ShardClaim("b", True, 0, 0, 3, 10**19) in ledger.renew_lease(None).claims
+    expected_claims = {ShardClaim("a", False, 0, 0, 0, 0), ShardClaim("b", False, 1, 0, 3, 10**19)}
+    assert [set(ledger.renew_lease(lease).claims) for _ in range(2)] == [expected_claims] * 2

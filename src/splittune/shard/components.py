@@ -1,6 +1,7 @@
 """Constructs a shard's components and connects them to each other."""
 
 import random
+import time
 from collections.abc import Coroutine
 from typing import Any
 
@@ -17,9 +18,10 @@ from splittune.run.keyring import Keyring
 from splittune.shard.admission.capacity import (
     FleetLimits,
     ShardLimits,
-    TokenReservation,
     compute_token_fraction,
 )
+from splittune.shard.admission.fleet_claims import FleetClaims, ResourceCounts, compute_phone_share
+from splittune.shard.admission.keyframe_budget import WINDOW_SECONDS
 from splittune.shard.admission.service import Admission
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.api.authentication import Authenticator
@@ -94,7 +96,9 @@ class ShardComponents:
         )
         planner = create_traffic_planner(self._settings, self._spec)
         self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)
-        self._reservation = TokenReservation()
+        self._claims = FleetClaims(options.resolved_shard_id)
+        self._has_inherited_claim = False
+        self._max_keyframe_bytes_per_token = count_half_precision_bytes(2, self._spec.hidden_size)
         self._admission = self._create_admission()
         self._router = Router(options.resolved_shard_id, self.worker_count, random.Random())
         self.steps = self._create_step_service()
@@ -174,7 +178,7 @@ class ShardComponents:
         return Admission(
             limits,
             self._compute_fleet_limits,
-            initial_keyframe_bytes_per_token=count_half_precision_bytes(2, self._spec.hidden_size),
+            initial_keyframe_bytes_per_token=self._max_keyframe_bytes_per_token,
             paces_phones=self._settings.training.pace_phones is not False,
         )
 
@@ -191,6 +195,7 @@ class ShardComponents:
             grants=GrantService(
                 settings=self._settings,
                 adapter_value_count=self._spec.full_layout.value_count,
+                max_keyframe_bytes_per_token=self._max_keyframe_bytes_per_token,
                 signer=self._signer,
                 gate=self._gate,
                 admission=self._admission,
@@ -261,44 +266,73 @@ class ShardComponents:
         )
 
     def _build_lease(self) -> ShardLease:
-        limits = self._compute_fleet_limits()
-        share_token_count = (
-            int(limits.token_fraction * limits.admitted_token_count) if self.tracker.has_view else 0
-        )
-        return ShardLease(
+        lease = ShardLease(
             shard_id=self._options.resolved_shard_id,
             url=self._options.url,
             load=self._admission.load,
             computing_token_count=round(self._admission.mean_gradient_token_count),
             admitted_token_count=round(self._admission.mean_admitted_token_count),
-            claimed_token_count=self._reservation.claim_tokens(
-                share_token_count, self._admission.admitted_token_count
-            ),
+            demanded_phone_count=round(self._admission.peak_phone_count),
             is_draining=self.drain.is_draining,
         )
+        if not self.tracker.has_view:
+            return lease
+        if not self._has_inherited_claim:
+            self._inherit_keyframe_claim()
+        self._admission.update_capacity()
+        limits = self._compute_fleet_limits()
+        requested = ResourceCounts(
+            int(limits.token_fraction * limits.admitted_token_count),
+            self._compute_phone_share(),
+            self._admission.count_requested_keyframe_bytes(),
+        )
+        lease = self._claims.add_claims(lease, requested, self._admission.count_used_resources())
+        # A smaller claim must apply before other shards can read it.
+        self._admission.update_capacity()
+        return lease
 
     def _apply_view(self) -> None:
         shard_id = self._options.resolved_shard_id
         if any(lease.is_draining and lease.shard_id == shard_id for lease in self.tracker.view.shards):
             self.drain.start_drain()
-        claims = (
-            lease.claimed_token_count or 0 for lease in self.tracker.view.shards if lease.shard_id != shard_id
+        limits = ResourceCounts(
+            self._gate.compute_round_plan().max_admitted_token_count,
+            self._settings.training.active_phone_limit,
+            int(WINDOW_SECONDS * self._options.settings.keyframe_bytes_per_second),
         )
-        self._reservation.confirm_claim(
-            self._gate.compute_round_plan().max_admitted_token_count - sum(claims)
-        )
+        if not self._claims.confirm_claims(self.tracker.view.claims, limits, time.monotonic()):
+            self.steps.attempts.expire_admitted_attempts()
+        self._admission.update_capacity()
+
+    def _inherit_keyframe_claim(self) -> None:
+        """The first renewal overwrites the claim of the previous process with this shard's ID."""
+        self._has_inherited_claim = True
+        for claim in self.tracker.view.claims:
+            if claim.shard_id == self._options.resolved_shard_id:
+                self._admission.inherit_keyframe_bytes(claim.claimed_keyframe_bytes)
+
+    def _compute_phone_share(self) -> int:
+        if not self.tracker.has_view:
+            return 0
+        shard_id = self._options.resolved_shard_id
+        view = self.tracker.view
+        demands = {shard_id: 0} | {lease.shard_id: lease.demanded_phone_count or 0 for lease in view.shards}
+        phone_limit = self._settings.training.active_phone_limit
+        return compute_phone_share(shard_id, demands, phone_limit, view.progress.acknowledged_token_count)
 
     def _compute_fleet_limits(self) -> FleetLimits:
         plan = self._gate.compute_round_plan()
         leases = self.tracker.view.shards if self.tracker.has_view else ()
         loads = {lease.shard_id: lease.load for lease in leases}
         own_load = loads.pop(self._options.resolved_shard_id, 0.0)
+        reserved = self._claims.reserved_counts
         return FleetLimits(
             token_fraction=compute_token_fraction(own_load, list(loads.values())),
-            reserved_token_count=self._reservation.token_count,
+            reserved_token_count=reserved.token_count,
+            reserved_keyframe_bytes=reserved.keyframe_bytes,
             shard_count=self.tracker.shard_count,
             admitted_token_count=plan.max_admitted_token_count,
             gradient_token_count=plan.max_computing_token_count,
-            active_phone_count=self._settings.training.active_phone_limit,
+            active_phone_count=min(reserved.phone_count, self._compute_phone_share()),
             keyframe_bytes_per_second=self._options.settings.keyframe_bytes_per_second,
         )

@@ -1,4 +1,4 @@
-"""Leases of shards and aggregators. They guide routing and round sizes; no promise depends on them.
+"""Leases of shards and aggregators. They guide routing, limits and round sizes, but no commit.
 
 Every renewal writes a new random ID. A lease expires when another process has seen the same ID for
 `lease_seconds` on its own monotonic clock, so the clocks of two machines are never compared.
@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection
 
 import sqlalchemy as sa
 
-from splittune.store.records import AggregatorLease, ShardLease
+from splittune.store.records import AggregatorLease, ShardClaim, ShardLease
 from splittune.store.schema import aggregator_leases, shard_leases
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 
@@ -25,6 +25,7 @@ _SELECT_LEASES = (
     .where(~shard_leases.c.is_expired)
     .order_by(shard_leases.c.shard_id)
 )
+_SELECT_CLAIMS = select_records(shard_leases, ShardClaim)
 _SELECT_AGGREGATOR_LEASES = (
     select_records(aggregator_leases, AggregatorLease)
     .add_columns(aggregator_leases.c.renewal_id)
@@ -56,6 +57,7 @@ def _build_upsert(current_time: sa.ColumnElement[float]) -> sa.TextClause:
     changes = {name: f"excluded.{name}" for name in values if name != "shard_id"}
     # An operator's request outlasts a restart of the shard. Its own draining before a stop does not.
     changes["is_draining"] += " OR shard_leases.is_drain_requested"
+    changes["expiry_count"] = "coalesce(shard_leases.expiry_count, 0) + CAST(shard_leases.is_expired AS int)"
     return sa.text(
         f"INSERT INTO shard_leases (run_id, is_drain_requested, {', '.join(values)}) "
         f"VALUES (:{RUN_ID.key}, false, {', '.join(values.values())}) ON CONFLICT (run_id, shard_id) "
@@ -74,6 +76,15 @@ def request_leases(transaction: RunTransaction) -> Callable[[], dict[bytes, Shar
     return lambda: {
         row.renewal_id: ShardLease(**dict(zip(_LEASE_FIELDS, row[:-1], strict=True))) for row in fetch_rows()
     }
+
+
+def request_claims(transaction: RunTransaction) -> Callable[[], tuple[ShardClaim, ...]]:
+    """Defer a read. Return the function that fetches the claims, with 0 for each count that is null."""
+    fetch_rows = transaction.defer_statement(_SELECT_CLAIMS)
+    return lambda: tuple(
+        ShardClaim(shard_id, is_expired, *(int(count or 0) for count in counts))
+        for shard_id, is_expired, *counts in fetch_rows()
+    )
 
 
 def expire_lease(transaction: RunTransaction, table: sa.Table, renewal_id: bytes) -> None:

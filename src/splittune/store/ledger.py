@@ -23,6 +23,7 @@ from splittune.store.leases import (
     delete_aggregator_lease,
     expire_lease,
     request_aggregator_leases,
+    request_claims,
     request_leases,
     write_aggregator_lease,
     write_lease,
@@ -289,6 +290,7 @@ class Ledger(EvaluationLedger):
                 write_lease(transaction, lease)
             transaction.defer_totals()
             fetch_revocation_count = transaction.defer_statement(_COUNT_REVOCATIONS)
+            fetch_claims = request_claims(transaction)
             fetch_aggregators = request_aggregator_leases(transaction)
             fetch_leases = request_leases(transaction)
         self._database.terminate_expired_transactions()
@@ -298,6 +300,7 @@ class Ledger(EvaluationLedger):
             version_numbers=transaction.version_numbers,
             unclaimed_token_counts=transaction.unclaimed_token_counts,
             shards=self._expire_leases(shard_leases, fetch_leases()),
+            claims=fetch_claims(),
             aggregators=tuple(fetch_aggregators().values()),
             revocation_count=fetch_revocation_count()[0][0],
             next_run_url=transaction.run_row.next_run_url,

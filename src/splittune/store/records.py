@@ -165,7 +165,24 @@ class ShardLease:
     """Recent mean of the tokens of admitted steps."""
     claimed_token_count: int | None = None
     """The shard's claim on the fleet's limit on admitted tokens."""
+    claimed_phone_count: int | None = None
+    claimed_keyframe_bytes: float | None = None
+    demanded_phone_count: int | None = None
+    """Recent peak of the phones with an admitted or waiting step."""
     is_draining: bool = False
+
+
+@dataclass(frozen=True)
+class ShardClaim:
+    """The claims in a shard's last renewal."""
+
+    shard_id: str
+    is_expired: bool
+    expiry_count: int
+    """The number of renewals that found the lease expired."""
+    claimed_token_count: int
+    claimed_phone_count: int
+    claimed_keyframe_bytes: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -188,6 +205,8 @@ class RunView:
     """Acknowledged tokens that await a round."""
     shards: tuple[ShardLease, ...]
     """Shards with a current lease, the caller included."""
+    claims: tuple[ShardClaim, ...] = ()
+    """Of all shards that have ever had a lease."""
     aggregators: tuple[AggregatorLease, ...] = ()
     revocation_count: int
     """Number of entries in the run's list of phones that were revoked or had their references deleted."""

@@ -149,3 +149,26 @@ def test_estimate_follows_two_phones_and_returns_after_they_leave():
             complete_phone_step(budget, b"%d" % index, 1000, now)
         counts.append(count_reservations(budget, 100, 200.0))
     assert counts == [10, 86]
+
+
+def test_whole_share_is_requested_only_after_a_shortage():
+    budget = create_budget()
+    budget.confirmed_claim_bytes = budget.count_requested_bytes(0.0)
+    assert not try_reserve(budget, "step", 100, 0.0)
+    assert [budget.count_requested_bytes(now) for now in (9.0, 11.0)] == [100_000, 6250]
+
+
+def test_step_larger_than_the_limit_claims_only_the_share():
+    budget = create_budget()
+    assert try_reserve(budget, "large", 5000, 0.0)
+    assert budget.count_used_bytes(0.0) == 100_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reservation is an estimate")
+def test_keyframes_that_exceed_their_estimate_stay_within_the_budget():
+    budget = create_budget()
+    for _ in range(20):
+        complete_step(budget, 100, 1000, 0.0)
+    for index in range(count_reservations(budget, 100, 20.0)):
+        budget.record_bytes((20.0, index), 2000, 20.0)
+    assert budget.get_window_bytes(20.0) <= 100_000

@@ -9,8 +9,6 @@ LOCAL_STEPS_PER_WORKER = 2
 """One that the worker computes, and one that waits for it."""
 SPARE_LOCAL_STEP_COUNT = 2
 """Absorbs the variance of arrivals, which matters most on a shard with few workers."""
-ACTIVE_PHONE_HEADROOM = 2
-"""A shard accepts this multiple of its share of active phones, since phones do not spread evenly."""
 MAX_PHONE_FRACTION = 1 / 3
 MAX_LARGE_PHONE_FRACTION = 2 / 3
 MAX_SHARE_RATIO = 3
@@ -40,11 +38,13 @@ class FleetLimits:
     gradient_token_count: int
     """In gradient passes or being committed. Bounds the staleness of the shard stream."""
     active_phone_count: int
+    """The part of `active_phone_limit` that this shard may use."""
     keyframe_bytes_per_second: float
     token_fraction: float
     """This shard's share of the two limits on tokens."""
     reserved_token_count: float = math.inf
     """The admitted tokens that the store has reserved for this shard (`TokenReservation`)."""
+    reserved_keyframe_bytes: float = math.inf
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +62,7 @@ class Capacity:
     active_phone_count: int
     keyframe_bytes_per_second: float
     reserved_token_count: float = math.inf
+    reserved_keyframe_bytes: float = math.inf
 
     def can_admit(self, admitted_token_count: int, step_token_count: int) -> bool:
         if admitted_token_count:
@@ -75,10 +76,11 @@ class TokenReservation:
     """Keeps the sum of all shards' admitted tokens within the limit while their shares change.
 
     A shard writes a claim to its lease, and uses it once a later renewal shows that the others leave room.
-    Of any two shards, one therefore sees the claim of the other.
+    Of any two shards, one therefore sees the claim of the other. Phones and keyframe bytes are claimed alike.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, min_count: int = 1) -> None:
+        self._min_count = min_count
         self.token_count = 0
         self._claimed_token_count = 0
         self._stored_token_count = 0
@@ -87,7 +89,7 @@ class TokenReservation:
         """Return the claim for the next renewal. A smaller claim applies at once."""
         claimed_token_count = max(share_token_count, admitted_token_count)
         # A share below one token is claimed as 0, and must still let a step run alone.
-        self._claimed_token_count = max(claimed_token_count, 1)
+        self._claimed_token_count = max(claimed_token_count, self._min_count)
         self._stored_token_count = min(self._stored_token_count, self._claimed_token_count)
         self.token_count = min(self.token_count, self._claimed_token_count)
         return claimed_token_count
@@ -163,14 +165,14 @@ def compute_capacity(shard: ShardLimits, fleet: FleetLimits, mean_remote_token_c
     max_token_count = min(shard.max_admitted_token_count, fleet.token_fraction * fleet.admitted_token_count)
     local_step_count = LOCAL_STEPS_PER_WORKER * shard.worker_count + SPARE_LOCAL_STEP_COUNT
     required_token_count = mean_remote_token_count + local_step_count * shard.batch_token_count
-    active_phone_share = math.ceil(ACTIVE_PHONE_HEADROOM * fleet.active_phone_count / fleet.shard_count)
     return Capacity(
         admitted_token_count=min(required_token_count, max_token_count, fleet.reserved_token_count),
         share_token_count=max_token_count,
         reserved_token_count=fleet.reserved_token_count,
+        reserved_keyframe_bytes=fleet.reserved_keyframe_bytes,
         phone_token_count=MAX_PHONE_FRACTION * max_token_count,
         large_phone_token_count=MAX_LARGE_PHONE_FRACTION * max_token_count,
         gradient_token_count=fleet.token_fraction * fleet.gradient_token_count,
-        active_phone_count=min(active_phone_share, fleet.active_phone_count),
+        active_phone_count=fleet.active_phone_count,
         keyframe_bytes_per_second=fleet.keyframe_bytes_per_second / fleet.shard_count,
     )

@@ -5,7 +5,10 @@ import dataclasses
 import math
 from collections.abc import Hashable
 
+WINDOW_SECONDS = 10.0
 _BUCKETS_PER_WINDOW = 100
+# A claim outlasts its shard by a window, so it exceeds the usage by only this part of the share.
+_SPARE_CLAIM_FRACTION = 1 / 16
 _MIN_SAMPLE_COUNT = 3
 # An estimate is the largest observed cost times this margin, plus a term that shrinks with the sample count.
 _ESTIMATE_MARGIN = 1.1
@@ -66,8 +69,12 @@ class KeyframeBudget:
     covered, which `unreserved_bytes` counts. A lower share applies to reservations made after it is set.
     """
 
-    def __init__(self, initial_bytes_per_token: float, window_seconds: float = 10.0) -> None:
+    def __init__(self, initial_bytes_per_token: float, window_seconds: float = WINDOW_SECONDS) -> None:
         self.unreserved_bytes = 0
+        self.confirmed_claim_bytes = math.inf
+        """The bytes of a window that the store has reserved for this shard."""
+        self._max_claimed_usage_bytes = 0.0
+        self._last_shortage_at = -math.inf
         self._initial_bytes_per_token = initial_bytes_per_token
         self._window_seconds = window_seconds
         self._bucket_seconds = window_seconds / _BUCKETS_PER_WINDOW
@@ -95,23 +102,51 @@ class KeyframeBudget:
         self._expire_buckets(now)
         return self._window_bytes
 
-    def has_capacity(self, token_count: int, now: float, phone_id: bytes = b"") -> bool:
-        step_bytes = self._estimate_bytes(token_count, phone_id)
+    def count_used_bytes(self, now: float) -> int:
+        """Return the recorded and reserved bytes. An excess over the share must not starve other shards."""
+        return int(min(self.get_window_bytes(now) + self._reserved_bytes, self._max_claimed_usage_bytes))
+
+    def count_requested_bytes(self, now: float) -> int:
+        """Return the bytes to claim: the whole share if a step has recently exceeded the confirmed claim."""
+        has_shortage = now - self._last_shortage_at < self._window_seconds
+        spare_bytes = self._limit_bytes * (1 if has_shortage else _SPARE_CLAIM_FRACTION)
+        return int(min(self.count_used_bytes(now) + spare_bytes, self._limit_bytes))
+
+    def inherit_bytes(self, byte_count: int, now: float) -> None:
+        """Count the claim of this shard's previous process as used."""
+        self._max_claimed_usage_bytes = byte_count
+        self._add_window_bytes(byte_count, now)
+
+    def has_capacity(
+        self, token_count: int, now: float, phone_id: bytes = b"", fallback_bytes: int = 0
+    ) -> bool:
+        """A positive `fallback_bytes`, which a step with a reference has, replaces the estimate."""
+        step_bytes = fallback_bytes or self._estimate_bytes(token_count, phone_id)
+        total_bytes = self.get_window_bytes(now) + self._reserved_bytes + step_bytes
+        if int(min(total_bytes, self._limit_bytes)) > self.confirmed_claim_bytes:
+            self._last_shortage_at = now
+            return False
         if step_bytes > self._limit_bytes:
             # Such a step never fits, so it gets a window to itself.
             return not self._reserved_bytes and now - self._last_reserved_record_at > self._window_seconds
-        return self.get_window_bytes(now) + self._reserved_bytes + step_bytes <= self._limit_bytes
+        return total_bytes <= self._limit_bytes
 
     def estimate_step_seconds(self, token_count: int) -> float:
         """Return the interval at which the budget admits steps of `token_count` tokens."""
         window_fraction = min(self._estimate_bytes(token_count) / self._limit_bytes, 1.0)
         return _WAIT_MARGIN * window_fraction * self._window_seconds
 
-    def reserve_bytes(self, ticket: Hashable, token_count: int, phone_id: bytes = b"") -> None:
+    def reserve_bytes(
+        self, ticket: Hashable, token_count: int, phone_id: bytes = b"", fallback_bytes: int = 0
+    ) -> None:
         """Reserve bytes for all keyframes of a step for which `has_capacity` is true."""
-        estimated_bytes = self._estimate_bytes(token_count, phone_id)
-        self._reservations[ticket] = _Reservation(phone_id, token_count, estimated_bytes)
+        estimated_bytes = fallback_bytes or self._estimate_bytes(token_count, phone_id)
+        # A step with a reference sends fewer keyframes, so its cost per token must not enter the estimates.
+        self._reservations[ticket] = _Reservation(
+            phone_id, 0 if fallback_bytes else token_count, estimated_bytes
+        )
         self._reserved_bytes += estimated_bytes
+        self._max_claimed_usage_bytes = self._limit_bytes
 
     def record_bytes(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
         """Count keyframe bytes that arrived or left. A ticket with no reservation is treated as None."""
@@ -123,6 +158,15 @@ class KeyframeBudget:
             self._last_reserved_record_at = now
         self._reserved_bytes -= covered_bytes
         self.unreserved_bytes += byte_count - covered_bytes
+        self._add_window_bytes(byte_count, now)
+
+    def release_unused_bytes(self, ticket: Hashable) -> None:
+        """Call once all of a step's frames have arrived."""
+        if reservation := self._reservations.get(ticket):
+            self._reserved_bytes -= reservation.remaining_bytes
+            reservation.remaining_bytes = 0
+
+    def _add_window_bytes(self, byte_count: int, now: float) -> None:
         self._expire_buckets(now)
         if not self._buckets or now >= self._buckets[-1].start + self._bucket_seconds:
             self._buckets.append(_Bucket(now))
@@ -132,12 +176,12 @@ class KeyframeBudget:
     def release_bytes(self, ticket: Hashable, now: float, *, completed: bool) -> None:
         """Return the unused part of a reservation, if the ticket has one."""
         self._expire_buckets(now)
-        if reservation := self._reservations.pop(ticket, None):
-            self._reserved_bytes -= reservation.remaining_bytes
-            if completed and reservation.recorded_bytes and reservation.token_count:
-                size_class = self._size_classes[reservation.token_count.bit_length()]
-                bytes_per_token = reservation.recorded_bytes / reservation.token_count
-                size_class.record_cost(reservation.phone_id, bytes_per_token, now)
+        self.release_unused_bytes(ticket)
+        reservation = self._reservations.pop(ticket, None)
+        if reservation and completed and reservation.recorded_bytes and reservation.token_count:
+            size_class = self._size_classes[reservation.token_count.bit_length()]
+            bytes_per_token = reservation.recorded_bytes / reservation.token_count
+            size_class.record_cost(reservation.phone_id, bytes_per_token, now)
 
     def _estimate_bytes(self, token_count: int, phone_id: bytes = b"") -> int:
         bit_length = token_count.bit_length()

@@ -54,6 +54,8 @@ class Slot:
     remaining_step_count: int = 0
     """With 0, the remaining steps are assumed to have the size of this one."""
     sends_keyframes: bool
+    fallback_keyframe_bytes: int = 0
+    """For a step with a reference: the keyframes that its encoder may send instead of residuals."""
     is_displaced: bool = False
     """Whether the phone comes from another shard, on which it has already waited."""
     precedes_retry: bool = False
@@ -66,6 +68,10 @@ class Slot:
     concurrent_token_count: int = 0
     """The shard's admitted tokens at `admitted_at`."""
 
+    @property
+    def may_send_keyframes(self) -> bool:
+        return self.sends_keyframes or self.fallback_keyframe_bytes > 0
+
 
 class AdmissionQueue:
     """No I/O, and not thread-safe. Call `poll_slots` periodically, and `release_slot` for every slot."""
@@ -74,9 +80,8 @@ class AdmissionQueue:
         self.admitted_token_count = 0
         self.active_phone_count = 0
         """Phones with an admitted step."""
-        self._capacity = capacity
         self._keyframes = keyframes
-        self._keyframes.set_share(capacity.keyframe_bytes_per_second, -math.inf)
+        self.set_capacity(capacity, -math.inf)
         self._order = PhoneOrder(paces_phones=paces_phones)
         self._rate = StepRate()
         self._admitted: set[Slot] = set()
@@ -101,6 +106,15 @@ class AdmissionQueue:
         """Of all phones but the overdue ones, which may have moved to another shard."""
         queued_token_count = max(self._order.count_remaining_tokens() - self._overdue_token_count, 0)
         return queued_token_count + self.admitted_token_count
+
+    def count_requesting_phones(self) -> int:
+        """Return the number of phones with an admitted or waiting step."""
+        return len({slot.phone_id for slot in (*self._admitted, *self._wait_deadlines)})
+
+    def set_capacity(self, capacity: Capacity, now: float) -> None:
+        self._capacity = capacity
+        self._keyframes.set_share(capacity.keyframe_bytes_per_second, now)
+        self._keyframes.confirmed_claim_bytes = capacity.reserved_keyframe_bytes
 
     def request_slot(self, slot: Slot, *, may_wait: bool, now: float) -> bool:
         """Return True if the slot is admitted and False if it waits, or raise `RefusalError`."""
@@ -133,8 +147,7 @@ class AdmissionQueue:
 
     def poll_slots(self, capacity: Capacity, now: float) -> list[tuple[Slot, RefusalError | None]]:
         """Apply `capacity`. Return the slots that stop waiting, each with its refusal or None if admitted."""
-        self._capacity = capacity
-        self._keyframes.set_share(capacity.keyframe_bytes_per_second, now)
+        self.set_capacity(capacity, now)
         if not self._wait_deadlines or self._rate.is_stalled(now):
             self._order.skip_tokens(self._estimate_tokens_per_second() * max(now - self._polled_at, 0.0))
         self._polled_at = now
@@ -157,7 +170,7 @@ class AdmissionQueue:
         """Return why each waiting slot waits, in the order of service. None marks the one that starts next.
 
         Displaced phones go first, and all others follow in the order in which they are due. A slot that waits
-        for its phone's share blocks no other, and one that waits for keyframe bytes blocks only keyframes.
+        for its phone's share blocks no other.
         """
         prefers_displaced = self._displaced_run_length < MAX_DISPLACED_RUN_LENGTH
 
@@ -175,9 +188,11 @@ class AdmissionQueue:
             elif not has_phone_capacity and not self._get_phone(slot).admitted_token_count:
                 codes[slot] = RefusalCode.TOO_MANY_PHONES
                 has_predecessor = True
-            elif slot.sends_keyframes and (
+            elif slot.may_send_keyframes and (
                 are_keyframes_blocked
-                or not self._keyframes.has_capacity(slot.token_count, now, slot.phone_id)
+                or not self._keyframes.has_capacity(
+                    slot.token_count, now, slot.phone_id, slot.fallback_keyframe_bytes
+                )
             ):
                 codes[slot] = RefusalCode.KEYFRAME_BUDGET
                 are_keyframes_blocked = True
@@ -235,8 +250,8 @@ class AdmissionQueue:
         self.admitted_token_count += slot.token_count
         self.active_phone_count += not phone.admitted_token_count
         phone.admitted_token_count += slot.token_count
-        if slot.sends_keyframes:
-            self._keyframes.reserve_bytes(slot, slot.token_count, slot.phone_id)
+        if slot.may_send_keyframes:
+            self._keyframes.reserve_bytes(slot, slot.token_count, slot.phone_id, slot.fallback_keyframe_bytes)
         self._rate.record_admission(slot.token_count, slot.sends_keyframes)
         positions = [
             self._get_phone(other).position

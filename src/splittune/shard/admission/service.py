@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from splittune.errors import RefusalError
 from splittune.shard.admission.capacity import FleetLimits, ShardLimits, compute_capacity
+from splittune.shard.admission.fleet_claims import ResourceCounts
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
 from splittune.shard.admission.queue import AdmissionQueue, Outcome, Slot
 from splittune.shard.admission.workers import Job, WorkerScheduler
@@ -18,6 +19,7 @@ AVERAGED_JOB_COUNT = 8
 TIME_CONSTANT_JOB_COUNT = 2
 """Loads are averaged over this many job durations, so capacity grows about as fast as workers take steps."""
 MIN_TIME_CONSTANT_SECONDS = 0.25
+PEAK_DECAY_SECONDS = 2.0
 
 
 class Admission:
@@ -31,6 +33,8 @@ class Admission:
     ) -> None:
         self.mean_admitted_token_count = 0.0
         self.mean_gradient_token_count = 0.0
+        self.peak_phone_count = 0.0
+        """Decaying maximum of the phones with an admitted or waiting step."""
         self._mean_remote_token_count = 0.0
         self._mean_job_seconds = 1.0
         self._limits = limits
@@ -96,6 +100,25 @@ class Admission:
     def record_keyframe_bytes(self, slot: Slot, byte_count: int) -> None:
         self._keyframes.record_bytes(slot, byte_count, time.monotonic())
 
+    def release_unused_keyframe_bytes(self, slot: Slot) -> None:
+        self._keyframes.release_unused_bytes(slot)
+
+    def inherit_keyframe_bytes(self, byte_count: int) -> None:
+        self._keyframes.inherit_bytes(byte_count, time.monotonic())
+
+    def count_requested_keyframe_bytes(self) -> int:
+        return self._keyframes.count_requested_bytes(time.monotonic())
+
+    def count_used_resources(self) -> ResourceCounts:
+        keyframe_bytes = self._keyframes.count_used_bytes(time.monotonic())
+        return ResourceCounts(self.admitted_token_count, self._queue.active_phone_count, keyframe_bytes)
+
+    def update_capacity(self) -> None:
+        self._capacity = compute_capacity(
+            self._limits, self._get_fleet_limits(), self._mean_remote_token_count
+        )
+        self._queue.set_capacity(self._capacity, time.monotonic())
+
     def remove_phone(self, phone_id: bytes) -> None:
         self._queue.remove_phone(phone_id, time.monotonic())
 
@@ -117,8 +140,7 @@ class Admission:
             await asyncio.sleep(TICK_SECONDS)
             now = time.monotonic()
             self._update_means(now - start_time)
-            fleet_limits = self._get_fleet_limits()
-            self._capacity = compute_capacity(self._limits, fleet_limits, self._mean_remote_token_count)
+            self.update_capacity()
             for slot, refusal in self._queue.poll_slots(self._capacity, now):
                 self._wake_waiter(slot, refusal)
             self._start_jobs()
@@ -132,6 +154,8 @@ class Admission:
         self.mean_admitted_token_count += weight * (admitted_token_count - self.mean_admitted_token_count)
         self.mean_gradient_token_count += weight * (gradient_token_count - self.mean_gradient_token_count)
         self._mean_remote_token_count += weight * (remote_token_count - self._mean_remote_token_count)
+        decayed_phone_count = self.peak_phone_count * math.exp(-elapsed_seconds / PEAK_DECAY_SECONDS)
+        self.peak_phone_count = max(decayed_phone_count, self._queue.count_requesting_phones())
 
     def _start_jobs(self) -> None:
         for job in self._workers.start_jobs(self._capacity.gradient_token_count):

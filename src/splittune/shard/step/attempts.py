@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass, field
@@ -35,6 +36,8 @@ class Attempt:
     next_request: RequestName | None = None
     """None while the shard works on the attempt, during which it cannot expire."""
     deadline: float = 0.0
+    is_lease_expired: bool = False
+    """Whether the shard's lease has expired since the admission, so that other shards may use its slot."""
     replies: AsyncGenerator[StepReply, StepRequest] | None = None
     """The step's generator while it is suspended between `forward` and `backward`."""
 
@@ -105,6 +108,16 @@ class AttemptTable:
     def record_keyframe_bytes(self, attempt: Attempt, byte_count: int) -> None:
         self._admission.record_keyframe_bytes(attempt.slot, byte_count)
 
+    def release_unused_keyframe_bytes(self, attempt: Attempt) -> None:
+        self._admission.release_unused_keyframe_bytes(attempt.slot)
+
+    def expire_admitted_attempts(self) -> None:
+        for attempt in self._list_attempts():
+            attempt.is_lease_expired = math.isfinite(attempt.slot.admitted_at)
+
+    def _list_attempts(self) -> list[Attempt]:
+        return [attempt for attempts in self._attempts.values() for attempt in attempts.values()]
+
     @contextlib.contextmanager
     def remove_on_error(self, attempt: Attempt) -> Iterator[None]:
         try:
@@ -127,12 +140,13 @@ class AttemptTable:
         self._admission.release_slot(attempt.slot, outcome)
 
     async def enforce_deadlines(self) -> NoReturn:
-        """Remove the attempts whose timeout has passed or whose connection has closed."""
+        """Remove the attempts whose timeout or lease has expired, or whose connection has closed."""
         while True:
             await asyncio.sleep(TICK_SECONDS)
             now = time.monotonic()
-            for attempt in [attempt for attempts in self._attempts.values() for attempt in attempts.values()]:
+            for attempt in self._list_attempts():
                 is_late = now > attempt.deadline
-                if attempt.next_request is not None and (is_late or not attempt.is_connected()):
+                has_failed = attempt.is_lease_expired or not attempt.is_connected()
+                if attempt.next_request is not None and (is_late or has_failed):
                     self._expired_count += 1
                     self.remove_attempt(attempt, Outcome.EXPIRED if is_late else Outcome.FAILED)

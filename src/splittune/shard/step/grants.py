@@ -59,6 +59,7 @@ def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
 class GrantService:
     settings: RunSettings
     adapter_value_count: int
+    max_keyframe_bytes_per_token: int
     signer: Signer
     gate: RunGate
     admission: Admission
@@ -97,6 +98,7 @@ class GrantService:
                     remaining_token_count=remaining_token_count,
                     remaining_step_count=max(request.remaining_step_count - len(admitted) - 1, 0),
                     sends_keyframes=context.reference.version == 0,
+                    fallback_keyframe_bytes=self._estimate_fallback_bytes(context),
                     is_displaced=request.is_displaced,
                     precedes_retry=request.interrupted_step_count > len(admitted) + 1,
                 )
@@ -132,6 +134,13 @@ class GrantService:
             sync=sync,
             refusal=refusal,
             next_step_delay_milliseconds=None if delay_seconds is None else math.ceil(1000 * delay_seconds),
+        )
+
+    def _estimate_fallback_bytes(self, context: StepContext) -> int:
+        """The first link of a reference holds the keyframes of its batch, in both directions."""
+        links = context.reference.links
+        return (
+            min(len(links[0]), context.layout.token_count * self.max_keyframe_bytes_per_token) if links else 0
         )
 
     def _rebalance_phone(self, phone_id: bytes, request: AdmitRequest) -> None:

@@ -69,6 +69,7 @@ class StepService:
             if audit_sample_index is not None:
                 await self._audit_sample(attempt, computation, audit_sample_index, backward.audit_rows)
 
+        self.attempts.release_unused_keyframe_bytes(attempt)
         if preparation is not None:
             await preparation
         await self.workers.start_coding(attempt, computation.decode_inputs, head_gradient_frame)

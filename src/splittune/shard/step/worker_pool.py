@@ -49,5 +49,13 @@ class WorkerPool:
         ):
             if not attempt.is_connected():
                 raise build_retryable_refusal(RefusalCode.ATTEMPT_EXPIRED, "the connection is closed")
+            self._require_lease(attempt)
             tracker = self._gate.tracker
-            return await asyncio.wrap_future(self.executor.submit(lambda: compute(tracker.shard_version)))
+            result = await asyncio.wrap_future(self.executor.submit(lambda: compute(tracker.shard_version)))
+            self._require_lease(attempt)
+            return result
+
+    def _require_lease(self, attempt: Attempt) -> None:
+        self._gate.tracker.require_current()
+        if attempt.is_lease_expired:
+            raise build_retryable_refusal(RefusalCode.ATTEMPT_EXPIRED, "the shard's lease has expired")

@@ -1,0 +1,54 @@
+import dataclasses
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
+from splittune.shard.admission.fleet_claims import (
+    ROTATION_STEP_COUNT,
+    FleetClaims,
+    ResourceCounts,
+    compute_phone_share,
+)
+from splittune.store.records import ShardClaim, ShardLease
+
+LIMITS = ResourceCounts(100, 10, 1000)
+OWN_CLAIM = ShardClaim("a", False, 0, *LIMITS)
+
+
+def renew_claims(claims, now, *stored_claims):
+    claims.add_claims(ShardLease(shard_id="a", url="", load=0), LIMITS, ResourceCounts(0, 0, 0))
+    return claims.confirm_claims(stored_claims, LIMITS, now), claims.reserved_counts
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(st.dictionaries(st.text("abc"), st.integers(0, 30), min_size=1), st.integers(1, 60), st.integers(0))
+def test_phone_shares_sum_to_the_limit_and_are_fair(demands, phone_limit, token_count):
+    shares = {
+        shard_id: compute_phone_share(shard_id, demands, phone_limit, token_count) for shard_id in demands
+    }
+    assert sum(shares.values()) == phone_limit
+    assert all(shares[shard_id] >= min(demands[shard_id], max(shares.values()) - 1) for shard_id in demands)
+
+
+def test_phone_limit_below_the_shard_count_rotates():
+    demands = dict.fromkeys("abc", 5)
+    token_counts = [index * ROTATION_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT for index in range(3)]
+    for shard_id in demands:
+        assert sum(compute_phone_share(shard_id, demands, 1, count) for count in token_counts) == 1
+
+
+def test_only_the_keyframe_claim_outlasts_its_lease():
+    claims = FleetClaims("a")
+    expired_claim = ShardClaim("b", True, 0, *LIMITS)
+    counts = [renew_claims(claims, now, OWN_CLAIM, expired_claim)[1] for now in (0, 10, 10.1)]
+    assert counts == [(0, 0, 0), (100, 10, 0), LIMITS]
+
+
+def test_claims_must_be_confirmed_again_after_an_expiry():
+    claims = FleetClaims("a")
+    renew_claims(claims, 0, OWN_CLAIM)
+    assert renew_claims(claims, 600, OWN_CLAIM) == (True, LIMITS)
+    renewed_claim = dataclasses.replace(OWN_CLAIM, expiry_count=1)
+    assert renew_claims(claims, 610, renewed_claim) == (False, (0, 0, 0))
+    assert renew_claims(claims, 611, renewed_claim) == (True, LIMITS)
