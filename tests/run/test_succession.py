@@ -1,10 +1,11 @@
 """What `init --after` carries over, and concurrent rotations."""
 
 import pytest
+import torch
 
 from splittune.cli.init import _read_previous_run
 from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError, RefusalError
+from splittune.errors import ConfigurationError, RefusalError, SplittuneError
 from splittune.files import lock_directory
 from splittune.run import rotation
 from splittune.run.credentials import hash_secret
@@ -15,9 +16,10 @@ from splittune.run.rotation import require_tokens, retire_previous_values, rotat
 from splittune.store.ledger import Ledger
 from splittune.store.records import Revocation, RunState
 from splittune.store.rotations import SecretKind
+from splittune.store.schema import stream_heads
 from splittune.store.succession import EnrolmentPolicy, RevokedPhone
 from tests.faults.test_store_rollback import copy_database
-from tests.ledger_fixtures import ledger, store_settings  # noqa: F401
+from tests.ledger_fixtures import execute_statement, ledger, store_settings  # noqa: F401
 from tests.model.test_tokenizer import create_run
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 from tests.tiny_models import create_tiny_model
@@ -55,6 +57,29 @@ def test_next_run_is_refused_until_a_lost_rotation_is_repeated(run, change_secre
         _read_previous_run(run.path)
     change_secret(RunDirectory(run.path))
     assert len(_read_previous_run(run.path).policy.rotations) == 1
+
+
+def test_next_run_with_an_initial_adapter_does_not_read_a_damaged_average(run, monkeypatch):
+    seal_run(run)
+    weights = torch.tensor(_read_previous_run(run.path).weights)
+    monkeypatch.setattr("splittune.run.initialization.load_adapter", lambda spec, path: weights)
+    with run.open_ledger() as ledger:
+        changes = {"average": weights.numpy(), "average_digest": b"damaged"}
+        execute_statement(ledger.settings, stream_heads.update().values(changes))
+    with pytest.raises(SplittuneError, match="damaged"):
+        _read_previous_run(run.path)
+
+    adapter_path = run.path / "export"
+    created = initialize_run(
+        run.path.with_name("next"),
+        run.bundle.manifest.settings,
+        run.server_configuration.store,
+        shard_urls=run.bundle.shard_urls,
+        initial_adapter=adapter_path,
+        previous=_read_previous_run(run.path, adapter_path),
+    )
+    with created.open_ledger() as ledger:
+        assert ledger.read_adapters().weights == pytest.approx(weights.numpy(), abs=1e-6)
 
 
 def test_next_run_is_refused_after_a_halt(run):

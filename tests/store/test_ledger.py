@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -36,6 +37,7 @@ from tests.ledger_fixtures import (
     ledger,  # noqa: F401
     open_new_run,
     propose_round,
+    sqlite_ledger,  # noqa: F401
     store_settings,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
@@ -327,6 +329,21 @@ def test_running_process_refuses_a_store_that_was_upgraded(ledger, store_setting
     execute_statement(store_settings, versions.update().values(version=schema.SCHEMA_VERSION))
     status = ledger.read_status()
     assert (status.version_number, status.update_count) == (0, 1)
+
+
+def test_sqlite_store_is_not_upgraded_while_an_older_server_writes_to_it(sqlite_ledger, monkeypatch):
+    settings = sqlite_ledger.settings
+    monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
+    monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
+    monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
+    statement = schema.runs.update().values(next_run_url=schema.runs.c.next_run_url + "x")
+    with Ledger(settings, RUN_ID) as upgraded:
+        with monkeypatch.context() as patch:
+            clock = types.SimpleNamespace(sleep=lambda seconds: execute_statement(settings, statement))
+            patch.setattr("splittune.store.migrations.clients.time", clock, raising=False)
+            with pytest.raises(ConfigurationError, match="stop all shards and aggregators"):
+                upgraded.read_manifest()
+        assert upgraded.read_manifest() == b"manifest"
 
 
 @pytest.mark.replicated_store

@@ -96,15 +96,17 @@ def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "Prev
             raise ConfigurationError(
                 f"--after {path} is {state}; use `admin finish`, and wait until it is sealed"
             )
-        selection = select_version(ledger, run.bundle.manifest.settings.evaluation)
+        weights = None
         if initial_adapter is None:
+            selection = select_version(ledger, run.bundle.manifest.settings.evaluation)
             selection.require_final_evaluation(
                 "pass the result of `export --version latest` as --initial-adapter"
             )
-        print_warnings(selection.list_warnings())
+            print_warnings(selection.list_warnings())
+            weights = selection.adapters.weights
         return PreviousRun(
             directory=run,
-            weights=selection.adapters.weights,
+            weights=weights,
             policy=ledger.read_enrolment_policy(),
             next_run_url=ledger.read_next_run_url(),
         )

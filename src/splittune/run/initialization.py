@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import torch
 
 from splittune.codec.registry import build_profile, create_adapter_codec
@@ -108,6 +109,7 @@ def initialize_run(
     for url in package_urls:
         require_http_url(url)
         require_no_credentials(url)
+    start_weights: np.ndarray | None
     if previous is None:
         spec = inspect_model(settings.model)
         start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())

@@ -27,8 +27,8 @@ from splittune.store.succession import EnrolmentPolicy
 @dataclass(frozen=True, kw_only=True)
 class PreviousRun:
     directory: RunDirectory
-    weights: np.ndarray
-    """The adapters that `export` writes."""
+    weights: np.ndarray | None
+    """The adapters that `export` writes, or None if the next run has an `initial_adapter`."""
     policy: EnrolmentPolicy
     next_run_url: str
 

@@ -1,5 +1,6 @@
-"""Finds the processes that still use a PostgreSQL store, which a migration would break."""
+"""Finds the processes that still use a store, which a migration would break."""
 
+import time
 import urllib.parse
 
 import sqlalchemy as sa
@@ -28,9 +29,17 @@ def build_migration_url(url: str) -> str:
     return f"{url}{separator}application_name={urllib.parse.quote(name)}"
 
 
+def _read_data_version(database: Database) -> int:
+    """SQLite changes it when another connection commits. `database` must have at most one connection."""
+    with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
+        return connection.exec_driver_sql("PRAGMA data_version").scalar_one()
+
+
 def list_active_clients(database: Database, interval_seconds: float) -> list[str]:
     """Return the addresses of recent clients. `database` has the result of `build_migration_url`."""
     if database.engine.dialect.name != "postgresql":
-        return []
+        data_version = _read_data_version(database)
+        time.sleep(interval_seconds)
+        return [] if _read_data_version(database) == data_version else ["localhost"]
     with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
         return sorted(connection.scalars(_SELECT_ACTIVE_CLIENTS, {"interval_seconds": interval_seconds}))
