@@ -30,6 +30,7 @@ from tests.end_to_end.manual_phone import (
 
 SETTINGS = {"codec.name": "none", "shard.turn_timeout_seconds": 600, "training.pace_phones": False}
 STEP_KEYFRAME_BYTES = count_half_precision_bytes(2 * TOKEN_COUNT, SHAPE[1])
+EXPIRED_LEASE_PATTERN = "attempt_expired|store_unavailable"
 DELAY_SECONDS = 6
 DELAYING_SHARD_SCRIPT = f"""
 import functools
@@ -40,6 +41,25 @@ from splittune.shard.step import grants
 
 drain.DRAIN_GRACE_SECONDS = 0
 grants.Slot = functools.partial(grants.Slot, next_step_delay_seconds={DELAY_SECONDS})
+main()
+"""
+PAUSING_SHARD_SCRIPT = """
+import os
+import signal
+
+from splittune.cli.main import main
+from splittune.shard.step.updates import UpdateService
+
+save_shard_update = UpdateService.save_shard_update
+
+
+async def pause_and_save(service, *arguments):
+    # The tracker's thread sends the signal, so that no renewal holds SQLite's write lock.
+    await service.tracker._call_ledger(os.kill, os.getpid(), signal.SIGSTOP)
+    return await save_shard_update(service, *arguments)
+
+
+UpdateService.save_shard_update = pause_and_save
 main()
 """
 PRELOADED_SHARD_SCRIPT = """
@@ -67,15 +87,35 @@ def start_limited_harness(directory, step_count, **keywords):
     return start_harness(directory, values, has_aggregator=False, **keywords)
 
 
+def admit_phones(stack, harness, phone_count, code):
+    """Return phones that hold one grant each until `stack` closes."""
+    phones = [stack.enter_context(ManualPhone(harness)) for _ in range(phone_count)]
+    for phone in phones:
+        retry_refused(phone.admit, code)
+    return phones
+
+
+def assert_limit_holds(code, phone, holders):
+    """`holders` exhaust the limit. If a lease expires, `phone` may only replace one of them."""
+    try:
+        retry_refused(phone.admit)
+    except RefusalError as error:
+        if error.code is not code:
+            raise
+    else:
+        with pytest.raises(RefusalError, match=EXPIRED_LEASE_PATTERN):
+            list(map(ManualPhone.forward, holders))
+
+
 def test_each_shard_admits_at_most_its_share_of_the_limit(tmp_path):
     with start_limited_harness(tmp_path, 8, shard_count=2) as harness, contextlib.ExitStack() as stack:
-        for url in harness.shard_urls:
-            *holders, phone = (stack.enter_context(ManualPhone(harness, url)) for _ in range(5))
-            for holder in holders:
-                retry_refused(holder.admit)
-        assert_refused(RefusalCode.OVERLOADED, retry_refused, phone.admit)
+        urls = 4 * [harness.shard_urls[0]] + 5 * [harness.shard_urls[1]]
+        *holders, phone = (stack.enter_context(ManualPhone(harness, url)) for url in urls)
+        for holder in holders:
+            retry_refused(holder.admit)
+        assert_limit_holds(RefusalCode.OVERLOADED, phone, holders)
 
-        holders[0].connection.close()
+        holders[-1].connection.close()
         assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants
 
 
@@ -86,12 +126,11 @@ def test_new_shard_admits_no_step_while_another_has_the_whole_limit_in_flight(tm
         contextlib.ExitStack() as stack,
     ):
         with contextlib.ExitStack() as holders:
-            for _ in range(8):
-                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.OVERLOADED)
+            admitted_phones = admit_phones(holders, harness, 8, RefusalCode.OVERLOADED)
             harness.start_shard(1, new_url)
             harness.wait_for_shards(2)
             phone = stack.enter_context(ManualPhone(harness, new_url))
-            assert_refused(RefusalCode.OVERLOADED, retry_refused, phone.admit)
+            assert_limit_holds(RefusalCode.OVERLOADED, phone, admitted_phones)
 
         assert retry_refused(phone.admit, RefusalCode.OVERLOADED).grants
 
@@ -174,16 +213,34 @@ def test_step_of_a_shard_that_was_paused_past_its_lease_is_refused(tmp_path, wai
             process.send_signal(signal.SIGSTOP)
             os.waitpid(process.pid, os.WUNTRACED)
         try:
-            for _ in range(4):
-                retry_refused(stack.enter_context(ManualPhone(harness)).admit, RefusalCode.OVERLOADED)
+            admit_phones(stack, harness, 4, RefusalCode.OVERLOADED)
         finally:
             process.send_signal(signal.SIGCONT)
         if waits_for_renewal:
             retry_refused(phone.join)
 
-        with pytest.raises(RefusalError, match=r"attempt_expired|store_unavailable"):
+        with pytest.raises(RefusalError, match=EXPIRED_LEASE_PATTERN):
             phone.backward(reply)
         assert not phone.list_saved_steps()
+
+
+@pytest.mark.xfail(strict=False, reason="a commit does not check the shard's lease")
+def test_update_that_was_computed_before_the_lease_expired_is_refused(tmp_path):
+    with (
+        start_limited_harness(tmp_path, 4) as harness,
+        reserve_shard_urls(1) as (url,),
+        contextlib.ExitStack() as stack,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        process = start_shard_script(harness, PAUSING_SHARD_SCRIPT, 1, url)
+        harness.wait_for_shards(2)
+        phone = stack.enter_context(ManualPhone(harness, url))
+        future = executor.submit(phone.backward, retry_refused(phone.start_step, RefusalCode.OVERLOADED))
+        try:
+            admit_phones(stack, harness, 4, RefusalCode.OVERLOADED)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert isinstance(future.exception(), RefusalError)
 
 
 @pytest.mark.parametrize("phone_limit", [1, 4])
@@ -194,9 +251,8 @@ def test_active_phone_limit_holds_for_the_sum_of_the_shards(tmp_path, phone_limi
         ManualPhone(harness, harness.shard_urls[1]) as phone,
     ):
         with contextlib.ExitStack() as holders:
-            for _ in range(phone_limit):
-                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.TOO_MANY_PHONES)
-            assert_refused(RefusalCode.TOO_MANY_PHONES, retry_refused, phone.admit)
+            admitted_phones = admit_phones(holders, harness, phone_limit, RefusalCode.TOO_MANY_PHONES)
+            assert_limit_holds(RefusalCode.TOO_MANY_PHONES, phone, admitted_phones)
 
         assert retry_refused(phone.admit, RefusalCode.TOO_MANY_PHONES).grants
 
@@ -214,12 +270,11 @@ def test_new_shard_admits_no_keyframe_while_another_has_reserved_the_whole_budge
         contextlib.ExitStack() as stack,
     ):
         with contextlib.ExitStack() as holders:
-            for _ in range(4):
-                retry_refused(holders.enter_context(ManualPhone(harness)).admit, RefusalCode.KEYFRAME_BUDGET)
+            admitted_phones = admit_phones(holders, harness, 4, RefusalCode.KEYFRAME_BUDGET)
             harness.start_shard(1, new_url)
             harness.wait_for_shards(2)
             phone = stack.enter_context(ManualPhone(harness, new_url))
-            assert_refused(RefusalCode.KEYFRAME_BUDGET, retry_refused, phone.admit)
+            assert_limit_holds(RefusalCode.KEYFRAME_BUDGET, phone, admitted_phones)
 
         assert retry_refused(phone.admit, RefusalCode.KEYFRAME_BUDGET).grants
 

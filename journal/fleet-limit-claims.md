@@ -1,0 +1,39 @@
+# Limits that held for each shard, but not for the fleet (K4, K14)
+
+An independent tester (a model) found the excess of tokens ([final-promise-check.md](final-promise-check.md)). The others were
+known from the manual's exceptions and from reading. Each row is a test in `tests/end_to_end/test_fleet_limits.py`, with
+real shard processes, that failed before the fix.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A shard that was paused past its lease saved a step while another held the whole limit | Its claim ended with the lease, but its attempts did not | The store counts the renewals that find a lease expired. When the count changes, the shard expires its attempts and confirms its claims again. A pass needs a current view at its start and end. |
+| Two shards admitted more than `active_phone_limit` phones | Each took twice its equal share | Phones are claimed in the lease, like tokens. Shares are max-min fair in the shards' demands, so one shard can have the whole limit. |
+| A new shard admitted keyframes while another had reserved the whole budget | Its share applied at once | The bytes of a window are claimed too. |
+| A restarted or replaced shard admitted a second window's bytes after 3 s | A window was lost with its process | A keyframe claim counts for 10 s after its lease. A restarted shard inherits its own. |
+| One phone sent 108,090 bytes of keyframes in a window of 40,000 | An encoder may replace a residual by a keyframe, and such steps reserved nothing | Every step reserves bytes: with a reference, the size of its first link. The rest is released when its last frame arrives. |
+
+`lease_seconds = 600` is gone from that file (T3). If a lease expires on a loaded machine, the tests now require that
+a step beyond the limit is granted only together with the refusal of an earlier one.
+
+## Rejected designs
+
+- **Expire attempts by the shard's own clock.** Every store failover would cost all uploads, although it expires no lease.
+- **Let a new shard wait for one window.** Every start would take 10 s longer. A shard instead claims only its usage plus a
+  sixteenth of its share, and the whole share after a shortage. A lost claim then rarely blocks anything.
+- **Forbid keyframes under a residual grant.** That needs a new protocol, and the retry would send the head gradient again.
+
+## Cost
+
+- Four nullable columns in `shard_leases`, and one more statement in each renewal's round trip.
+- Steps of a shard whose lease expired are uploaded again.
+- A share of phones moves within about four renewals, which is 0.4 to 4 s. A lost shard's share moves after its lease.
+- While the keyframe budget is exhausted, steps with references wait too. A shard that restarts then admits nothing for 10 s.
+- Throughput at scale was not measured again.
+
+## Still open
+
+- A reservation is an estimate. Keyframes that are larger than all recent ones exceed it, and only delay later steps
+  (`test_keyframes_that_exceed_their_estimate_stay_within_the_budget`). The true bound is the 16-bit size, which would leave
+  most of the budget unused.
+- The store does not check leases in a commit. A step whose gradient pass ended before the pause is still saved after it
+  (`test_update_that_was_computed_before_the_lease_expired_is_refused`). Its update is only staler.
