@@ -1,5 +1,5 @@
 from splittune.phone.data.dataset import StoredBatch
-from splittune.phone.state.records import Progress
+from splittune.phone.state.records import Progress, UncoveredStep
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 
 BATCH_TOKEN_COUNT = 2
@@ -82,3 +82,20 @@ def test_max_epochs_completes_the_current_epoch_of_each_cohort():
     plan.limit_epochs(1)
     plan.rebuild_queue()
     assert save_all_steps(plan) == [(0, 2), (1, 1)]
+
+
+def test_last_epoch_replay_that_exceeded_the_byte_limit_follows_the_unsaved_steps():
+    progress = Progress(
+        saved_epoch_counts={b"\0": 3, b"\1": 2, b"\2": 2},
+        next_step_index=7,
+        uncovered_steps={6: UncoveredStep(batch_id=b"\0", epoch_index=2, token_count=BATCH_TOKEN_COUNT)},
+    )
+    assert create_plan([0] * 3, progress).take_steps(1)[0].is_replay
+    progress.exceeded_budget = (1000, 1)
+    for _ in range(2):
+        plan = create_plan([0] * 3, progress)
+        (step,) = plan.take_steps(1)
+        assert not step.is_replay
+        save_step(plan, step)
+        progress.exceeded_budget = None
+    assert [(step.index, step.epoch_index, step.is_replay) for step in plan.take_steps(8)] == [(6, 2, True)]

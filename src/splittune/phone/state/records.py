@@ -91,6 +91,8 @@ class Progress(msgspec.Struct, kw_only=True):
     """Consecutive sessions whose step exceeded a budget below `exceeded_budget`."""
     skipped_session_count: int = 0
     """Since the last of those."""
+    defers_replays: bool = False
+    """Whether unsaved steps precede the replays of complete batches, which need keyframes."""
 
     @property
     def is_evaluating(self) -> bool:

@@ -44,7 +44,8 @@ class Step:
 class StepPlan:
     """Hands out each batch's next epoch, lowest epochs first, and never two steps of one batch at once.
 
-    Replays precede all other steps. It maintains the step and token counts in `progress`.
+    Replays precede all other steps, except with `progress.defers_replays`. It maintains the step and token
+    counts in `progress`.
     """
 
     def __init__(
@@ -64,9 +65,12 @@ class StepPlan:
         """Of the uncovered steps whose gradients the session holds."""
         self._replayed_indexes: set[int] = set()
         self._queue: list[tuple[int, float, bytes]] = []
-        """An epoch index and a sort key, or `_REPLAY_PRIORITY` and a step index; then the batch ID."""
+        """An epoch index and a sort key, or a replay's priority and step index; then the batch ID."""
         self.drop_uncovered_steps(
             [index for index, step in progress.uncovered_steps.items() if step.batch_id not in self.batches]
+        )
+        progress.defers_replays = bool(progress.uncovered_steps) and (
+            progress.defers_replays or progress.exceeded_budget is not None
         )
         self.remaining_token_count = sum(
             batch.token_count * self._count_remaining_epochs(batch_id)
@@ -129,7 +133,7 @@ class StepPlan:
         steps: list[Step] = []
         while self._queue and len(steps) < max_count:
             epoch_index, sort_key, batch_id = heapq.heappop(self._queue)
-            if epoch_index == _REPLAY_PRIORITY:
+            if epoch_index in (_REPLAY_PRIORITY, self._epoch_count):
                 steps += self._take_replay(int(sort_key), batch_id)
                 continue
             unused_index = max(
@@ -204,7 +208,9 @@ class StepPlan:
     def _enqueue_batch(self, batch_id: bytes, replay_index: int | None) -> None:
         epoch_index = self._get_next_epoch(batch_id)
         if replay_index is not None:
-            heapq.heappush(self._queue, (_REPLAY_PRIORITY, replay_index, batch_id))
+            is_deferred = self._progress.defers_replays and epoch_index == self._epoch_count
+            priority = self._epoch_count if is_deferred else _REPLAY_PRIORITY
+            heapq.heappush(self._queue, (priority, replay_index, batch_id))
         elif epoch_index < self._epoch_limits[batch_id]:
             sort_key = random.Random(f"{self._order_seeds[batch_id]} {epoch_index}").random()
             heapq.heappush(self._queue, (epoch_index, sort_key, batch_id))
