@@ -5,6 +5,7 @@ import fcntl
 import json
 import logging
 import os
+import ssl
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -72,7 +73,12 @@ class KeyboardApp:
                 if not (state_directory.exists() and any(state_directory.iterdir())):
                     # No session has stored text or enrolled.
                     return True
-                return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
+                try:
+                    return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
+                finally:
+                    # Full storage must not hide a confirmation.
+                    with contextlib.suppress(OSError, ValueError):
+                        self._mark_times_as_used()
         except (splittune.SplittuneError, OSError) as error:
             logging.warning("no withdrawal yet: %s", error)
             return False
@@ -91,31 +97,49 @@ class KeyboardApp:
     def _find_enrolment_path(self) -> Path:
         """Return the installed run's enrolment file, after updating it from the package if possible."""
         path = self.directory / ENROLMENT_FILE_NAME
-        package_directory = self.directory / "package"
         with contextlib.suppress(OSError, ValueError):
-            enrolment = json.loads(self.first_enrolment_path.read_bytes()) | {
-                "manifest": (package_directory / "manifest.json").read_bytes().decode(),
-                "authority_pem": (package_directory / "authority.pem").read_text(),
-                "enrolment_secret": (package_directory / "enrolment.secret").read_text().strip(),
-                "shard_urls": (package_directory / "shards.txt").read_text().split(),
-            }
-            is_intact = json.loads(enrolment["manifest"]) and all(
-                enrolment[key] for key in ("authority_pem", "enrolment_secret", "shard_urls")
-            )
-            if is_intact and not (path.exists() and path.read_text() == json.dumps(enrolment)):
-                self._write_file(ENROLMENT_FILE_NAME, json.dumps(enrolment))
+            if fields := self._read_run_files():
+                text = json.dumps(json.loads(self.first_enrolment_path.read_bytes()) | fields)
+                if not (path.exists() and path.read_bytes() == text.encode()):
+                    self._write_file(ENROLMENT_FILE_NAME, text)
         return path if path.exists() else self.first_enrolment_path
+
+    def _read_run_files(self) -> dict[str, Sequence[str]] | None:
+        """Return the package's fields of an enrolment file, or None if a file is missing or damaged."""
+        package_directory = self.directory / "package"
+        try:
+            fields: dict[str, Sequence[str]] = {
+                "manifest": (package_directory / "manifest.json").read_bytes().decode(),
+                "authority_pem": (package_directory / "authority.pem").read_text("utf-8-sig"),
+                "enrolment_secret": (package_directory / "enrolment.secret").read_text("utf-8-sig").strip(),
+                "shard_urls": (package_directory / "shards.txt").read_text("utf-8-sig").split(),
+            }
+            json.loads("".join(fields["manifest"]))
+            ssl.create_default_context(cafile=package_directory / "authority.pem")
+        except (OSError, ValueError):
+            return None
+        saved_fields = {}
+        with contextlib.suppress(OSError, ValueError):
+            saved_fields = json.loads((self.directory / ENROLMENT_FILE_NAME).read_bytes())
+        for name, value in fields.items():
+            text, saved_text = "".join(value), "".join(saved_fields.get(name, ""))
+            is_truncated = text != saved_text and saved_text.startswith(text)
+            if is_truncated or not text or "\0" in text:
+                return None
+        return fields
 
     def _load_runtime(self, stop_event: threading.Event) -> splittune.PhoneRuntime | None:
         """Download what is missing or corrupt. Return None if that needs another call."""
         enrolment_path = self._find_enrolment_path()
         try:
-            return splittune.load_phone_runtime(self.directory / "package")
+            if self._read_run_files():
+                return splittune.load_phone_runtime(self.directory / "package")
         except splittune.SplittuneError as error:
             if error.is_retryable:
                 raise
         if not self._download_package(enrolment_path, stop_event):
             return None
+        self._find_enrolment_path()
         return splittune.load_phone_runtime(self.directory / "package")
 
     def _download_package(self, enrolment_path: Path | str, stop_event: threading.Event) -> bool:
@@ -146,8 +170,13 @@ class KeyboardApp:
         if trained_times - stored_times:
             self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)
         if result.is_run_closed:
-            self._write_times(USED_TIMES_FILE_NAME, self._read_times(NEXT_USED_TIMES_FILE_NAME))
+            self._mark_times_as_used()
         return result
+
+    def _mark_times_as_used(self) -> None:
+        """Exclude the messages that the phone has trained on from later sessions."""
+        if trained_times := self._read_times(NEXT_USED_TIMES_FILE_NAME):
+            self._write_times(USED_TIMES_FILE_NAME, trained_times)
 
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
         for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():

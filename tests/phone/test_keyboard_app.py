@@ -12,6 +12,7 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
@@ -56,6 +57,34 @@ def test_cutoff_files_are_migrated(app):
     messages = [Message(100, "previous run"), Message(200, "current run"), Message(300, "new")]
     assert list_offered_texts(app, messages, is_run_closed=True) == ["current run", "new"]
     assert list_offered_texts(app, messages) == ["new"]
+
+
+def test_user_who_opts_in_again_is_not_trained_on_twice(app):
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello"), Message(2, "new")]) == ["new"]
+
+
+@pytest.mark.parametrize("file_name", ["authority.pem", "enrolment.secret", "shards.txt"])
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damaged_run_file_is_restored(app, file_name, is_truncated):
+    list_offered_texts(app, [])
+    path = app.directory / "package" / file_name
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2] if is_truncated else bytes(len(content)))
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+    assert path.read_bytes() == content
+
+
+def test_added_authority_is_kept_and_restored(app):
+    list_offered_texts(app, [])
+    path = app.directory / "package" / "authority.pem"
+    content = path.read_text() + create_authority()[0]
+    path.write_text(content)
+    for _ in range(2):
+        list_offered_texts(app, [])
+        assert path.read_text() == content
+        path.unlink()
 
 
 def test_withdrawal_before_the_first_session_is_complete(app):
