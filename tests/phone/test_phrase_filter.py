@@ -111,14 +111,17 @@ def test_filter_and_its_key_do_not_confirm_a_guess():
     assert not create_counter(create_filter(samples)).count_copies(samples).all()
 
 
-def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path):
+@pytest.mark.parametrize("case", ["unchanged", "deletion", "deletion and training"])
+def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path, case):
+    messages = [SECRET] if case == "unchanged" else ["delete that one", SECRET]
     with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         harness.ledger.set_run_state(RunState.PAUSED)
         phone = HarnessPhone(harness)
 
         def is_marked_after_session():
-            assert phone.train([SECRET], {"max_wait_seconds": 0}).untrained_message_indexes == (0,)
+            result = phone.train(messages, {"max_wait_seconds": 0})
+            assert result.untrained_message_indexes == tuple(range(len(messages)))
             return list_marks(phone) == ((), ())
 
         wait_until(is_marked_after_session, timeout_seconds=60)
@@ -126,8 +129,16 @@ def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path
         # Without the filter's noise, no label is marked by chance.
         state.snapshot.phrase_filter = bytes(len(state.snapshot.phrase_filter))
         state.write_snapshot()
+        phone.train([SECRET], max_bytes=0)
+        is_trained = case == "deletion and training"
+        expected_marks = ((), ())
+        if is_trained:
+            harness.ledger.set_run_state(RunState.OPEN)
+            wait_until(lambda: phone.train([SECRET]).is_finished)
+            rows = range(1, len(phone.encode_text(SECRET)) + 1)
+            expected_marks = ((0,), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
         harness.seal_run()
         start_next_run(harness, "second")
         harness.runtime = PhoneRuntime(harness.run.bundle)
-        assert not any(read_state(phone).snapshot.phrase_filter)
-        assert phone.train([SECRET]).is_finished and list_marks(phone) == ((), ())
+        assert any(read_state(phone).snapshot.phrase_filter) == is_trained
+        assert phone.train([SECRET]).is_finished and list_marks(phone) == expected_marks

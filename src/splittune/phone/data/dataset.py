@@ -12,7 +12,7 @@ import numpy as np
 from splittune.config.data import SampleSettings
 from splittune.model.batch import Repetitions, build_token_batch
 from splittune.phone.data.batches import Sample, SequenceSpec, build_samples, group_samples
-from splittune.phone.data.phrase_filter import encode_filter_hashes
+from splittune.phone.data.phrase_filter import encode_filter_hashes, select_filter_hashes
 from splittune.phone.data.repetition import (
     RepetitionCounter,
     build_repetitions,
@@ -39,7 +39,7 @@ class StoredBatch(msgspec.Struct, frozen=True, kw_only=True):
     omitted_label_indices: tuple[int, ...] = ()
     """The samples whose first label is a repetition. The batch's references depend on it."""
     filter_hashes: bytes = b""
-    """The batch's phrases. They enter the phrase filter at a deletion, or at the close, if trained."""
+    """One for each token. If the batch is trained, they enter the phrase filter at a deletion or close."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -122,15 +122,14 @@ def _delete_segments(
 ) -> StoredBatch:
     """The remaining tokens keep their marks, since the deleted copies of a phrase were trained on."""
     segments = list(itertools.compress(batch.segments, is_kept))
+    token_mask = np.repeat(is_kept, list(map(len, batch.segments)))
     repetitions, omitted_indices = batch.repetitions, batch.omitted_label_indices
     if repetitions or omitted_indices:
         max_count = settings.max_phrase_repetitions
         marked = build_token_batch(
             build_samples(batch.segments, spec, settings), repetitions or (), omitted_indices
         )
-        kept_counts = expand_repetitions(marked, max_count)[
-            np.repeat(is_kept, list(map(len, batch.segments)))
-        ]
+        kept_counts = expand_repetitions(marked, max_count)[token_mask]
         samples = build_samples(segments, spec, settings)
         repetitions = build_repetitions(kept_counts, samples) if samples else ()
         omitted_indices = find_omitted_labels(kept_counts, samples, max_count) if samples else ()
@@ -140,7 +139,7 @@ def _delete_segments(
         reference_key=secrets.token_bytes(32),
         repetitions=repetitions,
         omitted_label_indices=omitted_indices,
-        filter_hashes=b"",
+        filter_hashes=select_filter_hashes(batch.filter_hashes, token_mask),
     )
 
 

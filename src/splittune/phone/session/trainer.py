@@ -16,7 +16,6 @@ from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples, encode_messages
 from splittune.phone.data.dataset import DatasetChange, apply_messages, find_message_batches
-from splittune.phone.data.phrase_filter import add_filter_hashes
 from splittune.phone.data.reader import clean_message
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
@@ -224,9 +223,8 @@ def _write_change(state: PhoneState, change: DatasetChange) -> None:
         return
     stored_ids = {batch.batch_id for batch in snapshot.batches}
     changed_ids = set(change.changed_batch_ids)
-    snapshot.phrase_filter = add_filter_hashes(
-        snapshot.phrase_filter,
-        (batch.filter_hashes for batch in snapshot.batches if batch.batch_id in changed_ids),
+    snapshot.phrase_filter = state.build_phrase_filter(
+        batch for batch in snapshot.batches if batch.batch_id in changed_ids
     )
     snapshot.batches = change.batches
     snapshot.excluded_sample_count = change.excluded_message_count

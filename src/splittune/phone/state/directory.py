@@ -4,11 +4,13 @@ import contextlib
 import errno
 import os
 import secrets
+from collections.abc import Iterable
 from pathlib import Path
 
 from splittune.config.evaluation import PhoneRole
 from splittune.errors import ConfigurationError, DataError
 from splittune.files import replace_file, sync_directory
+from splittune.phone.data.dataset import StoredBatch
 from splittune.phone.data.phrase_filter import add_filter_hashes
 from splittune.phone.history import (
     FORMER_HISTORIES_DIRECTORY_NAME,
@@ -73,21 +75,25 @@ class PhoneState:
         """Erase the text. Keep the identity, role and phrase filter for later runs. Raises OSError."""
         old = self.snapshot
         if not old.is_run_closed:
-            # The next run may get the untrained text again. Without the progress, all text may be trained.
-            trained_hashes = (
-                batch.filter_hashes
-                for batch in old.batches
-                if self.progress.enrolment is None or batch.batch_id in self.progress.saved_epoch_counts
-            )
             self.snapshot = Snapshot(
                 run_id=old.run_id,
                 secret=old.secret,
-                phrase_filter=add_filter_hashes(old.phrase_filter, trained_hashes),
+                phrase_filter=self.build_phrase_filter(old.batches),
                 has_earlier_phrases=bool(old.phrase_filter),
                 is_run_closed=True,
                 former_role=self._find_role(),
             )
             self.write_erasure()
+
+    def build_phrase_filter(self, batches: Iterable[StoredBatch]) -> bytes:
+        """Return the snapshot's filter with the phrases of those `batches` that are trained."""
+        # The next run may get the untrained text again. Without the progress, all text may be trained.
+        trained_hashes = (
+            batch.filter_hashes
+            for batch in batches
+            if self.progress.enrolment is None or batch.batch_id in self.progress.saved_epoch_counts
+        )
+        return add_filter_hashes(self.snapshot.phrase_filter, trained_hashes)
 
     def record_role(self) -> None:
         """Copy the enrolment's role into the snapshot, because the progress file is not durable."""
