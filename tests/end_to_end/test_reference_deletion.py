@@ -1,11 +1,13 @@
 """Requests after which shards delete a phone's references."""
 
+import shutil
+
 import pytest
 
 from splittune.errors import RefusalCode
 from splittune.protocol.messages import LeaveReason, Message, WithdrawRequest
 from tests.cluster_harness import list_files, start_harness
-from tests.end_to_end.manual_phone import ManualPhone, assert_refused
+from tests.end_to_end.manual_phone import TOKEN_COUNT, ManualPhone, assert_refused
 from tests.polling import wait_until
 
 BATCH_IDS = [bytes([index]) * 16 for index in range(1, 4)]
@@ -48,6 +50,41 @@ def test_dropped_batches_are_deleted(phone):
 def test_finished_phone_is_deleted(phone):
     phone.leave(LeaveReason.FINISHED)
     assert list_batch_ids(phone, 0) == []
+
+
+def test_finished_phone_is_deleted_on_a_shard_that_it_does_not_name(phone):
+    phone.leave(LeaveReason.FINISHED)
+    wait_until(lambda: not list_batch_ids(phone, 1))
+
+
+def test_finished_phone_is_deleted_from_a_restored_disk(phone, harness, tmp_path):
+    directory = harness.get_shard_directory(1)
+    harness.stop_shard(1)
+    shutil.copytree(directory, tmp_path / "backup")
+    harness.start_shard(1)
+    harness.wait_for_shards(2)
+    with ManualPhone(harness, harness.shard_urls[1]) as moved_phone:
+        moved_phone.token = phone.token
+        moved_phone.leave(LeaveReason.FINISHED)
+    harness.stop_shard(1)
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "backup", directory)
+    assert list_batch_ids(phone, 1) == BATCH_IDS
+
+    harness.start_shard(1)
+    harness.wait_for_shards(2)
+    wait_until(lambda: not list_batch_ids(phone, 1))
+
+
+@pytest.mark.parametrize("is_plan_cancelled", [False, True])
+def test_finished_phone_is_deleted_without_its_leave_request(phone, harness, is_plan_cancelled):
+    epoch_count = harness.run.bundle.manifest.settings.training.epochs
+    phone.join(planned_token_count=epoch_count * TOKEN_COUNT)
+    for index in range(1 if is_plan_cancelled else epoch_count):
+        phone.run_step(index, batch_id=BATCH_IDS[0], epoch_index=index)
+    if is_plan_cancelled:
+        phone.join(planned_token_count=TOKEN_COUNT)
+    wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))
 
 
 def test_only_the_former_shard_deletes_a_phone_that_has_moved(phone):

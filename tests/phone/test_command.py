@@ -2,6 +2,7 @@
 
 import pytest
 
+from splittune import withdraw_phone
 from tests.cluster_harness import run_command
 
 
@@ -20,3 +21,20 @@ def test_text_is_erased_with_the_users_last_row_but_not_for_a_mistyped_user(phon
     assert phone.has_text_on_disk("hello there")
     assert run_phone(phone, path, rows, *options).returncode == 0
     assert not phone.has_text_on_disk("hello there")
+
+
+def test_mistyped_user_is_refused_without_a_record_of_the_user(phone, tmp_path):
+    path = tmp_path / "data.csv"
+    phone.train(["hello there, my friend", "ok"])
+    result = run_phone(phone, path, 'ann,"hello there, my friend"\nann,ok\nbob,ok\n', "--user", "anne")
+    assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
+    assert phone.has_text_on_disk("hello there")
+    assert run_phone(phone, path, "bob,ok\n", "--user", "ann").returncode == 0
+    assert not phone.has_text_on_disk("hello there")
+
+
+def test_withdrawal_erases_the_digest_of_the_user(phone, tmp_path):
+    assert run_phone(phone, tmp_path / "data.csv", "ann,hello there\n").returncode == 0
+    assert (phone.directory / "splittune-user").exists()
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not (phone.directory / "splittune-user").exists()

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from splittune.errors import ConfigurationError
+from splittune import download_phone_package, withdraw_phone
+from splittune.errors import ConfigurationError, DownloadError
 from splittune.phone.client.dialing import open_socket
 
 HOST = "shard.test"
@@ -145,3 +146,23 @@ def test_slow_lookup_of_the_proxy_is_outside_the_timeout(monkeypatch, listener):
     monkeypatch.setenv("HTTPS_PROXY", "http://proxy.test:3128")
     with serve_proxy_reply(listener, b"HTTP/1.1 200 OK\r\n\r\n", delay_seconds=0.5):
         open_socket(HOST, 443, timeout_seconds=0.1).close()
+
+
+def test_wait_for_the_proxy_ends_with_a_download_or_withdrawal(monkeypatch, listener, phone, tmp_path):
+    timeouts = []
+
+    def expire_tunnel(connected, *arguments):
+        timeouts.append(connected.gettimeout())
+        raise TimeoutError
+
+    phone.train(["hello"], max_bytes=0)
+    monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{listener.getsockname()[1]}")
+    monkeypatch.setattr("splittune.phone.client.dialing.LOCAL_HOSTS", ())
+    monkeypatch.setattr("splittune.phone.client.dialing._open_tunnel", expire_tunnel)
+    monkeypatch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.5)
+    assert not withdraw_phone(phone.harness.runtime, phone.directory)
+    assert max(timeouts) <= 0.5
+    timeouts.clear()
+    with pytest.raises(DownloadError):
+        download_phone_package(phone.harness.run.enrolment_path, tmp_path, timeout_seconds=0.5)
+    assert max(timeouts) <= 0.5

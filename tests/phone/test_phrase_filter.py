@@ -97,6 +97,19 @@ def test_new_phrase_of_a_later_run_keeps_its_allowed_copies():
     assert [counter.count_copies(encode_samples([SECRET]))[-1] for _ in range(5)] == [0, 1, 2, 3, 4]
 
 
+def test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences():
+    def list_entries(templates, code):
+        counter = create_counter(PhraseFilter(KEY, bytes(1 << 18)))
+        counter.count_copies(encode_samples([template.format(code) for template in templates]))
+        return set(counter.filter_hashes.tolist())
+
+    templates = ["my pin is {} now", "try {} and wait", "the gate needs {}?", "just enter {} twice"]
+    (expected, actual) = (
+        list_entries(selected, "4831") - list_entries(selected, "7295") for selected in (templates[:1], templates)
+    )
+    assert expected and actual == expected
+
+
 def test_one_in_eight_unseen_phrases_is_in_a_new_filter():
     phrases = np.arange(200_000, dtype=np.uint64).reshape(-1, 2)
     hits = [PhraseFilter(KEY, create_filter_content(0)).contains_phrases(phrases) for _ in range(2)]

@@ -23,6 +23,7 @@ ENTRY_BYTES = 256
 
 _PHONE_NAME = re.compile(r"00|[0-9a-f]{32}")
 _FILE_NAME = re.compile(r"[0-9a-f]+\.(ref|tmp)")
+_REFERENCE_NAME = re.compile(r"((?:[0-9a-f]{2})+)\.ref")
 _TRASH_NAME = re.compile(r"deleted-[0-9a-f]{16}")
 
 
@@ -128,6 +129,16 @@ class CacheDirectory:
             with contextlib.suppress(OSError), os.scandir(entry) as files:
                 if all(_FILE_NAME.fullmatch(file.name) for file in files):
                     yield bytes.fromhex(entry.name), entry.stat().st_mtime
+
+    def list_phone_ids(self) -> list[bytes]:
+        """Unlike `list_phones`, it reads no phone's directory."""
+        return [bytes.fromhex(entry.name) for entry in self._list_directories(_PHONE_NAME)]
+
+    def list_batch_ids(self, phone_id: bytes) -> frozenset[bytes]:
+        with contextlib.suppress(OSError), os.scandir(self._path / phone_id.hex()) as entries:
+            matches = (_REFERENCE_NAME.fullmatch(entry.name) for entry in entries)
+            return frozenset(bytes.fromhex(match[1]) for match in matches if match)
+        return frozenset()
 
     def list_trash(self) -> list[Path]:
         return [Path(entry.path) for entry in self._list_directories(_TRASH_NAME)]

@@ -38,6 +38,7 @@ from splittune.shard.drain import DrainState
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.evaluation.service import EvaluationService
 from splittune.shard.options import ShardOptions
+from splittune.shard.reference_collector import ReferenceCollector
 from splittune.shard.reference_storage import ReferenceStorage
 from splittune.shard.routing import Router
 from splittune.shard.run_gate import RunGate
@@ -132,6 +133,7 @@ class ShardComponents:
             self.steps.attempts.enforce_deadlines(),
             enforce_connection_limits(runner),
             self._traffic.save_periodically(),
+            ReferenceCollector(self.tracker, self.reference_cache).collect_periodically(),
         ]
 
     def has_store_contact(self) -> bool:

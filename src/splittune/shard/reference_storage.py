@@ -77,6 +77,7 @@ class ReferenceStorage:
         self._run_id = run_id
         self._skipped_order_count = self._open_state().next_order_index
         self._cache = ReferenceCache(self._directory, budget_bytes)
+        self._files = CacheDirectory(self._directory)
         self._queues = [_DiskQueue() for _ in range(QUEUE_COUNT)]
         self._state_executor = ThreadPoolExecutor(1, "reference-state")
         self._has_failed_order = False
@@ -107,6 +108,13 @@ class ReferenceStorage:
         queue.deletions.clear()
         call = queue.executor.submit(self._cache.store_reference, phone_id, batch_id, reference, key)
         await queue.wait_for_call(call)
+
+    async def list_phone_ids(self) -> list[bytes]:
+        """Waits however long the disk takes, as does `list_batch_ids`."""
+        return await asyncio.to_thread(self._files.list_phone_ids)
+
+    async def list_batch_ids(self, phone_id: bytes) -> frozenset[bytes]:
+        return await asyncio.to_thread(self._files.list_batch_ids, phone_id)
 
     async def delete_batch(self, phone_id: bytes, batch_id: bytes) -> None:
         queue = self._get_queue(phone_id)

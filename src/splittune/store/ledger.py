@@ -13,7 +13,7 @@ from typing import TypeVar
 import sqlalchemy as sa
 
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError
-from splittune.store import activity, succession
+from splittune.store import activity, completions, succession
 from splittune.store.creation import create_run
 from splittune.store.database import Access, WriteConflictError
 from splittune.store.evaluations import EvaluationLedger
@@ -385,6 +385,18 @@ class Ledger(EvaluationLedger):
                 is_phone = phones.c.phone_id == phone_id
                 transaction.update_rows(phones, is_phone, is_revoked=True, is_withdrawn=True)
                 self._append_revocation(transaction, phone_id, None)
+
+    def record_completion(self, phone_id: bytes) -> None:
+        with self._open_transaction(Access.WRITE) as transaction:
+            completions.record_completion(transaction, phone_id)
+
+    def peek_completions(self, phone_ids: Sequence[bytes]) -> list[completions.PhoneCompletion]:
+        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+            return completions.read_completions(transaction, phone_ids)
+
+    def peek_active_batches(self, phone_ids: Sequence[bytes]) -> set[tuple[bytes, bytes]]:
+        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+            return completions.read_active_batches(transaction, phone_ids)
 
     def delete_phone_references(self, phone_id: bytes, shard_id: str | None = None) -> None:
         """Order one shard, or by default all, to delete the phone's references.

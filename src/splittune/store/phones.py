@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Mapping
 
 import sqlalchemy as sa
 
+from splittune.store.completions import record_completion
 from splittune.store.records import PhoneRecord
 from splittune.store.schema import PHONE_PARTITION_COUNT, phone_totals, phones
 from splittune.store.transaction import RunTransaction, select_records
@@ -90,6 +91,9 @@ def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count
     record = apply_plan(transaction, stored[phone_id], planned_token_count)
     if record != stored[phone_id]:
         write_phones(transaction, stored, [record])
+        if record.planned_token_count == record.acknowledged_token_count:
+            # The phone has cancelled its remaining steps.
+            record_completion(transaction, phone_id)
     return record
 
 

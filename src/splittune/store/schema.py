@@ -68,7 +68,7 @@ runs = _define_table(
 phones = _define_table(
     "phones",
     {"phone_id": sa.LargeBinary},
-    nullable=["token_id", "is_withdrawn"],
+    nullable=["token_id", "is_withdrawn", "finished_step_index"],
     token_id=sa.LargeBinary,
     is_revoked=sa.Boolean,
     # True if the phone revoked itself, which does not exclude its user from later runs.
@@ -77,6 +77,8 @@ phones = _define_table(
     planned_token_count=sa.BigInteger,
     acknowledged_token_count=sa.BigInteger,
     step_count=sa.Integer,
+    # The highest saved step when the phone last had none left. The references up to it are obsolete.
+    finished_step_index=sa.Integer,
 )
 phones.append_constraint(sa.UniqueConstraint("run_id", "token_id"))
 # The phones of earlier runs, which the operator may revoke before they return.

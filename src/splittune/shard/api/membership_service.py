@@ -86,6 +86,8 @@ class MembershipService:
         reply = UpdateReply()
         if request.update is not None:
             reply = await self.updates.save_phone_update(phone_id, request.update)
+        if request.reason is LeaveReason.FINISHED:
+            await self.store.call_ledger(ledger.record_completion, phone_id)
         if request.former_shard_ids:
             for shard_id in await self.store.call_ledger(ledger.find_known_shards, request.former_shard_ids):
                 await self.store.call_ledger(ledger.delete_phone_references, phone_id, shard_id)
