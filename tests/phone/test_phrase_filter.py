@@ -105,7 +105,8 @@ def test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences():
 
     templates = ["my pin is {} now", "try {} and wait", "the gate needs {}?", "just enter {} twice"]
     (expected, actual) = (
-        list_entries(selected, "4831") - list_entries(selected, "7295") for selected in (templates[:1], templates)
+        list_entries(selected, "4831") - list_entries(selected, "7295")
+        for selected in (templates[:1], templates)
     )
     assert expected and actual == expected
 

@@ -26,6 +26,7 @@ SYMBOL_WIDTH = 0.5
 """Of a space, a symbol, or a token that holds only some of a character's bytes."""
 _NEW_PHRASE_FLAG = np.uint64(1 << 63)
 """In the label of a count, for the phrases that were new to the filter in this run."""
+_MASKED_TOKEN_ID = np.uint64(1 << 32)
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -105,8 +106,7 @@ class RepetitionCounter:
         np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
         is_earlier = np.zeros(len(all_indices), bool)
         if self._phrase_filter is not None:
-            min_widths = np.where(is_number[all_indices, None], CONTEXT_WIDTHS[0], FILTER_CONTEXT_WIDTH)
-            _, contexts = _hash_contexts(context_ids, widths, is_start, all_indices, min_widths)
+            contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, all_indices)
             phrases = np.column_stack([contexts, token_ids[all_indices]])
             if self._has_earlier_runs:
                 is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
@@ -173,6 +173,34 @@ def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
         texts, lambda ending, text: (ending + (text or " "))[-MIN_CODE_DIGIT_COUNT:]
     )
     return np.array([len(ending) == MIN_CODE_DIGIT_COUNT and ending.isdigit() for ending in endings])
+
+
+def _hash_filter_contexts(
+    token_ids: np.ndarray,
+    widths: np.ndarray,
+    is_start: np.ndarray,
+    is_number: np.ndarray,
+    label_indices: np.ndarray,
+) -> np.ndarray:
+    """Return one hash for each label. No entry of the filter relates a number to the words around it.
+
+    Otherwise each sentence with the same code would add evidence of that code.
+    """
+    _, word_hashes = _hash_contexts(
+        np.where(is_number, _MASKED_TOKEN_ID, token_ids),
+        widths,
+        is_start,
+        label_indices,
+        np.array([FILTER_CONTEXT_WIDTH]),
+    )
+    _, number_hashes = _hash_contexts(
+        np.where(is_number, token_ids, _MASKED_TOKEN_ID),
+        widths,
+        ~is_number,
+        label_indices,
+        np.array(CONTEXT_WIDTHS[:1]),
+    )
+    return np.where(is_number[label_indices], number_hashes, word_hashes)
 
 
 def _hash_contexts(
