@@ -7,6 +7,7 @@ import hashlib
 import sys
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.config.data import DataFileSettings
@@ -14,9 +15,10 @@ from splittune.errors import DataError, NoMessagesError
 from splittune.files import read_text_file, replace_file
 from splittune.processes import configure_allocator
 
+if TYPE_CHECKING:
+    from splittune.phone.runtime import PhoneRuntime
+
 PACKAGE_DIRECTORY_NAME = "package"
-USER_FILE_NAME = "splittune-user"
-"""A digest of the user whose text the state directory holds. It tells deleted rows from a mistyped user."""
 _UNUSED_MODULE_NAMES = ("scipy", "cffi")
 """numba imports these if they are installed, which takes 20 MB. No kernel needs them."""
 
@@ -35,7 +37,9 @@ def _digest_user(user: str) -> bytes:
 
 
 def _record_user(state_directory: Path, user: str) -> None:
-    """Full storage must not keep the session from erasing text. The file's absence accepts any user."""
+    """Full storage must not keep the session from erasing text."""
+    from splittune.phone.state.ownership import USER_FILE_NAME
+
     path = state_directory / USER_FILE_NAME
     with contextlib.suppress(OSError):
         if not (path.exists() and path.read_bytes() == _digest_user(user)):
@@ -47,7 +51,7 @@ def _record_user(state_directory: Path, user: str) -> None:
 def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSettings) -> tuple[str, list[str]]:
     """Return no messages if the file has lost all rows of the user whose text the phone holds."""
     from splittune.phone.data.reader import normalize_user, read_messages
-    from splittune.phone.state.ownership import has_phone_state
+    from splittune.phone.state.ownership import USER_FILE_NAME, has_phone_state
     from splittune.phone.storage import report_storage_errors
 
     user = normalize_user(arguments.user or "")
@@ -68,6 +72,32 @@ def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSetting
             f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
         )
     return user, messages.get(user, [])
+
+
+def _require_no_other_owner(
+    arguments: argparse.Namespace, settings: DataFileSettings, runtime: "PhoneRuntime"
+) -> None:
+    """Without a record of the user, one who has most of the stored tokens shows that `--user` is mistyped."""
+    from splittune.phone.data.dataset import list_stored_messages
+    from splittune.phone.data.reader import read_messages
+    from splittune.phone.state.directory import read_stored_batches
+    from splittune.phone.state.migration import encode_as_stored
+    from splittune.phone.state.ownership import USER_FILE_NAME
+    from splittune.phone.storage import report_storage_errors
+
+    with report_storage_errors(arguments.state_dir):
+        if (arguments.state_dir / USER_FILE_NAME).exists():
+            return
+        batches = read_stored_batches(arguments.state_dir, runtime)
+    stored = set(list_stored_messages(batches, runtime.spec, runtime.settings.samples))
+    with contextlib.suppress(NoMessagesError):
+        for user, messages in read_messages(arguments.data, settings).items() if stored else ():
+            shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
+            if 2 * sum(map(len, shared)) > sum(map(len, stored)):
+                raise DataError(
+                    f"{arguments.data} has no rows of --user {arguments.user!r}, and {arguments.state_dir} "
+                    f"holds the messages of {user!r}"
+                )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -111,6 +141,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     )
     if messages:
         _record_user(arguments.state_dir, user)
+    else:
+        _require_no_other_owner(arguments, settings.data, runtime)
     result = run_session(messages)
     if result.is_evaluating:
         print("This phone evaluates each new version until the run ends, and does not train", flush=True)

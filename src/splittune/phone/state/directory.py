@@ -196,6 +196,12 @@ def has_unmigrated_text(directory: Path, runtime: PhoneRuntime) -> bool:
     return read_format_version(data) == 1 and bool(_require_snapshot(data, path, runtime).batches)
 
 
+def read_stored_batches(directory: Path, runtime: PhoneRuntime) -> list[StoredBatch]:
+    """Read the snapshot's batches without changing the directory. Raises OSError."""
+    path = directory / SNAPSHOT_FILE_NAME
+    return _require_snapshot(path.read_bytes(), path, runtime).batches if path.exists() else []
+
+
 def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
     """The secret outlasts a run, so the checksum does not reject the previous run's file."""
     progress = decode_record(_read_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
