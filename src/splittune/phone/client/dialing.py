@@ -18,6 +18,7 @@ from splittune.protocol.shard_url import LOCAL_HOSTS
 ATTEMPT_DELAY_SECONDS = 0.25
 """Time after which the next address is tried beside the earlier ones. RFC 8305 recommends this value."""
 MAX_PROXY_REPLY_BYTES = 2048
+MIN_TUNNEL_TIMEOUT_SECONDS = 0.1
 TUNNEL_TIMEOUT_SECONDS = 20.0
 """A proxy resolves the name before it answers, and a resolver waits 5 s for each of up to three servers."""
 
@@ -33,6 +34,7 @@ def open_socket(
     timeout_seconds: float,
     *,
     scheme: str = "https",
+    tunnel_timeout_seconds: float = TUNNEL_TIMEOUT_SECONDS,
     address_cache: AddressCache | None = None,
     add_bytes: Callable[[int, int], None] = lambda uplink_bytes, downlink_bytes: None,
 ) -> socket.socket:
@@ -48,6 +50,9 @@ def open_socket(
     connected = _connect_host(proxy.hostname or "", proxy.port or 80, timeout_seconds, address_cache)
     try:
         if scheme == "https":
+            connected.settimeout(
+                min(max(tunnel_timeout_seconds, MIN_TUNNEL_TIMEOUT_SECONDS), TUNNEL_TIMEOUT_SECONDS)
+            )
             _open_tunnel(connected, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}", add_bytes)
     except BaseException:
         connected.close()
@@ -103,7 +108,6 @@ def _open_tunnel(
     if authorization := format_proxy_authorization(proxy):
         lines.append(f"Proxy-Authorization: {authorization}")
     request = "\r\n".join([*lines, "", ""]).encode()
-    connected.settimeout(TUNNEL_TIMEOUT_SECONDS)
     connected.sendall(request)
     add_bytes(len(request), 0)
     reply = b""

@@ -80,6 +80,9 @@ class Downloader:
         self._contact_time = time.monotonic()
         while True:
             for source in [item for item in sources if item not in errors or _allows_retry(errors[item])]:
+                if self._timeout_seconds:
+                    deadline = self._contact_time + self._timeout_seconds
+                    source.tunnel_timeout_seconds = deadline - time.monotonic()
                 try:
                     return fetch(source)
                 except DownloadError as error:

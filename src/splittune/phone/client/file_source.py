@@ -1,6 +1,7 @@
 """Reads files from one HTTP server: a shard, a static server or a CDN."""
 
 import contextlib
+import math
 import re
 import ssl
 import threading
@@ -31,6 +32,7 @@ class FileSource:
     ) -> None:
         """`timeout_seconds` limits the server's silence. A redirect drops the bearer token `secret`."""
         self.url = url
+        self.tunnel_timeout_seconds = math.inf
         self._ssl_context = ssl_context
         self._link = link
         self._timeout_seconds = timeout_seconds
@@ -83,6 +85,7 @@ class FileSource:
             parts = urlsplit(url)
             target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
             connection = self._get_connection(f"{parts.scheme}://{parts.netloc}")
+            connection.tunnel_timeout_seconds = self.tunnel_timeout_seconds
             try:
                 with connection.stream_reply(target, headers, self._timeout_seconds) as response:
                     if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:

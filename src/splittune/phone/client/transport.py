@@ -229,6 +229,8 @@ class HttpConnection:
         self.url = url
         self.tcp_timeout_seconds = TCP_TIMEOUT_SECONDS
         """Applies to sockets that are opened later."""
+        self.tunnel_timeout_seconds = math.inf
+        """Shortens the wait for a proxy's answer, for a caller that has less time left."""
         self.uplink_bytes = 0
         self.downlink_bytes = 0
         self._host_header = parts.netloc.encode("idna").decode()
@@ -386,6 +388,7 @@ class HttpConnection:
             self._port,
             self._connect_timeout_seconds,
             scheme=self._scheme,
+            tunnel_timeout_seconds=self.tunnel_timeout_seconds,
             address_cache=self._link.address_cache,
             add_bytes=self._add_bytes,
         )

@@ -120,6 +120,7 @@ def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: L
     for attempt_index, url in enumerate(itertools.cycle(urls)):
         try:
             connection = Connection(url, ssl_context, link, CONNECT_TIMEOUT_SECONDS)
+            connection.tunnel_timeout_seconds = deadline - time.monotonic()
             with contextlib.closing(connection):
                 status, reply = connection.post(
                     f"{PATH_PREFIX}/withdraw",
