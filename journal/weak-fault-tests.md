@@ -23,5 +23,4 @@ requires that a fourth phone gets no grant. It fails with a limit 3 times too la
 The test passed if no phone used the partitioned shard. It now requires a request that failed there.
 
 Its limit of 10 s was missed once on a loaded machine ([store-locks.md](store-locks.md)): 4 s are the expiry of the shard's view,
-and the rest grows with the duration of a step. That is not fixed. The limit of 10 s is now a separate test that may fail, and
-the test that must pass has a limit of 30 s.
+and the rest grows with the duration of a step. That is not fixed. The test keeps its limit of 10 s.

@@ -13,7 +13,6 @@ from tests.faults.test_step_faults import ONE_STEP_AT_A_TIME, check_two_attempts
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 MAX_REROUTE_SECONDS = 10
-MAX_LOADED_REROUTE_SECONDS = 30
 PARTITION_STAGES = [StepStage.ADMITTED, StepStage.BEFORE_COMMIT]
 
 pytestmark = pytest.mark.replicated_store
@@ -135,12 +134,6 @@ def measure_reroute_seconds(tmp_path, store, stage):
 
 @pytest.mark.parametrize("stage", PARTITION_STAGES)
 def test_phones_of_a_shard_without_the_store_are_acknowledged_by_another(tmp_path, store, stage):
-    assert measure_reroute_seconds(tmp_path, store, stage) <= MAX_LOADED_REROUTE_SECONDS
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a loaded machine can exceed the time limit")
-@pytest.mark.parametrize("stage", PARTITION_STAGES)
-def test_phones_of_a_shard_without_the_store_are_rerouted_within_the_time_limit(tmp_path, store, stage):
     assert measure_reroute_seconds(tmp_path, store, stage) <= MAX_REROUTE_SECONDS
 
 
