@@ -121,6 +121,10 @@ class KeyboardApp:
         saved_fields = {}
         with contextlib.suppress(OSError, ValueError):
             saved_fields = json.loads((self.directory / ENROLMENT_FILE_NAME).read_bytes())
+        # Another run's files, and a list without its last shards, are shorter without being truncated.
+        if saved_fields.get("manifest") != fields["manifest"]:
+            saved_fields = {}
+        saved_fields["shard_urls"] = saved_fields.get("shard_urls", [])[: len(fields["shard_urls"])]
         for name, value in fields.items():
             text, saved_text = "".join(value), "".join(saved_fields.get(name, ""))
             is_truncated = text != saved_text and saved_text.startswith(text)

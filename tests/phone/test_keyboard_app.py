@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import errno
+import json
 import os
 import shutil
 import threading
@@ -85,6 +86,20 @@ def test_added_authority_is_kept_and_restored(app):
         list_offered_texts(app, [])
         assert path.read_text() == content
         path.unlink()
+
+
+@pytest.mark.parametrize("is_next_run", [False, True])
+def test_shorter_shard_list_is_not_taken_for_a_truncated_file(app, is_next_run):
+    list_offered_texts(app, [])
+    path = app.directory / "current-enrolment.json"
+    expected = json.loads(path.read_text())
+    (url,) = expected["shard_urls"]
+    previous = {"shard_urls": [url, f"{url}/removed"]}
+    if is_next_run:
+        previous = {"shard_urls": [f"{url}/removed"], "manifest": f" {expected['manifest']}"}
+    path.write_text(json.dumps(expected | previous))
+    list_offered_texts(app, [])
+    assert json.loads(path.read_text()) == expected
 
 
 def test_withdrawal_before_the_first_session_is_complete(app):
