@@ -14,7 +14,7 @@ number that it had deleted.
 ## Fix
 
 The phone omits a repeated first label from its loss, and `omitted_label_count` in the offer lets the shard scale row 0. Numbers
-need no share. Any other first token is omitted only if the whole message is repeated: limiting "I" or "Do" would flatten the distribution of first words.
+need no share. Any other first token has no limit.
 Contexts end at EOS. The flag of 0.2.0 is read again, and keeps its rule until the run closes.
 
 A reviewer (a model) noticed that a shard of 0.3.0 ignores that field, and would scale row 0 wrongly. A phone now refuses such a shard at `join`
@@ -22,8 +22,13 @@ A reviewer (a model) noticed that a shard of 0.3.0 ignores that field, and would
 
 Rejected on paper: scaling the kept labels up, which needs no new field, but amplifies the one allowed copy.
 
+## Failed attempt
+
+The first fix also omitted any first token after four copies of its whole message. That [ruined everyday messages](bug-everyday-messages.md), and is
+undone. The exception for known phrases would need the shard to separate the labels of row 0, which is to reconstruct tokens. So a message that is
+one word of the vocabulary has no limit: `test_message_of_one_token_has_a_copy_limit` is expected to fail.
+
 ## Tests and cost
 
 `tests/phone/test_repetition.py` (the last four), `test_phrase_marking.py` (first labels, and release 0.2.0), and
-`test_omitted_first_labels_are_not_in_the_gradient`. An offer is one byte longer. The known-phrase exception does not apply to an omitted label,
-so a heavy user's "Thanks" starts a message only four times. Batches that 0.3.0 has marked keep their marks.
+`test_omitted_first_labels_are_not_in_the_gradient`. An offer is one byte longer. Batches that 0.3.0 has marked keep their marks.

@@ -24,7 +24,7 @@ from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import UpdateWeigher, compute_repetition_weight
+from splittune.training.update_weight import UpdateWeigher
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,6 +54,7 @@ class StepReply:
     references: tuple[Reference, ...]
     byte_counts: dict[str, int]
     activation_error: float
+    repetition_weight: float = 1.0
 
 
 @dataclass(kw_only=True)
@@ -242,9 +243,6 @@ class EmulatedRun:
             max_summed_token_count=0 if capacity.is_synchronous else plan.max_summed_token_count,
         )
 
-    def _compute_repetition_weight(self, step: Step) -> float:
-        return compute_repetition_weight(self._phones[step.phone_index][step.batch_index].layout)
-
     def _get_link_token_count(self) -> int:
         """Return the tokens that one direction holds."""
         plan = self._plan_rounds()
@@ -283,7 +281,7 @@ class EmulatedRun:
             gradient=reply.shard_gradient,
             token_count=admitted.token_count,
             version_number=admitted.shard_version_number,
-            repetition_weights=[self._compute_repetition_weight(step)],
+            repetition_weights=[reply.repetition_weight],
         )
         self.shard_stream.add_update(update, self._plan_rounds().shard_round_token_count, self._progress)
         self._downlink.append(admitted)
@@ -308,7 +306,7 @@ class EmulatedRun:
         update = self._unsent_updates.setdefault(step.phone_index, empty_update)
         update.gradient += gradient
         update.token_count += admitted.token_count
-        update.repetition_weights.append(self._compute_repetition_weight(step))
+        update.repetition_weights.append(admitted.reply.result().repetition_weight)
         is_stale = admitted.phone_version_number > update.version_number
         is_full = update.token_count >= self._plan_rounds().max_summed_token_count
         if step.ends_session or is_stale or is_full:

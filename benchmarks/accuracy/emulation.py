@@ -50,6 +50,7 @@ from splittune.report.evaluation import Evaluator
 from splittune.training.progress import RunProgress
 from splittune.training.repetition_limit import compute_copy_limit
 from splittune.training.step import run_step
+from splittune.training.update_weight import compute_repetition_weight
 
 PHONES_PER_ACTIVE_PHONE = 8
 
@@ -92,6 +93,7 @@ class StepWorker:
         return StepReply(
             phone_gradient=result.phone_gradient.numpy(),
             shard_gradient=result.shard_gradient.numpy(),
+            repetition_weight=compute_repetition_weight(coders[1].context.layout, result.masked_row_count),
             references=tuple(
                 extend_reference(reference, *link) if (link := coder.build_link()) else reference
                 for reference, coder in zip(request.references, coders, strict=True)

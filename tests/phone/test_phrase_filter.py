@@ -72,7 +72,7 @@ def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
             harness.runtime = PhoneRuntime(harness.run.bundle)
             assert not read_state(phone).snapshot.phrase_counts and not phone.has_text_on_disk(SECRET)
         assert phone.train([SECRET]).is_finished
-        assert list_marks(phone) == ((0,), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
+        assert list_marks(phone) == ((), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
 
         key = Keyring(harness.run.server_configuration, harness.run.bundle.run_id).derive_filter_key(
             phone.phone_id
@@ -85,11 +85,17 @@ def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
 
 @pytest.mark.parametrize("kind", SECRET_GENERATORS)
 def test_secret_that_is_typed_once_in_each_run_is_trained_once(kind):
-    samples = encode_samples([SECRET_GENERATORS[kind](Random(0))])
+    secret = SECRET_GENERATORS[kind](Random(0))
+    samples = encode_samples([secret])
+    # `test_message_of_one_token_has_a_copy_limit` covers a first token that is no number.
+    start = 0 if secret[0].isdigit() else 1
     phrase_filter = create_filter(samples)
     for _ in range(3):
         counter = create_counter(phrase_filter)
-        assert [set(counter.count_copies(samples)) for _ in range(2)] == [{EARLIER_RUN_COPY_COUNT}, {4}]
+        assert [set(counter.count_copies(samples)[start:]) for _ in range(2)] == [
+            {EARLIER_RUN_COPY_COUNT},
+            {4},
+        ]
 
 
 def test_new_phrase_of_a_later_run_keeps_its_allowed_copies():
@@ -122,7 +128,7 @@ def test_one_in_eight_unseen_phrases_is_in_a_new_filter():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed run leaves a lossy trace of its text")
 def test_filter_and_its_key_do_not_confirm_a_guess():
     samples = encode_samples([SECRET])
-    assert not create_counter(create_filter(samples)).count_copies(samples).all()
+    assert not create_counter(create_filter(samples)).count_copies(samples)[1:].all()
 
 
 @pytest.mark.parametrize("case", ["unchanged", "deletion", "deletion and training"])
@@ -150,7 +156,7 @@ def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path
             harness.ledger.set_run_state(RunState.OPEN)
             wait_until(lambda: phone.train([SECRET]).is_finished)
             rows = range(1, len(phone.encode_text(SECRET)) + 1)
-            expected_marks = ((0,), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
+            expected_marks = ((), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
         harness.seal_run()
         start_next_run(harness, "second")
         harness.runtime = PhoneRuntime(harness.run.bundle)

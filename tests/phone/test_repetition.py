@@ -96,11 +96,19 @@ def test_first_token_counts_toward_the_repetition_limit():
     assert counter.count_copies(encode_samples(["9"]))[0] == 1
 
 
-def test_first_labels_of_numbers_and_of_repeated_messages_are_omitted():
+def test_only_first_labels_that_are_numbers_are_omitted():
     texts = [text for word in WORDS.split()[:6] for text in (f"so {word}", f"9 {word}", "purple rocket")]
     batch = RepetitionCounter(TOKENIZER, 4).mark_batch(encode_samples(texts))
     omitted_texts = [texts[index] for index in batch.omitted_label_indices]
-    assert [text[0] for text in sorted(omitted_texts)] == [*"99999", *"pp"]
+    assert [text[0] for text in sorted(omitted_texts)] == [*"99999"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a phone cannot tell its own word from a common one"
+)
+def test_message_of_one_token_has_a_copy_limit():
+    batch = RepetitionCounter(TOKENIZER, 4).mark_batch(encode_samples(["purple"] * 50))
+    assert batch.layout.first_label_count <= 4
 
 
 def test_number_after_a_packed_message_is_trained_once():

@@ -118,10 +118,26 @@ def test_repetitive_phones_take_short_steps_and_do_not_set_the_limit():
     layout = BatchLayout((TOKEN_COUNT - 1,), tuple((row, 4) for row in range(1, TOKEN_COUNT)))
     for index in range(50):
         gradient = np.full(4, 1e-3, np.float32)
-        arguments = b"%d" % index, gradient, TOKEN_COUNT, PROGRESS, compute_repetition_weight(layout)
+        arguments = (
+            b"%d" % index,
+            gradient,
+            TOKEN_COUNT,
+            PROGRESS,
+            compute_repetition_weight(layout, TOKEN_COUNT - 1),
+        )
         assert weigher.compute_weight(*arguments) == pytest.approx(4 / TOKEN_COUNT)
         weigher.record_update(*arguments)
     assert {weigh_update(weigher, index) for index in range(50, 100)} == {1}
+
+
+def test_short_repeated_messages_keep_their_weight():
+    layout = BatchLayout((3,) * 50, tuple((row, 4) for row in range(1, 151)))
+    assert compute_repetition_weight(layout, masked_row_count=150) == 1
+
+
+def test_repetitions_that_the_shard_trains_on_keep_their_weight():
+    layout = BatchLayout((150,), tuple((row, 4) for row in range(1, 151)))
+    assert compute_repetition_weight(layout, masked_row_count=0) == 1
 
 
 def test_unsaved_requests_have_no_effect(weigher):

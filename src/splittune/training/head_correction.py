@@ -32,6 +32,8 @@ class CorrectedGradient(NamedTuple):
     """float32 [row_count, hidden_size]."""
     loss_sum: float
     """Estimate of the cross-entropy at the current hidden state, summed over the batch's tokens."""
+    masked_row_count: int
+    """Rows that the phrase limit has set to zero."""
 
 
 def compute_cancelled_rows(coder: StepCoder, phone_head: PhoneHead) -> torch.Tensor:
@@ -85,13 +87,16 @@ def add_prediction_term(
     prediction = exact_head.compute_prediction(final_hidden)
     gradient = _scale_bos_row(prediction.expected_rows, layout).add_(label_term)
     loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
+    masked_row_count = 0
     if layout.repetitions:
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
         losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
         unknown_rows = select_unknown_phrases(rows, losses)
         known_rows = rows[(copy_counts == EARLIER_RUN_COPY_COUNT) & (losses <= MAX_KNOWN_LABEL_LOSS)]
-        gradient[unknown_rows[~torch.isin(unknown_rows, known_rows)]] = 0
-    return CorrectedGradient(gradient, loss_sum)
+        masked_rows = unknown_rows[~torch.isin(unknown_rows, known_rows)]
+        gradient[masked_rows] = 0
+        masked_row_count = len(masked_rows)
+    return CorrectedGradient(gradient, loss_sum, masked_row_count)
 
 
 def select_unknown_phrases(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:

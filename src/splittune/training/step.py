@@ -23,6 +23,7 @@ class StepResult:
     phone_gradient: torch.Tensor
     """Of the phone's adapters, before the adapter codec. It is empty if the step has no cut gradient."""
     shard_gradient: torch.Tensor
+    masked_row_count: int
 
 
 def run_step(
@@ -51,13 +52,13 @@ def run_step(
         hidden = transfer_tensor(TensorKind.FINAL_HIDDEN, shard_pass.output, shard_coder, phone_coder)
         _, sent_gradient = phone_model.head.compute_loss_gradient(hidden, batch)
         frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient)
-    head_gradient = correct_head_gradient(
+    head_gradient, _, masked_row_count = correct_head_gradient(
         shard_coder,
         frames.get(TensorKind.HEAD_GRADIENT),
         shard_pass.output,
         phone_head=phone_model.head,
         exact_head=shard_model.head,
-    ).gradient
+    )
     cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
     phone_gradient = torch.empty(0)
     if shard_coder.context.sends_cut_gradient:
@@ -70,4 +71,5 @@ def run_step(
         head_gradient=head_gradient,
         phone_gradient=phone_gradient,
         shard_gradient=shard_gradient,
+        masked_row_count=masked_row_count,
     )

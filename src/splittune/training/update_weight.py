@@ -24,8 +24,8 @@ SHARED_CHANGE_PHONE_COUNT = 2
 """A norm that this many of the latest other phones all reach is typical, as after a loss spike."""
 MAX_SHARED_CHANGE_RATIO = 30
 """A larger change counts only once most phones have shown it, and a known phone must show it twice."""
-FULL_WEIGHT_NEW_ROW_FRACTION = 0.25
-"""Of a step's rows, those that repeat no phrase. Below it, the weight falls in proportion."""
+FULL_WEIGHT_TRAINED_FRACTION = 0.25
+"""Of a step's labels, those that are not masked. Below it, the weight falls in proportion."""
 MIN_REPETITION_WEIGHT = 0.005
 SHARE_WINDOW_LENGTH = 64
 MAX_PHONE_SHARE = 0.1
@@ -48,10 +48,10 @@ class _PhoneNorm(NamedTuple):
     token_count: int
 
 
-def compute_repetition_weight(layout: BatchLayout) -> float:
+def compute_repetition_weight(layout: BatchLayout, masked_row_count: int) -> float:
     """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
-    new_row_fraction = 1 - len(layout.repetitions) / layout.row_count
-    return min(max(new_row_fraction / FULL_WEIGHT_NEW_ROW_FRACTION, MIN_REPETITION_WEIGHT), 1.0)
+    trained_fraction = 1 - (masked_row_count + layout.omitted_label_count) / layout.token_count
+    return min(max(trained_fraction / FULL_WEIGHT_TRAINED_FRACTION, MIN_REPETITION_WEIGHT), 1.0)
 
 
 def compute_norm(vector: np.ndarray) -> float:

@@ -74,7 +74,7 @@ class RepetitionCounter:
 
         It says how often the token has already followed a context of which it is the usual continuation.
         `EARLIER_RUN_COPY_COUNT` is the only larger value.
-        A number needs no such share. Any other first token of a message counts the whole message's copies.
+        A number needs no such share. Any other first token of a message has no context, and counts 0.
         """
         lengths = np.array(list(map(len, samples)), np.int64)
         if not (self._max_repetition_count and samples):
@@ -124,10 +124,7 @@ class RepetitionCounter:
         copy_counts[is_earlier] = np.where(
             copy_counts[is_earlier], self._max_repetition_count, EARLIER_RUN_COPY_COUNT
         )
-        message_counts = np.minimum.reduceat(copy_counts, first_indices)
-        copy_counts[first_indices] = np.where(
-            is_number[first_indices], copy_counts[first_indices], message_counts
-        )
+        copy_counts[first_indices] *= is_number[first_indices]
         return copy_counts
 
     def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:

@@ -54,6 +54,7 @@ class GradientResult:
     adapter_gradient: torch.Tensor
     loss_sum: float
     """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
+    masked_row_count: int
 
 
 class EncodedReply(NamedTuple):
@@ -117,7 +118,7 @@ class ShardComputation:
         resources = self._resources
         with resources.measure_model_time():
             gradients = resources.passes.compute_gradients(self._input, self._label_term, version)
-        cut_gradient, adapter_gradient, loss_sum, reuses_first_pass = gradients
+        cut_gradient, adapter_gradient, loss_sum, masked_row_count, reuses_first_pass = gradients
         if self.needs_head_gradient:
             resources.add_count("reused_passes_total" if reuses_first_pass else "recomputed_passes_total")
         self._input = self._label_term = None
@@ -125,7 +126,12 @@ class ShardComputation:
             # A step whose reply cannot be encoded must fail before its commit.
             require_finite(cut_gradient, TensorKind.CUT_GRADIENT.name)
             self._cut_gradient = cut_gradient
-        return GradientResult(version=version, adapter_gradient=adapter_gradient, loss_sum=loss_sum)
+        return GradientResult(
+            version=version,
+            adapter_gradient=adapter_gradient,
+            loss_sum=loss_sum,
+            masked_row_count=masked_row_count,
+        )
 
     def encode_reply(self) -> EncodedReply:
         frame = b""

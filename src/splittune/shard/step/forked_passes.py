@@ -82,12 +82,15 @@ class ForkedPasses(LocalPasses):
         label_terms = split_rows(label_term, layouts)
         for layout, part in zip(layouts, label_terms, strict=True):
             part[0] *= layout.sample_count / step.layout.sample_count
-        cut_gradients, adapter_gradients, loss_sums = self._map_parts(
+        cut_gradients, adapter_gradients, totals = self._map_parts(
             self._compute_part_gradients, thread_count, layouts, activations, label_terms, adapters
         )
         cut_gradient = join_rows(cut_gradients)
         cut_gradient[0] = sum(part[0] for part in cut_gradients)
-        return PassGradients(cut_gradient, torch.stack(adapter_gradients).sum(0), float(sum(loss_sums)))
+        loss_sum, masked_row_count = torch.stack(totals).sum(0).tolist()
+        return PassGradients(
+            cut_gradient, torch.stack(adapter_gradients).sum(0), loss_sum, int(masked_row_count)
+        )
 
     def _is_local(self, rows: torch.Tensor) -> bool:
         """A large, undivided pass is as fast on a thread, which shares the heap and the compiled kernels."""
@@ -137,7 +140,8 @@ class ForkedPasses(LocalPasses):
     ) -> list[torch.Tensor]:
         forward_pass = self._model.forward(cut_activation, layout, adapters)
         gradients = self._backpropagate_loss(forward_pass, layout, label_term)
-        return [gradients.cut_gradient, gradients.adapter_gradient, torch.tensor([gradients.loss_sum])]
+        totals = torch.tensor([gradients.loss_sum, gradients.masked_row_count])
+        return [gradients.cut_gradient, gradients.adapter_gradient, totals]
 
 
 def _divide_pass(layout: BatchLayout, max_core_count: int) -> tuple[list[BatchLayout], int]:

@@ -28,6 +28,7 @@ class PassGradients(NamedTuple):
     cut_gradient: torch.Tensor
     adapter_gradient: torch.Tensor
     loss_sum: float
+    masked_row_count: int
     reuses_first_pass: bool = False
 
 
@@ -106,7 +107,7 @@ class LocalPasses:
     def _backpropagate_loss(
         self, forward_pass: ShardPass, layout: BatchLayout, label_term: torch.Tensor
     ) -> PassGradients:
-        head_gradient, loss_sum = add_prediction_term(
+        head_gradient, loss_sum, masked_row_count = add_prediction_term(
             label_term, forward_pass.output, self._model.head, layout
         )
-        return PassGradients(*forward_pass.backward(head_gradient), loss_sum)
+        return PassGradients(*forward_pass.backward(head_gradient), loss_sum, masked_row_count)

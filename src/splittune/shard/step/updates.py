@@ -61,7 +61,7 @@ class UpdateService:
             held_receipt = StoredReceipt(step_index=held.step_index, attempt_id=held.attempt_id)
         gradient = result.adapter_gradient.numpy()
         is_loss_valid = abs(result.loss_sum) < MAX_LOSS_PER_TOKEN * layout.token_count
-        repetition_weight = compute_repetition_weight(layout)
+        repetition_weight = compute_repetition_weight(layout, result.masked_row_count)
         weigher = self.weighers[Stream.SHARD]
         progress = self.tracker.view.progress
         arguments = (attempt.phone_id, gradient, layout.token_count, progress, repetition_weight)
