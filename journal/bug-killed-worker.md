@@ -12,6 +12,9 @@ the server computes in its own threads. `pass_processes` counts a shard's worker
 
 **Cost.** The server is slower until its next restart: no worker is replaced.
 
+An independent tester (a model) then paused a worker, which stalled the whole fleet for as long as it was observed, 120 s. The call had no
+timeout, and a pass can take minutes. A worker that is stopped for 5 s is now killed: `test_call_of_a_paused_worker_is_repeated_in_another`.
+
 ## A shard took its lease before it could serve
 
 A test of rebalancing failed now and then, and was made to wait: a phone that was sent to a starting shard was

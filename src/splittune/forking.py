@@ -16,6 +16,7 @@ from multiprocessing.connection import wait
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
+import psutil
 
 from splittune.errors import SplittuneError
 from splittune.processes import exit_with_parent, release_free_memory
@@ -24,6 +25,8 @@ Result = TypeVar("Result")
 
 IDLE_SECONDS = 2.0
 """A worker that gets no call for this long returns its free heap to the system."""
+MAX_PAUSED_SECONDS = 5
+"""A worker that is stopped for this long while its parent runs is killed."""
 _LENGTH = struct.Struct("Q")
 
 logger = logging.getLogger(__name__)
@@ -47,6 +50,8 @@ class ForkedWorkers:
         """Of the workers that are not known to have exited."""
         self._condition = threading.Condition()
         self._cpu_seconds: dict[socket.socket, float] = {}
+        self._monitor = threading.Thread(target=self._kill_paused_workers, daemon=True)
+        """The first call starts it, since the process may fork until then."""
         for _ in range(process_count):
             connection, worker_connection = socket.socketpair()
             self._cpu_seconds[connection] = 0.0
@@ -84,6 +89,8 @@ class ForkedWorkers:
     def _acquire_worker(self) -> Iterator[socket.socket]:
         """A ConnectionError in the body removes the worker."""
         with self._condition:
+            if self._monitor.ident is None:
+                self._monitor.start()
             self._condition.wait_for(lambda: self._idle_connections or not self._process_ids)
             if not self._process_ids:
                 raise WorkerExitError("all worker processes have exited")
@@ -104,6 +111,18 @@ class ForkedWorkers:
                     self._condition.notify()
                 else:
                     self._condition.notify_all()
+
+    def _kill_paused_workers(self) -> None:
+        paused_seconds = dict.fromkeys(list(self._process_ids.values()), 0)
+        while self._process_ids:
+            time.sleep(1)
+            for process_id in list(self._process_ids.values()):
+                with contextlib.suppress(psutil.Error):
+                    process = psutil.Process(process_id)
+                    is_paused = process.status() == psutil.STATUS_STOPPED
+                    paused_seconds[process_id] = paused_seconds[process_id] + 1 if is_paused else 0
+                    if paused_seconds[process_id] >= MAX_PAUSED_SECONDS:
+                        process.kill()
 
     def _serve_calls(self, connection: socket.socket) -> NoReturn:
         try:
