@@ -32,8 +32,9 @@ A second independent tester (a model) broke that fix in three ways:
 | A zeroed `pg_xact`, then its election after a clean stop | Autovacuum removed committed rows on all three before the comparison. The test had turned vacuum off. | Autovacuum is off until the comparison |
 | A page written at another block's offset | It looked newer, so both intact members were called damaged | A page is evidence only if its checksum is valid |
 | A paused checkpointer, then a failover | The comparison waited without end | A server whose checkpointer is paused for 10 s restarts |
+| None: a clone had copied a dropped table's file | The intact primary was called damaged | Files of dropped tables are ignored on both sides |
 
-By reading, a stray relation file or an extra commit bit on one member also condemns the others. The store then waits, and deletes nothing.
+By reading, an extra commit bit on one member also condemns the others. The store then waits, and deletes nothing.
 
 **Cost.** Each failover waits for two checkpoints and one read of all tables. The times in `docs/operating/store.md` are from before this fix.
 

@@ -171,6 +171,20 @@ def test_only_a_compared_primary_runs_autovacuum(store):
 
 
 @pytest.mark.replicated_store
+def test_standby_with_the_file_of_a_dropped_table_deposes_no_primary(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, standby, _ = find_roles(store)
+    incarnation = read_own_state(store, primary).incarnation
+    store.kill_member(standby)
+    path = get_data_path(store, standby) / relative_path
+    path.with_name("999999").write_bytes(path.read_bytes())
+    store.restore_members()
+    path.with_name("999999").unlink(missing_ok=True)
+    assert read_own_state(store, primary).incarnation == incarnation
+
+
+@pytest.mark.replicated_store
 def test_table_whose_drop_waits_for_a_standby_is_no_damage(store):
     insert_rows(store)
     write_checkpoints(store)

@@ -173,10 +173,11 @@ class CopyComparison:
             for item in sorted(differences, reverse=True)
         }
         for (is_relation, is_standby, path), description in sorted(descriptions.items()):
-            if not is_standby:
-                return ComparisonResult(primary_damage=f"{path} {description}")
-            if not (is_relation and self._is_dropped(standby, path)):
+            if is_relation and self._is_dropped(standby, path):
+                continue
+            if is_standby:
                 return ComparisonResult(standby_damage=f"{path} {description}")
+            return ComparisonResult(primary_damage=f"{path} {description}")
         return ComparisonResult()
 
     def _find_differences(
@@ -206,7 +207,7 @@ class CopyComparison:
         }
 
     def _is_dropped(self, standby: psycopg.Connection[Any], path: str) -> bool:
-        """A primary deletes a relation's files only after a counted standby has confirmed the commit."""
+        """A primary keeps a dropped relation's files until the commit is confirmed. A clone may copy them."""
         directory, *database_oid, name = path.split("/")
         if directory == "base":
             with contextlib.suppress(psycopg.Error):
