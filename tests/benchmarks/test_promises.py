@@ -1,4 +1,6 @@
 import ast
+import fcntl
+import shutil
 import tarfile
 import tempfile
 from pathlib import Path
@@ -6,27 +8,28 @@ from pathlib import Path
 import pytest
 
 from benchmarks.promises import check
+from benchmarks.promises.checks.aggregation import iterate_rounds
 from benchmarks.promises.deployment import ROLES, Deployment, Fault
-from benchmarks.promises.mutations import MUTATIONS
+from benchmarks.promises.mutations import MUTATIONS, find_finished_attempt, find_update
 from benchmarks.promises.record import read_record
 from benchmarks.promises.rehearsal import find_free_addresses, run_rehearsal
 from tests.tiny_models import create_tiny_model
 
 EPISODES = [
+    [Fault("pause", ("shard1",))],
     [Fault("snapshot", ROLES, 0, 0)],
     [Fault("revoke-phone", (), 0, 0), Fault("old_disk", ("primary", "shard0", "aggregator0"), 2, 2)],
     [Fault("pause-run", (), 0, 3), Fault("rotate-key", (), 0, 0)],
     [Fault("pause", ("aggregator1",))],
     [Fault("drain-shard", ("shard1",), 6, 6)],
 ]
-TIMED_CHECKS = {"faults_under_load", "failover", "stop_time"}
+TIMED_CHECKS = ["faults_under_load", "failover", "rerouting", "stop_time"]
 
 
-@pytest.mark.replicated_store
-def test_every_check_holds_in_a_rehearsal(tmp_path):
+def record_rehearsal(output_directory):
     deployment = Deployment(
         seed=0,
-        model=str(create_tiny_model("gpt2", tmp_path / "model")),
+        model=str(create_tiny_model("gpt2", output_directory / "model")),
         addresses=find_free_addresses(),
         episodes=EPISODES,
         episode_seconds=8,
@@ -39,29 +42,79 @@ def test_every_check_holds_in_a_rehearsal(tmp_path):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o755)
         run_rehearsal(Path(directory), deployment)
-        record = read_record(Path(directory, "records"))
+        shutil.move(Path(directory, "records"), output_directory)
 
-    check.print_summary(record)
+
+@pytest.fixture(scope="module")
+def rehearsal_record(request, tmp_path_factory):
+    """All of xdist's workers share one rehearsal."""
+    base_directory = tmp_path_factory.getbasetemp()
+    if hasattr(request.config, "workerinput"):
+        base_directory = base_directory.parent
+    directory = base_directory / "rehearsal"
+    with directory.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not directory.exists():
+            directory.mkdir()
+            record_rehearsal(directory)
+    return read_record(directory / "records")
+
+
+def assert_check_holds(name, record):
+    comparison_count, violations = check.run_check(name, record)
+    assert comparison_count, f"{name} compared nothing"
+    assert not violations, name
+
+
+@pytest.mark.replicated_store
+def test_every_check_holds_in_a_rehearsal(rehearsal_record):
+    check.print_summary(rehearsal_record)
     for name in check.CHECKS:
-        comparison_count, violations = check.run_check(name, record)
-        # `rerouting` needs a long fault of one shard, which only the stored record has.
-        assert comparison_count or name == "rerouting", f"{name} compared nothing"
-        assert not violations or name in TIMED_CHECKS, name
+        if name not in TIMED_CHECKS:
+            assert_check_holds(name, rehearsal_record)
 
 
-def test_every_check_detects_its_planted_violation(tmp_path):
-    """The record is from the rehearsal above, after a first episode that pauses `shard1`.
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a loaded machine can exceed the time limits")
+@pytest.mark.parametrize("name", TIMED_CHECKS)
+def test_timed_check_holds_in_a_rehearsal(rehearsal_record, name):
+    assert_check_holds(name, rehearsal_record)
+
+
+def read_stored_record(directory):
+    """The record is from the rehearsal above.
 
     Timing decides which sessions of a new record can be mutated.
     """
     with tarfile.open(Path(__file__).with_name("promise_record.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    record = read_record(tmp_path / "records")
+        archive.extractall(directory, filter="data")
+    return read_record(directory / "records")
 
+
+def test_every_check_detects_its_planted_violation(tmp_path):
+    record = read_stored_record(tmp_path)
     assert check.CHECKS.keys() == MUTATIONS.keys()
     for name in check.CHECKS:
         count, violations = check.run_check(name, record)
         assert count and not violations and check.detects_mutation(name, record), name
+
+
+def test_round_counts_detects_one_update_with_a_weight_of_zero(tmp_path):
+    record = read_stored_record(tmp_path)
+    row, (update, *other_updates) = next(iterate_rounds(record))
+    row["weighted_token_count"] = sum(other["weight"] * other["token_count"] for other in other_updates)
+    update["weight"] = 0.0
+    assert check.run_check("round_counts", record)[1] == [(row["stream"], row["number"])]
+
+
+def test_gradients_delivered_detects_an_interrupted_session_and_a_missing_cut_gradient(tmp_path):
+    record = read_stored_record(tmp_path)
+    del find_finished_attempt(record).exchanges[-1]["reply"]["frame"]
+    assert len(check.run_check("gradients_delivered", record)[1]) == 1
+    for attempt in record.list_saved_attempts():
+        if attempt.admission["session"]["kind"] in ("stop", "kill", "max_bytes"):
+            find_update(record, "shard", attempt.offer["attempt_id"])["phone_update_index"] = None
+    assert len(check.run_check("gradients_delivered", record)[1]) > 1
 
 
 def test_checks_import_nothing_from_the_package():

@@ -14,6 +14,8 @@ from benchmarks.promises.record import STREAMS, Comparisons, Record
 
 GROUP_ID_DIGITS = 32
 SKETCH_TOLERANCE = 1e-5
+MIN_WEIGHT = 1e-4
+"""An update with a lower weight has no effect on the adapters, and counts as lost."""
 MIN_MEAN_WEIGHT = 0.5
 """Of a stream's tokens. No phone of the fleet is harmful."""
 
@@ -102,7 +104,8 @@ def check_round_counts(record: Record) -> Comparisons:
         weighted_token_count = sum(update["weight"] * update["token_count"] for update in updates)
         holds &= math.isclose(row["weighted_token_count"], weighted_token_count)
         holds &= all(
-            0 <= update["weight"] <= 1 and update["version_number"] < row["number"] for update in updates
+            MIN_WEIGHT <= update["weight"] <= 1 and update["version_number"] < row["number"]
+            for update in updates
         )
         total["weighted_token_count"] += round(weighted_token_count)
         yield holds, (row["stream"], row["number"])

@@ -89,24 +89,37 @@ def check_history_batches(record: Record) -> Comparisons:
             yield result["history_token_count"] == token_count, (session["phone"], token_count, result)
 
 
+def list_restore_periods(record: Record) -> dict[str, list[tuple[float, float]]]:
+    """Return, by phone, the start and end of each replacement or erasure of its directory."""
+    periods = collections.defaultdict(list)
+    for session in record.sessions:
+        if session["phone"] not in periods:
+            periods[session["phone"]] = [
+                (fault["start_time"], fault["end_time"])
+                for fault in record.list_faults("old_disk", "empty_disk")
+                if fault["machine"] == session["machine"]
+            ]
+        if session["kind"] in ("old_disk", "withdraw"):
+            periods[session["phone"]].append((session["time"], session["time"]))
+    return periods
+
+
+def overlaps_period(periods: list[tuple[float, float]], start_time: float, end_time: float) -> bool:
+    return any(start < end_time and start_time < end for start, end in periods)
+
+
 def check_message_saved_once(record: Record) -> Comparisons:
     """A message is saved once in an epoch, unless the phone's disk was replaced and lacks its batch."""
-    faults = record.list_faults("old_disk", "empty_disk")
-    restore_times = collections.defaultdict(list)
-    for session in record.sessions:
-        if session["kind"] in ("old_disk", "withdraw"):
-            restore_times[session["phone"]].append(session["time"])
+    restore_periods = list_restore_periods(record)
     for phone, attempts in group_saved_attempts(record).items():
         visits: dict[tuple[int, int], Attempt] = {}
         for attempt in attempts:
-            session = attempt.admission["session"]
             for row_count in attempt.offer["row_counts"]:
                 visit = (row_count, attempt.offer["epoch_index"])
                 holds = True
                 if previous := visits.get(visit):
                     times = (previous.admission["time"], attempt.admission["time"])
-                    holds = any(times[0] < time < times[1] for time in restore_times[phone])
-                    holds |= overlaps_fault(faults, session["machine"], *times)
+                    holds = overlaps_period(restore_periods[phone], *times)
                     holds &= previous.offer["batch_id"] != attempt.offer["batch_id"]
                 visits[visit] = attempt
                 yield holds, (phone, visit)
@@ -143,29 +156,56 @@ def check_finished_phones(record: Record) -> Comparisons:
             yield expected <= saved, (session["phone"], session["session_index"], sorted(expected - saved))
 
 
-def check_gradients_delivered(record: Record) -> Comparisons:
-    """A session that runs until its work is done sends a phone update for each cut gradient."""
-    updates = record.index_updates("shard")
+def group_complete_sessions(record: Record) -> dict[str, list[Row]]:
+    """Return, by phone ID, the sessions that ran until their work was done in an open run."""
     close_time = min(
         (row["reply_time"] for row, refusal in record.list_refusals() if refusal["code"] == "run_closed"),
         default=math.inf,
     )
-    revoked_ids = find_revocation_times(record)
-    for attempt in record.list_saved_attempts():
-        session = attempt.admission["session"]
-        result = session.get("result", {})
-        is_complete = (
-            session["kind"] in ("whole", "one_epoch") and result.get("retry_after_seconds", 0) is None
+    revocation_times = find_revocation_times(record)
+    phone_ids = {id(row["session"]): row["phone_id"] for row in record.exchanges if row["phone_id"]}
+    sessions = collections.defaultdict(list)
+    for session, result in record.list_results("is_finished"):
+        phone_id = phone_ids.get(id(session), "")
+        is_complete = result["is_finished"] or (
+            session["kind"] in ("whole", "one_epoch") and result["retry_after_seconds"] is None
         )
-        if (
-            is_complete
-            and attempt.has_receipt
-            and attempt.exchanges[-1]["reply"].get("frame")
-            and result["time"] < close_time
-            and attempt.phone_id not in revoked_ids
-        ):
-            update = updates[attempt.phone_id, attempt.offer["step_index"]]
-            yield update["phone_update_index"] is not None, (session["phone"], update["attempt_id"])
+        end_time = min(close_time, revocation_times.get(phone_id, math.inf))
+        if is_complete and not result["is_run_closed"] and result["time"] < end_time:
+            sessions[phone_id].append(session)
+    return sessions
+
+
+def check_gradients_delivered(record: Record) -> Comparisons:
+    """A saved step has a phone update if its own session, or a later one, ran until its work was done.
+
+    The phone cannot replay a batch whose messages are all deleted, or that its old directory lacks. With the
+    default `data_rich_phone_fraction` of 1, every acknowledged step has a cut gradient.
+    """
+    updates = record.index_updates("shard")
+    complete_sessions = group_complete_sessions(record)
+    restore_periods = list_restore_periods(record)
+    batch_ids = collections.defaultdict(set)
+    for exchange in record.exchanges:
+        for offer in exchange["request"].get("admission", {}).get("offers", []):
+            for row_count in offer["row_counts"]:
+                batch_ids[exchange["phone_id"], row_count].add(offer["batch_id"])
+    for attempt in record.list_saved_attempts():
+        offer, time = attempt.offer, attempt.admission["time"]
+        phone = attempt.admission["session"]["phone"]
+        if attempt.has_receipt:
+            yield bool(attempt.exchanges[-1]["reply"].get("frame")), (phone, "no cut gradient", offer)
+        session = next(
+            (row for row in complete_sessions[attempt.phone_id] if row["result"]["time"] > time), None
+        )
+        if session is None or set(offer["row_counts"]).isdisjoint(session["row_counts"]):
+            continue
+        has_new_batch = any(len(batch_ids[attempt.phone_id, count]) > 1 for count in offer["row_counts"])
+        if not (has_new_batch and overlaps_period(restore_periods[phone], time, session["result"]["time"])):
+            yield (
+                updates[attempt.phone_id, offer["step_index"]]["phone_update_index"] is not None,
+                (phone, offer),
+            )
 
 
 def check_byte_limit(record: Record) -> Comparisons:
