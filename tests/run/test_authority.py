@@ -17,7 +17,7 @@ from splittune.shard import process
 from splittune.shard.api.admin_service import apply_admin_action
 from splittune.shard.store_client import StoreClient
 from tests.ledger_fixtures import sqlite_ledger  # noqa: F401
-from tests.run.test_operator_commands import initialize_next_run, run  # noqa: F401
+from tests.run.test_operator_commands import initialize_next_run, run, seal_run  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -88,6 +88,13 @@ def test_private_key_of_an_old_run_is_moved_out_of_the_phones_files(run, run_any
     assert key in run.removed_keys_path.read_text()
     run_any_command()
     assert not capsys.readouterr().err
+
+
+def test_next_run_warns_of_the_private_key_of_an_old_run(run, capsys):
+    store_key_as_release_0_3_0(run)
+    seal_run(run)
+    run_command("init", RunDirectory(run.path.with_name("next")), "--after", str(run.path))
+    assert "held a private key" in capsys.readouterr().err
 
 
 def test_command_continues_if_the_private_key_cannot_be_removed(run, run_any_command, capsys):

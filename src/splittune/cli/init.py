@@ -81,6 +81,7 @@ def run_command(arguments: argparse.Namespace) -> None:
 def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "PreviousRun":
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
+    from splittune.run.phone_files import synchronize_authority
     from splittune.run.previous_run import PreviousRun
     from splittune.store.records import RunState
 
@@ -104,6 +105,8 @@ def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "Prev
             )
             print_warnings(selection.list_warnings())
             weights = selection.adapters.weights
+        # The next run keeps the authority, and its own files show no trace of a leaked key.
+        print_warnings(synchronize_authority(run))
         return PreviousRun(
             directory=run,
             weights=weights,
