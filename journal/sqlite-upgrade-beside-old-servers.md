@@ -9,3 +9,7 @@ not detected. Test: `test_sqlite_store_is_not_upgraded_while_an_older_server_wri
 
 The tester also found that `init --after` read the damaged average even with `--initial-adapter`, which replaces it. It no
 longer does. Test: `test_next_run_with_an_initial_adapter_does_not_read_a_damaged_average`.
+
+Behind PgBouncer in transaction mode, the same damage occurred on PostgreSQL (3 of 4): the pooler gave the checking query the old
+server's connection. A migration there now also watches the leases for 3 s. Test:
+`test_store_is_not_upgraded_while_a_server_behind_a_pooler_renews_its_lease`.

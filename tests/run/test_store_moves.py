@@ -2,12 +2,13 @@
 
 import contextlib
 import sqlite3
+import types
 
 import pytest
 
 from splittune.errors import ConfigurationError
 from splittune.run.directory import RunDirectory
-from splittune.store.records import RunState
+from splittune.store.records import RunState, ShardLease
 from tests.run.test_operator_commands import copy_database, run  # noqa: F401
 
 # ruff: noqa: F811
@@ -84,6 +85,26 @@ def test_copy_that_is_newer_than_a_rolled_back_store_is_not_called_outdated(run)
     with contextlib.closing(sqlite3.connect(run.path / "copy")) as connection:
         connection.executescript("UPDATE phones SET acknowledged_token_count = 100")
     with pytest.raises(ConfigurationError, match=r"rolled back.*--old-store-lost"):
+        move_store(run, None, "copy")
+    move_store(run, None, "copy", is_old_store_lost=True)
+    assert read_state(run) is RunState.OPEN
+
+
+def test_store_that_servers_use_is_not_closed_as_lost(run, monkeypatch):
+    with run.open_ledger() as ledger:
+        lease = ShardLease(shard_id="a", url="", load=0)
+        clock = types.SimpleNamespace(sleep=lambda seconds: ledger.renew_lease(lease))
+        monkeypatch.setattr("splittune.store.migrations.clients.time", clock)
+        with pytest.raises(ConfigurationError, match="still use the old store"):
+            move_store(run, "store.sqlite", "copy", is_old_store_lost=True)
+    assert read_state(run) is RunState.OPEN
+
+
+def test_halted_store_gives_way_to_an_older_backup(run):
+    copy_database(run.path / "store.sqlite", run.path / "copy")
+    with run.open_ledger() as ledger:
+        ledger.halt_run("test")
+    with pytest.raises(ConfigurationError, match="not a current copy"):
         move_store(run, None, "copy")
     move_store(run, None, "copy", is_old_store_lost=True)
     assert read_state(run) is RunState.OPEN

@@ -13,7 +13,7 @@ from splittune.errors import ConfigurationError, LedgerRollbackError, RefusalCod
 from splittune.store import creation, migrations, optimizer_states, reader, rounds, schema
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
-from splittune.store.records import RunState, Stream
+from splittune.store.records import RunState, ShardLease, Stream
 from splittune.store.rounds import (
     compute_content_digest,
     compute_version_digest,
@@ -340,10 +340,26 @@ def test_sqlite_store_is_not_upgraded_while_an_older_server_writes_to_it(sqlite_
     with Ledger(settings, RUN_ID) as upgraded:
         with monkeypatch.context() as patch:
             clock = types.SimpleNamespace(sleep=lambda seconds: execute_statement(settings, statement))
-            patch.setattr("splittune.store.migrations.clients.time", clock, raising=False)
+            patch.setattr("splittune.store.migrations.clients.time", clock)
             with pytest.raises(ConfigurationError, match="stop all shards and aggregators"):
                 upgraded.read_manifest()
         assert upgraded.read_manifest() == b"manifest"
+
+
+@pytest.mark.replicated_store
+def test_store_is_not_upgraded_while_a_server_behind_a_pooler_renews_its_lease(replicated_store, monkeypatch):
+    settings = StoreSettings(url=replicated_store.url, timeout_seconds=60)
+    with open_new_run(settings) as older:
+        older.renew_lease(ShardLease(shard_id="a", url="", load=0))
+    monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
+    monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
+    monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
+    # As behind a pooler, the server has no connection between two renewals.
+    statement = schema.shard_leases.update().values(renewal_id=b"renewed")
+    clock = types.SimpleNamespace(sleep=lambda seconds: execute_statement(settings, statement))
+    monkeypatch.setattr("splittune.store.migrations.clients.time", clock)
+    with Ledger(settings, RUN_ID) as upgraded, pytest.raises(ConfigurationError, match="stop all shards"):
+        upgraded.read_manifest()
 
 
 @pytest.mark.replicated_store

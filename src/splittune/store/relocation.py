@@ -13,6 +13,7 @@ from splittune.errors import ConfigurationError, LedgerRollbackError, StoreUnava
 from splittune.store import schema
 from splittune.store.creation import migrate_database, open_database
 from splittune.store.database import Access
+from splittune.store.migrations.clients import has_lease_renewals
 from splittune.store.records import RunState, Stream
 from splittune.store.transaction import MOVED_STATE_PREFIX, RunTransaction
 
@@ -36,6 +37,9 @@ class StoreCopy:
 
     def close(self) -> None:
         self._database.close()
+
+    def has_running_servers(self) -> bool:
+        return has_lease_renewals(self._database, self._run_id)
 
     def run_transaction(self, operation: Callable[[RunTransaction], Result]) -> Result:
         """Apply an idempotent `operation` under the run's exclusive lock, which excludes group commits."""
@@ -69,10 +73,11 @@ def move_run(source: StoreCopy, target: StoreCopy, *, is_source_lost: bool = Fal
         token_count = _count_tokens(transaction)
         if was_moved and token_count <= target_token_count:
             return
-        # A store that has rolled back may give way to a newer backup.
-        if token_count >= target_token_count:
+        # A store that has rolled back may give way to a newer backup, and with `is_source_lost` to any.
+        is_halted = _read_state(transaction) is RunState.HALTED
+        if token_count >= target_token_count and not (is_source_lost and is_halted):
             _require_equal_summaries(_read_summary(transaction), target_summary)
-        elif not (is_source_lost or _read_state(transaction) is RunState.HALTED):
+        elif not (is_source_lost or is_halted):
             raise ConfigurationError(
                 f"the new store has {target_token_count} acknowledged tokens, and the old one only "
                 f"{token_count}. If the old store has rolled back, stop all servers and add --old-store-lost"
@@ -98,6 +103,12 @@ def move_run(source: StoreCopy, target: StoreCopy, *, is_source_lost: bool = Fal
             "If it is lost, or no store has the run open, add --old-store-lost"
         )
     if source_error is None:
+        must_be_unused = is_source_lost and source.run_transaction(_read_state) is not RunState.HALTED
+        if must_be_unused and not was_moved and source.has_running_servers():
+            raise ConfigurationError(
+                "--old-store-lost was given, but servers still use the old store, and `set-store` would "
+                "close the run there; stop all shards and aggregators first"
+            )
         source.run_transaction(close_source)
     # Both URLs may name one store, and a dump of a closed run restores as closed.
     target.run_transaction(

@@ -2,12 +2,16 @@
 
 import time
 import urllib.parse
+from typing import Any
 
 import sqlalchemy as sa
 
 from splittune.config.store import SQLITE_PREFIX
 from splittune.store.database import Access, Database
 
+MAX_RENEWAL_INTERVAL_SECONDS = 3.0
+
+_LEASE_TABLE_NAMES = ("shard_leases", "aggregator_leases")
 _NAME_SUFFIX = "-migration"
 _SELECT_ACTIVE_CLIENTS = sa.text(
     "SELECT DISTINCT coalesce(host(client_addr), 'localhost') FROM pg_stat_activity "
@@ -35,6 +39,20 @@ def _read_data_version(database: Database) -> int:
         return connection.exec_driver_sql("PRAGMA data_version").scalar_one()
 
 
+def has_lease_renewals(database: Database, run_id: bytes | None = None) -> bool:
+    """Wait, and return whether a server renewed its lease in `run_id`, or by default in any run."""
+    earlier_rows = _read_lease_rows(database)
+    time.sleep(MAX_RENEWAL_INTERVAL_SECONDS)
+    return any(run_id in (None, row.run_id) for row in _read_lease_rows(database) - earlier_rows)
+
+
+def _read_lease_rows(database: Database) -> set[sa.Row[Any]]:
+    """Works with every schema version."""
+    with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
+        names = filter(sa.inspect(connection).has_table, _LEASE_TABLE_NAMES)
+        return {row for name in names for row in connection.exec_driver_sql(f"SELECT * FROM {name}")}
+
+
 def list_active_clients(database: Database, interval_seconds: float) -> list[str]:
     """Return the addresses of recent clients. `database` has the result of `build_migration_url`."""
     if database.engine.dialect.name != "postgresql":
@@ -42,4 +60,6 @@ def list_active_clients(database: Database, interval_seconds: float) -> list[str
         time.sleep(interval_seconds)
         return [] if _read_data_version(database) == data_version else ["localhost"]
     with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
-        return sorted(connection.scalars(_SELECT_ACTIVE_CLIENTS, {"interval_seconds": interval_seconds}))
+        addresses = sorted(connection.scalars(_SELECT_ACTIVE_CLIENTS, {"interval_seconds": interval_seconds}))
+    # A pooler may have given this process the connection of an older one.
+    return addresses or (["an unknown address"] if has_lease_renewals(database) else [])
