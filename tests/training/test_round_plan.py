@@ -1,9 +1,13 @@
+import json
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from splittune.config.differential_privacy import DifferentialPrivacySettings
+from splittune.config.loading import build_settings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.protocol.manifest import RunManifest, decode_manifest, encode_manifest
 from splittune.training.progress import RunProgress, estimate_run_length
 from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
 from splittune.training.schedule import MAX_UNDAMPED_STALENESS
@@ -100,6 +104,19 @@ def count_private_rounds(planned_token_count):
 
 def test_private_run_with_gradual_arrivals_has_round_count_rounds():
     assert count_private_rounds(40_000 * 1000) == pytest.approx(100, abs=1)
+
+
+@pytest.mark.parametrize(("is_old", "expected_token_count"), [(True, 20_000), (False, 80_000)])
+def test_private_run_of_release_0_3_0_keeps_its_round_size(is_old, expected_token_count):
+    values = {"training.planned_token_count": 8 * 10**6, "training.differential_privacy.epsilon": 10}
+    settings = build_settings(values).get_run_settings()
+    manifest = RunManifest(run_id="", model_digest="", profile_digest="", settings=settings)
+    fields = json.loads(encode_manifest(manifest))
+    if is_old:
+        fields["settings"]["training"]["differential_privacy"] = {"epsilon": 10, "round_count": 100}
+    training = decode_manifest(json.dumps(fields).encode()).settings.training
+    plan = plan_rounds(training, RunProgress(reported_token_count=10**6))
+    assert plan.shard_round_token_count == expected_token_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's length is unknown without the hint")

@@ -65,6 +65,21 @@ def predates_size_rules(manifest_json: bytes) -> bool:
     return "data_rich_noise_factor" not in stored_targets
 
 
+def _keep_private_round_size(manifest: RunManifest, manifest_json: bytes) -> RunManifest:
+    """Up to 0.3.0, `planned_token_count` also counted tokens past `max_phone_token_count`."""
+    training = manifest.settings.training
+    if not training.differential_privacy.is_enabled:
+        return manifest
+    stored_privacy = msgspec.json.decode(manifest_json)["settings"]["training"]["differential_privacy"]
+    if "use_planned_token_count" in stored_privacy:
+        return manifest
+    privacy = dataclasses.replace(training.differential_privacy, use_planned_token_count=False)
+    training = dataclasses.replace(training, differential_privacy=privacy)
+    return msgspec.structs.replace(
+        manifest, settings=dataclasses.replace(manifest.settings, training=training)
+    )
+
+
 def decode_manifest(manifest_json: bytes) -> RunManifest:
     """Raises ValueError."""
     try:
@@ -75,6 +90,7 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
         is_old = predates_size_rules(manifest_json)
     except DECODE_ERRORS as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
+    manifest = _keep_private_round_size(manifest, manifest_json)
     if not is_old:
         return manifest
     # A run that was created without this setting keeps its noise targets at every size.

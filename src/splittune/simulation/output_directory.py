@@ -36,6 +36,7 @@ _DIGEST_KEY = "the training data's digest"
 _PRIOR_DIGEST_KEY = "the digest of package.prior_file"
 _DERIVED_SETTING_NAMES = (
     "training.planned_token_count",
+    "training.differential_privacy.use_planned_token_count",
     "training.pace_phones",
     "training.active_phone_limit",
 )

@@ -53,7 +53,10 @@ def plan_rounds(
     run_token_count = estimate_run_length(settings, progress)
     if settings.differential_privacy.is_enabled:
         # Rounds that are sized for the phones enrolled so far would each add the full noise to few tokens.
-        if progress.cool_down_start_token_count is None:
+        if (
+            settings.differential_privacy.use_planned_token_count
+            and progress.cool_down_start_token_count is None
+        ):
             run_token_count = max(run_token_count, settings.planned_token_count or 0)
         return _plan_private_rounds(settings, run_token_count)
     default_limit = _compute_default_computing_limit(run_token_count)
