@@ -8,8 +8,8 @@
 **Fix.** Schema version 4 stores both digests, and every read of a version, average or candidate compares them. An aggregator restarts a
 damaged average, since refusing it would stop the run for good.
 
-**Limits.** A vector that an earlier release stored has no digest until it is replaced. Momentum, covariances and the up to three
-pending averaging weights have none.
+**Limits.** A vector that an earlier release stored has no digest until it is replaced. The optimizer's state
+got its digests [later](bug-damaged-optimizer-state.md).
 
 **Cost.** An upgrade must stop all servers. One more hash in each round that stores the average, and one more query for each version read.
 

@@ -14,6 +14,7 @@ from splittune.store.records import Stream
 from tests.ledger_fixtures import (
     VALUE_COUNT,
     build_update,
+    execute_statement,
     propose_round,
     sqlite_ledger,  # noqa: F401
 )
@@ -72,3 +73,28 @@ def test_damaged_candidate_is_reported_and_not_exported(sqlite_ledger):
     assert count_violations(sqlite_ledger) == {Check.VERSION_CHAIN: 1}
     with pytest.raises(LedgerRollbackError, match="candidate 1"):
         sqlite_ledger.read_candidate_adapters(1)
+
+
+@pytest.mark.parametrize("column", schema.optimizer_states.c["momentum", "covariances"].values(), ids=str)
+def test_damaged_optimizer_state_is_restarted(sqlite_ledger, column):
+    commit_rounds(sqlite_ledger, range(3))
+    flip_bit(sqlite_ledger, column, column.table.c.stream == Stream.SHARD)
+    state = sqlite_ledger.peek_head(Stream.SHARD).optimizer
+    assert state.average.size and not (state.momentum.size or state.covariances.size)
+    commit_rounds(sqlite_ledger, [3])
+    state = sqlite_ledger.peek_head(Stream.SHARD).optimizer
+    assert state.momentum.size and state.covariances.size
+    assert not count_violations(sqlite_ledger)
+
+
+def test_damaged_pending_average_weight_is_refused_until_a_round_restarts_it(sqlite_ledger, monkeypatch):
+    monkeypatch.setattr(open_round, "MIN_PENDING_AVERAGE_VALUE_COUNT", VALUE_COUNT)
+    commit_rounds(sqlite_ledger, range(5))
+    (weight,) = sqlite_ledger.peek_head(Stream.SHARD).pending_average_weights
+    statement = schema.stream_heads.update().filter_by(stream=Stream.SHARD)
+    execute_statement(sqlite_ledger.settings, statement.values(pending_average_weights=[weight + 8]))
+    assert count_violations(sqlite_ledger) == {Check.VERSION_CHAIN: 1}
+    with pytest.raises(LedgerRollbackError, match="average of the shard stream"):
+        sqlite_ledger.read_adapters()
+    commit_rounds(sqlite_ledger, [5])
+    assert not count_violations(sqlite_ledger)

@@ -306,6 +306,8 @@ def test_store_of_schema_version_3_is_upgraded_and_its_run_continues(ledger, sto
     ledger.close()
     for statement in (
         "ALTER TABLE stream_heads DROP COLUMN average_digest",
+        "ALTER TABLE stream_heads DROP COLUMN pending_digest",
+        "ALTER TABLE optimizer_states DROP COLUMN state_digest",
         "ALTER TABLE evaluation_candidates DROP COLUMN weights_digest",
         "UPDATE schema_version SET version = 3",
     ):

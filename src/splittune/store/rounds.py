@@ -101,6 +101,7 @@ def commit_round(transaction: RunTransaction, proposal: RoundProposal) -> None:
         noise_seed=proposal.head.noise_seed,
         scalars=optimizer.scalars,
         pending_average_weights=proposal.head.pending_average_weights,
+        pending_digest=compute_content_digest(np.array(proposal.head.pending_average_weights), b""),
         **average_columns,
     )
     group_ids = [group.group_id for group in proposal.groups]

@@ -213,16 +213,24 @@ versions = _define_table(
 stream_heads = _define_table(
     "stream_heads",
     {"stream": _STREAM},
-    nullable=["pending_average_weights", "average_digest"],
+    nullable=["pending_average_weights", "pending_digest", "average_digest"],
     version_digest=sa.LargeBinary,
     noise_seed=sa.LargeBinary,
     scalars=sa.JSON,
     pending_average_weights=sa.JSON,
-    # This and `weights_digest` are null for a vector from schema version 3 or earlier.
+    # These two, `state_digest` and `weights_digest` are null for values from schema version 3 or earlier.
+    pending_digest=sa.LargeBinary,
     average_digest=sa.LargeBinary,
     average=Vector,
 )
-optimizer_states = _define_table("optimizer_states", {"stream": _STREAM}, momentum=Vector, covariances=Vector)
+optimizer_states = _define_table(
+    "optimizer_states",
+    {"stream": _STREAM},
+    nullable=["state_digest"],
+    state_digest=sa.LargeBinary,
+    momentum=Vector,
+    covariances=Vector,
+)
 # The parts continue the `covariances` of `optimizer_states`.
 covariance_parts = _define_table(
     "covariance_parts", {"stream": _STREAM, "part_index": sa.Integer}, covariances=Vector

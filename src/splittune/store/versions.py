@@ -79,11 +79,13 @@ def read_full_adapters(transaction: RunTransaction, shard_version_number: int | 
 
 def read_average(transaction: RunTransaction, stream: Stream) -> np.ndarray:
     """Return the running average of the latest version, which is empty before the first round."""
-    columns = stream_heads.c["average", "average_digest", "pending_average_weights"]
+    columns = stream_heads.c["average", "average_digest", "pending_average_weights", "pending_digest"]
     query = transaction.select_rows(stream_heads, columns, stream_heads.c.stream == stream)
     row = transaction.execute_statement(query).one()
-    require_intact_weights(f"the average of the {stream} stream", row.average_digest, row.average)
     average, pending_weights = row.average, row.pending_average_weights or ()
+    name = f"the average of the {stream} stream"
+    require_intact_weights(name, row.average_digest, average)
+    require_intact_weights(name, row.pending_digest, np.array(pending_weights))
     first_number = transaction.version_numbers[stream] + 1 - len(pending_weights)
     for number, average_weight in enumerate(pending_weights, first_number):
         average = update_average(average, read_version(transaction, stream, number).weights, average_weight)
