@@ -279,3 +279,28 @@ def test_shard_commits_directly_while_a_healthy_aggregator_cannot(sqlite_ledger,
 
     monkeypatch.setattr(CommitCombiner, "commit_submission", fail_commit)
     assert asyncio.run(commit_step()) == [build_receipt()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="aggregators and shards each have a budget")
+def test_aggregators_and_direct_commits_share_the_write_budget(sqlite_ledger, monkeypatch):
+    """With a frozen clock, each writer's delay after a commit is the interval between its commits."""
+    ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, write_budget_bytes_per_second=1000), RUN_ID)
+    combiner = CommitCombiner(ledger, lambda commit: None)
+    client = AggregatorClient(ledger, SIGNING_KEY)
+    client.follow_view(ledger.renew_lease(LEASE), LEASE.shard_id)
+    delays, frozen_time = [], time.monotonic()
+
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    async def commit_steps():
+        task = asyncio.create_task(combiner.run())
+        for index, writer in enumerate([combiner, client, client]):
+            await writer.commit_submission(build_steps_submission(ledger, [index]))
+        task.cancel()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "sleep", record_delay)
+        patch.setattr(time, "monotonic", lambda: frozen_time)
+        asyncio.run(commit_steps())
+    assert sum(4 * VALUE_COUNT / seconds for seconds in delays if seconds) <= 1001

@@ -15,7 +15,7 @@ from splittune.store import schema
 from splittune.store.records import Stream
 from tests.audit import recorded_run
 from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
-from tests.ledger_fixtures import PHONE_IDS, execute_statement
+from tests.ledger_fixtures import PHONE_IDS, build_update, execute_statement
 
 CHECKS = set(Check) - {Check.PARTICIPATION_LIMITED}
 """Those of a run without differential privacy."""
@@ -347,3 +347,9 @@ def test_report_lists_a_bounded_number_of_examples(run):
     assert findings.violation_counts[Check.ACKNOWLEDGED_SAVED] == 18
     assert len(findings.examples[Check.ACKNOWLEDGED_SAVED]) == MAX_EXAMPLE_COUNT
     assert "and 13 more" in findings.format_report()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history that lost its end looks the same")
+def test_update_after_the_last_step_that_a_phone_sent_is_caught(open_run):
+    open_run.ledger.commit_group("shard", [build_update(0, 3, b"never sent", batch_id=b"\1", epoch_index=1)])
+    assert open_run.verify().violation_counts == {Check.SAVED_WAS_SENT: 1}

@@ -67,8 +67,22 @@ def test_export_deletes_the_chat_template_of_another_model(tmp_path):
     assert not (tmp_path / "export" / "chat_template.jinja").exists()
 
 
-def test_exported_tokenizer_encodes_special_token_text_as_in_training(tmp_path):
+@pytest.mark.parametrize(
+    "has_chat_template",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a template spells its tokens"
+            ),
+        ),
+    ],
+)
+def test_exported_tokenizer_encodes_special_token_text_as_in_training(tmp_path, has_chat_template):
     spec = create_spec("gpt2", tmp_path / "model")
+    if has_chat_template:
+        (spec.directory / "chat_template.jinja").write_text("{{ messages[0].content }}<|endoftext|>")
     export_adapter(spec, create_random_adapters(spec), tmp_path / "export")
     text = "see <|endoftext|> soon"
     expected = [spec.bos_token_id, *load_tokenizer(spec).encode(text).ids]

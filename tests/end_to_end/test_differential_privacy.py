@@ -2,6 +2,8 @@ import itertools
 import json
 from contextlib import nullcontext
 
+import pytest
+
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.history import CommitEvent, RefusalEvent
 from splittune.phone.step.updates import UpdateOutbox
@@ -83,3 +85,19 @@ def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tm
         assert result.is_finished and not result.is_run_closed
         status = harness.ledger.read_status()
     assert 0 < status.phone_stream.token_count == status.token_count <= 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round holds one step of a phone")
+def test_waves_of_phones_that_do_not_overlap_stay_near_round_count(tmp_path):
+    """Each wave is one phone with `round_count` steps. The hint is too high to fill any round."""
+    round_count = 2
+    values = {
+        "training.differential_privacy.epsilon": 4,
+        "training.differential_privacy.round_count": round_count,
+        "training.epochs": round_count,
+        "training.round_timeout_seconds": 0.1,
+    }
+    with start_harness(tmp_path, values) as harness:
+        for index in range(5):
+            harness.train_phone(index, ["hello there"])
+        assert harness.ledger.read_adapters().shard_version_number <= 2 * round_count

@@ -2,6 +2,10 @@
 
 import statistics
 
+import pytest
+
+from splittune.config.training import TrainingSettings
+from splittune.training.round_plan import plan_rounds
 from tests.cluster_harness import create_messages, start_harness
 
 
@@ -17,3 +21,14 @@ def test_repetitive_first_phone_has_little_effect_in_both_streams(tmp_path):
                 weights[update.phone_id == first_phone_id].append(update.weight)
             assert statistics.median(weights[True]) < 0.25
             assert statistics.median(weights[False]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's length includes masked tokens")
+def test_repetitive_phone_does_not_inflate_the_rounds_of_a_small_run(tmp_path):
+    with start_harness(tmp_path) as harness:
+        round_token_counts = []
+        for index, messages in enumerate([create_messages(100), [" ".join(create_messages(12))] * 100]):
+            harness.train_phone(index, messages, max_epochs=1)
+            plan = plan_rounds(TrainingSettings(), harness.ledger.read_status().progress)
+            round_token_counts.append(plan.shard_round_token_count)
+    assert round_token_counts[1] <= 2 * round_token_counts[0]

@@ -273,3 +273,9 @@ def test_bundled_example_has_disjoint_users():
     train, held_out = (read_messages(path, DataFileSettings()) for path in (TRAIN_PATH, HELD_OUT_PATH))
     assert (len(train), len(held_out)) == (8, 2)
     assert not train.keys() & held_out.keys()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this is also valid CSV for one message")
+def test_stray_quotes_that_enclose_only_rows_of_new_users_are_refused(read_content):
+    with pytest.raises(DataError, match="line 2"):
+        read_content("a.csv", 'user,text\na,"hi\nb,see you\nc,it is 5"\n')

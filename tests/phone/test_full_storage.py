@@ -4,12 +4,12 @@ import errno
 
 import pytest
 
-from splittune.errors import DataError, PhoneStorageError
+from splittune.errors import ConfigurationError, DataError, PhoneStorageError
 from splittune.files import get_partial_path, replace_file
 from splittune.phone.hooks import PhoneHooks
-from splittune.phone.state.directory import PhoneState
-from tests.cluster_harness import start_harness
-from tests.phone.harness_phone import HarnessPhone
+from splittune.phone.state.directory import PhoneState, _overwrite_record
+from tests.cluster_harness import create_messages, start_harness
+from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError
 
 KEPT = "see you at dinner"
 DELETED = "the code for the safe is 4821"
@@ -76,3 +76,22 @@ def test_closed_run_is_erased_and_the_identity_stays(tmp_path, monkeypatch):
         assert phone.train(None).is_run_closed
         assert not (phone.has_text_on_disk(KEPT) or phone.list_own_references())
         assert PhoneState(phone.directory, harness.runtime).snapshot.secret == secret
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the overwrite is not atomic")
+def test_power_loss_during_an_erasure_keeps_the_identity(phone, monkeypatch):
+    def write_first_sector(path, data):
+        previous_data = path.read_bytes()
+        _overwrite_record(path, data)
+        path.write_bytes(path.read_bytes()[:512] + previous_data[512:])
+        raise SimulatedCrashError
+
+    messages = create_messages(100)
+    phone.train([DELETED, *messages], max_epochs=1)
+    phone_id = phone.phone_id
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        fill_storage(patch)
+        patch.setattr("splittune.phone.state.directory._overwrite_record", write_first_sector)
+        phone.train(messages)
+    phone.train(messages)
+    assert phone.phone_id == phone_id

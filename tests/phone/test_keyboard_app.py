@@ -190,3 +190,12 @@ def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, p
     shutil.rmtree(app.directory / "package")
     dataclasses.replace(app, max_bytes=0).train_when_idle([Message(1, "keep this")], threading.Event())
     assert not phone.has_text_on_disk("delete that one")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cutoff does not say which messages existed")
+def test_migrated_future_cutoff_skips_no_untrained_message(app):
+    for name in ("cutoff-time", "next-cutoff-time"):
+        (app.directory / name).write_text("4e9\n")
+        os.utime(app.directory / name, (200, 200))
+    messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead"), Message(300, "new")]
+    assert list_offered_texts(app, messages) == ["new"]

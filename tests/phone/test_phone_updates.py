@@ -132,3 +132,43 @@ def test_phone_at_its_privacy_limit_replays_and_awaits_the_end_of_the_run(tmp_pa
         assert_all_steps_covered(phone)
         harness.seal_run()
         assert phone.train(None).is_run_closed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay needs its batch")
+def test_step_of_a_deleted_batch_gets_its_phone_update(phone):
+    crash_session(phone, ["delete that one"])
+    phone.train([])
+    assert_all_steps_covered(phone)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay needs an open run")
+def test_step_of_a_phone_that_returns_to_a_closed_run_gets_its_phone_update(tmp_path):
+    with start_harness(tmp_path, {"training.epochs": EPOCH_COUNT}) as harness:
+        phone = HarnessPhone(harness)
+        crash_session(phone, ["hello there"])
+        harness.seal_run()
+        phone.train(None)
+        assert_all_steps_covered(phone)
+
+
+@pytest.mark.parametrize(
+    "crash_epoch_count",
+    [
+        EPOCH_COUNT - 1,
+        pytest.param(
+            EPOCH_COUNT,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the last epoch deletes the reference"
+            ),
+        ),
+    ],
+)
+def test_replay_fits_a_byte_limit_that_fits_only_later_visits(tmp_path, crash_epoch_count):
+    values = {"codec.name": "svd", "samples.batch_token_count": 2048, "training.epochs": EPOCH_COUNT}
+    with start_harness(tmp_path, values) as harness:
+        phone = HarnessPhone(harness)
+        first_visit = phone.train(create_messages(90), max_epochs=1)
+        max_bytes = (first_visit.uplink_bytes + first_visit.downlink_bytes) * 3 // 4
+        crash_session(phone, None, count=crash_epoch_count - 1)
+        assert any(phone.train(None, max_bytes=max_bytes).is_finished for _ in range(8))
+        assert_all_steps_covered(phone)

@@ -1,6 +1,8 @@
 """The limit on repeated phrases across the runs of a chain."""
 
 import contextlib
+import functools
+import itertools
 from random import Random
 
 import msgspec
@@ -8,7 +10,7 @@ import numpy as np
 import pytest
 
 from splittune import withdraw_phone
-from splittune.audit.canaries import SECRET_GENERATORS
+from splittune.audit.canaries import SECRET_GENERATORS, WORDS
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT
 from splittune.phone.data.phrase_filter import (
     PhraseFilter,
@@ -18,9 +20,10 @@ from splittune.phone.data.phrase_filter import (
 )
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.runtime import PhoneRuntime
+from splittune.run.initialization import initialize_run
 from splittune.run.keyring import Keyring
 from splittune.store.records import RunState
-from tests.cluster_harness import list_files, start_harness
+from tests.cluster_harness import list_files, run_command, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
 from tests.phone.test_phrase_marking import SECRET, get_copy_count, read_state
@@ -87,7 +90,7 @@ def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
 def test_secret_that_is_typed_once_in_each_run_is_trained_once(kind):
     secret = SECRET_GENERATORS[kind](Random(0))
     samples = encode_samples([secret])
-    # `test_message_of_one_token_has_a_copy_limit` covers a first token that is no number.
+    # `test_first_token_of_an_earlier_run_is_not_trained_again` covers a first token that is no number.
     start = 0 if secret[0].isdigit() else 1
     phrase_filter = create_filter(samples)
     for _ in range(3):
@@ -162,3 +165,42 @@ def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path
         harness.runtime = PhoneRuntime(harness.run.bundle)
         assert any(read_state(phone).snapshot.phrase_filter) == is_trained
         assert phone.train([SECRET]).is_finished and list_marks(phone) == expected_marks
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a phone cannot tell its own word from a common one"
+)
+def test_first_token_of_an_earlier_run_is_not_trained_again():
+    samples = encode_samples(["purple rocket"])
+    assert create_counter(create_filter(samples)).count_copies(samples)[0] == EARLIER_RUN_COPY_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run without `--after` needs new phone state")
+def test_secret_in_the_initial_adapter_is_marked(tmp_path, monkeypatch):
+    for name in ("first", "second"):
+        with start_harness(tmp_path / name, {"codec.name": "none"}) as harness:
+            phone = HarnessPhone(harness)
+            phone.train([SECRET], max_epochs=1)
+            copy_count = get_copy_count(phone)
+            if name == "first":
+                harness.seal_run()
+                run_command(
+                    "export", harness.run.path, "--output-dir", tmp_path / "adapter"
+                ).check_returncode()
+                initialize = functools.partial(initialize_run, initial_adapter=tmp_path / "adapter")
+                monkeypatch.setattr("tests.cluster_harness.initialize_run", initialize)
+    assert copy_count > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each sentence adds evidence of the secret")
+def test_filter_and_its_key_do_not_reveal_a_repeated_secret_of_words():
+    def encode_sentences(secret):
+        return encode_samples([f"{word} {secret} {word}" for word in ("try", "enter", "with", "use", "type")])
+
+    def compute_hit_rate(secret):
+        return (create_counter(phrase_filter).count_copies(encode_sentences(secret)) > 0).mean()
+
+    guesses = list(map(" ".join, itertools.permutations(WORDS.split()[:15], 2)))
+    secret = guesses[100]
+    phrase_filter = create_filter(encode_sentences(secret))
+    assert max(guesses, key=compute_hit_rate) != secret

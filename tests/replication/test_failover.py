@@ -196,3 +196,23 @@ def test_server_exits_with_a_killed_supervisor(store, load):
     wait_until(lambda: not find_member_processes(store.members[primary].directory))
     store.kill_member(primary)
     load.wait_for_commits()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the election does not wait for the fence"
+)
+def test_deposed_primary_is_read_only_before_its_successor_is_promoted(store, load):
+    """Pausing the fence's session makes it lose its race with the election."""
+    primary, *standbys = find_roles(store)
+    query = "SELECT max(pid) FROM pg_stat_activity WHERE query LIKE '%$fence$%' AND pid <> pg_backend_pid()"
+    fence = psutil.Process(wait_until(lambda: run_query(store, primary, query)))
+    options = build_superuser_options(store.members[primary]) | {"target_session_attrs": "read-write"}
+
+    def is_promoted(index):
+        with contextlib.suppress(psycopg.OperationalError):
+            return not run_query(store, index, "SELECT pg_is_in_recovery()")
+
+    with pause_processes([find_supervisor(store, primary), fence]):
+        wait_until(lambda: any(map(is_promoted, standbys)))
+        with pytest.raises(psycopg.OperationalError, match="session is read-only"):
+            psycopg.connect(**options).close()

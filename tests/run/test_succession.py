@@ -204,3 +204,21 @@ def test_signing_key_is_rotated_during_another_rotation(run):
         rotate_secret(run, SecretKind.SIGNING_KEY)
     with run.open_ledger() as ledger:
         assert [rotation.kind for rotation in ledger.list_rotations()] == [SecretKind.SIGNING_KEY]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the store records these changes")
+@pytest.mark.parametrize("lost_change", ["revocation", "retirement"])
+def test_next_run_is_refused_after_a_restore_that_readmits_phones(run, lost_change):
+    rotate_secret(run, KIND)
+    with run.open_ledger() as ledger:
+        ledger.enrol_phone(b"phone")
+    seal_run(run)
+    copy_database(run.path / "store.sqlite", run.path / "backup")
+    with run.open_ledger() as ledger:
+        if lost_change == "revocation":
+            ledger.revoke_phone(b"phone")
+        else:
+            ledger.retire_previous_values(KIND)
+    copy_database(run.path / "backup", run.path / "store.sqlite")
+    with pytest.raises(ConfigurationError, match="old copy"):
+        _read_previous_run(run.path)

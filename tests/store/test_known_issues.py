@@ -5,7 +5,8 @@ import dataclasses
 
 import pytest
 
-from splittune.errors import StoreUnavailableError
+from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.store import creation, migrations, schema
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from tests.ledger_fixtures import (
@@ -26,3 +27,19 @@ def test_paused_sqlite_writer_does_not_stop_commits(sqlite_ledger):
         with contextlib.suppress(StoreUnavailableError):
             other.commit_group("s", [build_update()])
         assert other.commit_group("s", [build_update()]) == [build_receipt()]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only recent activity reveals an older server"
+)
+def test_store_is_not_upgraded_while_an_older_server_is_paused(sqlite_ledger, monkeypatch):
+    """`sqlite_ledger` is the paused server, whose connection stays open."""
+    sqlite_ledger.commit_group("s", [build_update()])
+    monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
+    monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
+    monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
+    with (
+        Ledger(sqlite_ledger.settings, RUN_ID) as upgraded,
+        pytest.raises(ConfigurationError, match="stop all"),
+    ):
+        upgraded.read_manifest()

@@ -150,3 +150,17 @@ def test_tiny_steps_of_one_phone_put_no_other_above_its_share(weigher):
     for _ in range(600):
         weigh_update(weigher, 0, 1e-15, token_count=2)
     assert {weigh_update(weigher, index) for index in range(1, 30)} == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consecutive outliers look like a loss spike")
+def test_consecutive_harmful_phones_are_weighted_down(weigher):
+    assert max(weigh_update(weigher, index, -20) for index in range(3)) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median needs four other phones")
+def test_harmful_phone_among_four_is_weighted_down():
+    weigher = UpdateWeigher(TrainingSettings())
+    progress = RunProgress(phone_count=4)
+    for index in range(30):
+        weigh_update(weigher, index % 3, progress=progress)
+    assert weigh_update(weigher, 3, -100, progress=progress) < 0.1
