@@ -7,6 +7,7 @@ import logging
 import os
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -185,10 +186,14 @@ class KeyboardApp:
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
         for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():
             for cutoff_time in self._read_times(cutoff_file_name):
-                self._write_times(
-                    file_name, {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
-                )
-                (self.directory / cutoff_file_name).unlink()
+                path = self.directory / cutoff_file_name
+                used_times = {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
+                if cutoff_time > (now := time.time()):
+                    # A future cutoff also covers the messages that were typed after it was written.
+                    write_time = path.stat().st_mtime
+                    used_times = {unix_time for unix_time in used_times if not write_time < unix_time <= now}
+                self._write_times(file_name, used_times)
+                path.unlink()
 
     def _read_times(self, file_name: str) -> set[float]:
         path = self.directory / file_name

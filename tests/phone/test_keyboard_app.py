@@ -192,10 +192,21 @@ def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, p
     assert not phone.has_text_on_disk("delete that one")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cutoff does not say which messages existed")
-def test_migrated_future_cutoff_skips_no_untrained_message(app):
+@pytest.mark.parametrize(
+    "write_time",
+    [
+        200,
+        pytest.param(
+            4e9,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the file's time is wrong too"
+            ),
+        ),
+    ],
+)
+def test_migrated_future_cutoff_skips_no_untrained_message(app, write_time):
     for name in ("cutoff-time", "next-cutoff-time"):
         (app.directory / name).write_text("4e9\n")
-        os.utime(app.directory / name, (200, 200))
+        os.utime(app.directory / name, (write_time, write_time))
     messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead"), Message(300, "new")]
     assert list_offered_texts(app, messages) == ["new"]

@@ -1,0 +1,9 @@
+# A migrated future cutoff skipped untrained messages
+
+- **Found by** a developer (a model), as a limit of [the fix for future timestamps](bug-app-future-timestamp.md).
+- **Symptom:** After the upgrade, the example app never offered the messages that were typed since 0.3.0 stored such a cutoff.
+- **Cause:** The migration marked every message up to the cutoff as used.
+- **Fix:** If the cutoff is in the future, messages between the file's modification time and now stay unused. A past cutoff ignores that time, which a restore can change.
+- **Test:** `test_migrated_future_cutoff_skips_no_untrained_message`.
+- **Cost:** A used message whose timestamp was ahead, but has passed by the migration, is trained on once more.
+- **Open:** If the clock was also ahead when the file was written, nothing records which messages existed. That case of the test is expected to fail.
