@@ -8,4 +8,4 @@
   without a space after the separator.
 - **Test:** `test_stray_quotes_that_enclose_other_rows_are_refused`.
 - **Cost:** A correctly quoted message that looks like rows needs JSON Lines. In a comma-separated file, stray quotes
-  around only new users' rows cannot be told from a message, and are read as one.
+  around only users [without other rows](bug-stray-quotes-around-first-rows.md) cannot be told from a message, and are read as one.

@@ -104,6 +104,11 @@ def test_further_header_whose_rows_look_like_headers_is_refused(read_content):
         read_content("a.csv", "user,id,date,text\na,7,2024,hi\ntype,user,text,role\ntext,b,yes,user\n")
 
 
+def test_stray_quotes_that_enclose_the_first_rows_of_a_user_are_refused(read_content):
+    with pytest.raises(DataError, match="line 2: a quote that closes in line 4"):
+        read_content("a.csv", 'user,text\na,"hi\nb,see you\nb,it is 5"\nb,bye\n')
+
+
 def test_stray_quotes_that_enclose_other_rows_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.tsv", 'user\ttext\na\t"hi\nb\tsee you\nc\tit is 5"\n')

@@ -282,6 +282,7 @@ class _CsvLayout:
         self._possible_header_line = self._last_line_number = 0
         self._users: dict[str, int] = {}
         """The line number of each user's first row."""
+        self._enclosed_user_errors: dict[str, _LineError] = {}
 
     def is_header(self, fields: list[str], line_number: int) -> bool:
         """Return whether the row is a further header. A data row may also hold both column names."""
@@ -307,6 +308,8 @@ class _CsvLayout:
         raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
 
     def record_row(self, fields: list[str], line_number: int) -> None:
+        if error := self._enclosed_user_errors.get(fields[self.user_index]):
+            raise error
         self._track_possible_header(fields, line_number)
         if not self._header_like_rows or tuple(fields) not in self._header_like_rows:
             self._users.setdefault(fields[self.user_index], line_number)
@@ -332,19 +335,25 @@ class _CsvLayout:
             if fields[self.user_index] not in self._users:
                 raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
 
-    def encloses_rows(self, fields: list[str]) -> bool:
-        """Return whether a record of several lines may be several rows between two stray quotes."""
+    def check_enclosed_rows(self, fields: list[str], error: _LineError) -> None:
+        """Raise `error` if a record of several lines may be several rows between two stray quotes.
+
+        If only a later row's user is evidence of that, `record_row` raises it.
+        """
         lines = re.split(r"[\r\n]+", self._delimiter.join(fields))
         rows = [line.split(self._delimiter) for line in lines if line.strip()]
         if len(rows) < 2 or any(len(row) != self._field_count for row in rows):
-            return False
+            return
         if self._delimiter == "\t":
-            return all(row[self.user_index].strip() for row in rows)
+            if all(row[self.user_index].strip() for row in rows):
+                raise error
+            return
         # Commas are common in messages, so those need further evidence.
-        return any(
-            row[self.user_index] in self._users and not any(field.startswith(" ") for field in row)
-            for row in rows[1:]
-        )
+        for row in rows[1:]:
+            if not any(field.startswith(" ") for field in row):
+                if row[self.user_index] in self._users:
+                    raise error
+                self._enclosed_user_errors.setdefault(row[self.user_index], error)
 
     def find_ambiguity(self, fields: list[str], line: str) -> str | None:
         """Return why the row's text may not be the whole message. `line` is the row's last line."""
@@ -388,12 +397,13 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
                 layout.record_row(fields, line_number)
                 last_line_number = header_index + 1 + reader.line_num
-                if last_line_number > line_number and layout.encloses_rows(fields):
-                    raise _LineError(
+                if last_line_number > line_number:
+                    quote_error = _LineError(
                         line_number,
                         f"a quote that closes in line {last_line_number} encloses lines that look like rows; "
                         f"{quoting_rule}, or use JSON Lines",
                     )
+                    layout.check_enclosed_rows(fields, quote_error)
                 yield line_number, fields[layout.user_index], fields[layout.text_index]
             line_number = header_index + 2 + reader.line_num
         layout.require_unambiguous_rows()
