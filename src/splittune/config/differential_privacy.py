@@ -20,7 +20,10 @@ class DifferentialPrivacySettings:
     round_count: int = 100
     """Rounds of the whole run, unless `round_token_count` is set. It does not affect `epsilon`."""
     use_planned_token_count: bool = True
-    """Whether all of `planned_token_count` sizes the rounds. False for a private run of 0.3.0 or earlier."""
+    """Whether all of `planned_token_count` sizes the rounds.
+
+    It is false for a private run of 0.3.0 or earlier, and for runs `--after` it.
+    """
     clip_norm: float = 0.1
     """An update is clipped to this norm times the square root of its tokens. The default clips nearly all."""
 

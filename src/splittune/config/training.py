@@ -19,10 +19,9 @@ class TrainingSettings:
     the limits on tokens in flight while few phones have joined. All of it sizes a private run's rounds.
     """
     active_phone_limit: int = 5000
-    """Planned number of phones with an admitted step.
+    """Limit on the phones with an admitted step, summed over all shards.
 
-    Phones do not spread evenly, so each shard accepts twice its equal share of them, up to the whole number.
-    It tells the others when to return.
+    A shard's share follows its demand. It tells the other phones when to return.
     """
     pace_phones: bool | None = None
     """Serve each phone in proportion to its remaining tokens, so that the largest ones do not finish alone.
