@@ -136,6 +136,17 @@ def test_standby_that_is_damaged_while_it_runs_serves_no_client(store):
 
 
 @pytest.mark.replicated_store
+def test_standby_that_cannot_write_a_checkpoint_is_cloned(store):
+    relative_path = insert_rows(store)
+    wait_for_replay(store)
+    primary, damaged, _ = find_roles(store)
+    DAMAGES["missing_file"](get_data_path(store, damaged) / relative_path)
+    inode = get_data_path(store, damaged).stat().st_ino
+    lag_standby_and_kill_members(store, damaged, primary)
+    assert_repair(store, damaged, inode)
+
+
+@pytest.mark.replicated_store
 def test_new_primary_that_cannot_write_a_checkpoint_is_replaced(store, load):
     primary, faulty, other = find_roles(store)
     # Only a checkpoint reads this directory.

@@ -78,7 +78,7 @@ class Difference(NamedTuple):
     page_index: int = 0
 
 
-class UnreadableFileError(Exception):
+class InaccessibleFileError(Exception):
     def __init__(self, connection: psycopg.Connection[Any], message: str) -> None:
         super().__init__(message)
         self.connection = connection
@@ -135,7 +135,7 @@ class CopyComparison:
             try:
                 with self._connect(is_primary=True) as primary, self._connect(is_primary=False) as standby:
                     self.result = self._compare_servers(primary, standby)
-            except UnreadableFileError as error:
+            except InaccessibleFileError as error:
                 damages = (str(error), "") if error.connection is primary else ("", str(error))
                 self.result = ComparisonResult(*damages)
             except psycopg.Error as error:
@@ -190,7 +190,10 @@ class CopyComparison:
         while not standby.execute("SELECT WHERE pg_last_wal_replay_lsn() > %s", [checkpoint_lsn]).rowcount:
             if self._stop.wait(_POLL_SECONDS):
                 raise psycopg.OperationalError("the comparison was cancelled")
-        standby.execute("CHECKPOINT")
+        try:
+            standby.execute("CHECKPOINT")
+        except errors.InternalError_:
+            raise InaccessibleFileError(standby, "the server cannot write a checkpoint") from None
         ((standby_redo_lsn, _, _),) = standby.execute(_CHECKPOINT_QUERY)
         if standby_redo_lsn < redo_lsn:
             raise psycopg.OperationalError("the standby has not written the primary's checkpoint")
@@ -223,7 +226,7 @@ def _read_files(connection: psycopg.Connection[Any], query: str, parameters: Any
     try:
         return connection.execute(query, parameters, binary=True).fetchall()
     except (errors.IoError, errors.InsufficientPrivilege, errors.WrongObjectType) as error:
-        raise UnreadableFileError(connection, str(error).splitlines()[0]) from None
+        raise InaccessibleFileError(connection, str(error).splitlines()[0]) from None
 
 
 def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) -> dict[str, bytes]:
