@@ -24,7 +24,11 @@ from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import UpdateWeigher
+from splittune.training.update_weight import (
+    UpdateWeigher,
+    count_discounted_tokens,
+    extrapolate_discounted_tokens,
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -163,6 +167,8 @@ class EmulatedRun:
         self._submit_step = submit_step
         self._random_generator = np.random.default_rng(settings.seed)
         self._progress = RunProgress()
+        self._phone_token_counts: dict[int, tuple[int, int, int]] = {}
+        """Each phone's discounted, acknowledged and planned tokens."""
         self._canonical = adapter_codec.quantize(torch.from_numpy(self.phone_stream.weights), None)
         self._canonical_version_number = 0
         self._held_versions: dict[int, tuple[int, bytes | None]] = {}
@@ -178,6 +184,7 @@ class EmulatedRun:
         token_count = self._settings.epochs * sum(
             batch.layout.token_count for batch in self._phones[phone_index]
         )
+        self._phone_token_counts[phone_index] = (0, 0, token_count)
         self._progress = replace(
             self._progress,
             reported_token_count=self._progress.reported_token_count + token_count,
@@ -274,8 +281,7 @@ class EmulatedRun:
         self.max_activation_error = max(self.max_activation_error, reply.activation_error)
         for name, byte_count in reply.byte_counts.items():
             self.byte_counts[name][step.epoch_index] += byte_count
-        acknowledged_token_count = self._progress.acknowledged_token_count + admitted.token_count
-        self._progress = replace(self._progress, acknowledged_token_count=acknowledged_token_count)
+        self._acknowledge_tokens(step.phone_index, admitted.token_count, reply.repetition_weight)
         update = Update(
             phone_index=step.phone_index,
             gradient=reply.shard_gradient,
@@ -287,6 +293,19 @@ class EmulatedRun:
         self._downlink.append(admitted)
         while count_tokens(self._downlink) > self._get_link_token_count():
             self._finish_step(self._downlink.popleft())
+
+    def _acknowledge_tokens(self, phone_index: int, token_count: int, repetition_weight: float) -> None:
+        discounted_token_count = count_discounted_tokens(token_count, repetition_weight)
+        previous = self._phone_token_counts[phone_index]
+        counts = (previous[0] + discounted_token_count, previous[1] + token_count, previous[2])
+        self._phone_token_counts[phone_index] = counts
+        planned_change = extrapolate_discounted_tokens(*counts) - extrapolate_discounted_tokens(*previous)
+        self._progress = replace(
+            self._progress,
+            acknowledged_token_count=self._progress.acknowledged_token_count + token_count,
+            discounted_token_count=self._progress.discounted_token_count + discounted_token_count,
+            planned_discounted_token_count=self._progress.planned_discounted_token_count + planned_change,
+        )
 
     def _finish_step(self, admitted: AdmittedStep) -> None:
         step = admitted.step

@@ -2,8 +2,6 @@
 
 import statistics
 
-import pytest
-
 from splittune.config.training import TrainingSettings
 from splittune.training.round_plan import plan_rounds
 from tests.cluster_harness import create_messages, start_harness
@@ -23,7 +21,6 @@ def test_repetitive_first_phone_has_little_effect_in_both_streams(tmp_path):
             assert statistics.median(weights[False]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's length includes masked tokens")
 def test_repetitive_phone_does_not_inflate_the_rounds_of_a_small_run(tmp_path):
     with start_harness(tmp_path) as harness:
         round_token_counts = []

@@ -156,6 +156,10 @@ def test_final_rounds_of_few_phones_hardly_enter_the_average():
     assert compute_final_share(0.1) < 0.02 < 0.5 < compute_final_share(1)
 
 
+def test_run_of_only_low_weights_has_a_positive_rate():
+    assert min(list_rates([200] * 50, get_weight=lambda index: 0.04)) > 0
+
+
 def test_rounds_with_a_negligible_weight_do_not_use_up_the_warm_up():
     rounds = run_schedule([10_000] * 21, get_weight=lambda index: 0.005 if index < 20 else 1)
     assert rounds[-1].learning_rate == pytest.approx(1 / WARM_UP_ROUND_COUNT, rel=0.01)

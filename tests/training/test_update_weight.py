@@ -5,7 +5,12 @@ from splittune.config.training import TrainingSettings
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 from splittune.training.progress import RunProgress
-from splittune.training.update_weight import MAX_PHONE_SHARE, UpdateWeigher, compute_repetition_weight
+from splittune.training.update_weight import (
+    MAX_PHONE_SHARE,
+    MIN_REPETITION_WEIGHT,
+    UpdateWeigher,
+    compute_repetition_weight,
+)
 
 TOKEN_COUNT = 100
 PROGRESS = RunProgress(phone_count=1000)
@@ -125,9 +130,13 @@ def test_repetitive_phones_take_short_steps_and_do_not_set_the_limit():
             PROGRESS,
             compute_repetition_weight(layout, TOKEN_COUNT - 1),
         )
-        assert weigher.compute_weight(*arguments) == pytest.approx(4 / TOKEN_COUNT)
+        assert weigher.compute_weight(*arguments) == MIN_REPETITION_WEIGHT
         weigher.record_update(*arguments)
     assert {weigh_update(weigher, index) for index in range(50, 100)} == {1}
+
+
+def test_repetition_weight_falls_with_the_square_of_the_trained_fraction():
+    assert compute_repetition_weight(BatchLayout((31,)), masked_row_count=31) == 1 / 64
 
 
 def test_short_repeated_messages_keep_their_weight():

@@ -5,7 +5,7 @@ A transaction locks a phone's row before it changes anything of that phone, and 
 
 import dataclasses
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping
 
 import sqlalchemy as sa
@@ -13,7 +13,8 @@ import sqlalchemy as sa
 from splittune.store.completions import record_completion
 from splittune.store.records import PhoneRecord
 from splittune.store.schema import PHONE_PARTITION_COUNT, phone_totals, phones
-from splittune.store.transaction import RunTransaction, select_records
+from splittune.store.transaction import RUN_ID, RunTransaction, select_records
+from splittune.training.update_weight import extrapolate_discounted_tokens
 
 # Sorted keys keep two transactions that lock the same phones from deadlocking.
 _SELECT_PHONES = (
@@ -22,6 +23,17 @@ _SELECT_PHONES = (
     .order_by(phones.c.phone_id)
 )
 _LOCK_PHONES = _SELECT_PHONES.with_for_update()
+_TOTAL_NAMES = [column.name for column in phone_totals.c if not column.primary_key]
+_ADD_TO_TOTALS = (
+    phone_totals.update()
+    .filter_by(run_id=RUN_ID, partition_index=sa.bindparam("partition_key"))
+    .values(
+        {
+            name: sa.func.coalesce(phone_totals.c[name], 0) + sa.bindparam(f"added_{name}")
+            for name in _TOTAL_NAMES
+        }
+    )
+)
 
 
 def request_phones(
@@ -36,15 +48,28 @@ def request_phones(
 def write_phones(
     transaction: RunTransaction, stored: Mapping[bytes, PhoneRecord], records: Collection[PhoneRecord]
 ) -> None:
-    """Replace the locked rows in `stored` with `records`, and update the run's total."""
+    """Replace the locked rows in `stored` with `records`, and update the run's totals."""
     transaction.replace_columns(phones, map(vars, records))
-    differences = Counter[int]()
+    differences = defaultdict[int, Counter[str]](Counter)
     for record in records:
-        difference = record.planned_token_count - stored[record.phone_id].planned_token_count
-        differences[_get_partition_index(record.phone_id)] += difference
-    for index, difference in sorted(differences.items()):
-        if difference:
-            _add_to_total(transaction, index, phone_totals.c.reported_token_count, difference)
+        amounts = differences[_get_partition_index(record.phone_id)]
+        amounts.update(_count_tokens(record))
+        amounts.subtract(_count_tokens(stored[record.phone_id]))
+    for index, amounts in sorted(differences.items()):
+        if any(amounts.values()):
+            _add_to_total(transaction, index, amounts)
+
+
+def _count_tokens(record: PhoneRecord) -> dict[str, int]:
+    """Return the phone's contribution to `phone_totals`, by column name."""
+    discounted_token_count = record.discounted_token_count or 0
+    return {
+        "reported_token_count": record.planned_token_count,
+        "discounted_token_count": discounted_token_count,
+        "planned_discounted_token_count": extrapolate_discounted_tokens(
+            discounted_token_count, record.acknowledged_token_count, record.planned_token_count
+        ),
+    }
 
 
 def build_totals_insert(run_id: bytes, phone_count: int = 0, reported_token_count: int = 0) -> sa.Insert:
@@ -57,11 +82,10 @@ def _get_partition_index(phone_id: bytes) -> int:
     return zlib.crc32(phone_id) % PHONE_PARTITION_COUNT
 
 
-def _add_to_total(
-    transaction: RunTransaction, partition_index: int, column: sa.Column[int], amount: int
-) -> None:
-    is_partition = phone_totals.c.partition_index == partition_index
-    transaction.update_rows(phone_totals, is_partition, **{column.name: column + amount})
+def _add_to_total(transaction: RunTransaction, partition_index: int, amounts: Counter[str]) -> None:
+    """The statement is deferred, so that a group commit holds its locks for only one round trip."""
+    parameters = {f"added_{name}": amounts[name] for name in _TOTAL_NAMES}
+    transaction.defer_statement(_ADD_TO_TOTALS, partition_key=partition_index, **parameters)
 
 
 def insert_phone(
@@ -80,7 +104,7 @@ def insert_phone(
     row = {"run_id": transaction.run_id, "token_id": token_id, **vars(record)}
     is_new = transaction.connection.execute(statement.returning(phones.c.phone_id), row).first() is not None
     if is_new and not is_evaluating:
-        _add_to_total(transaction, _get_partition_index(phone_id), phone_totals.c.phone_count, 1)
+        _add_to_total(transaction, _get_partition_index(phone_id), Counter(phone_count=1))
 
 
 def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:

@@ -64,6 +64,8 @@ class ShardUpdate(Update):
     """Summed over the step's tokens; None if the step did not measure it."""
     held_receipt: StoredReceipt | None = None
     """A receipt of the phone whose signature the shard verified. If the store lacks it, the run halts."""
+    discounted_token_count: int = 0
+    """The part of `token_count` that the repetition weight removes."""
 
     @property
     def step_indices(self) -> tuple[int, ...]:
@@ -110,6 +112,8 @@ class PhoneRecord:
     acknowledged_token_count: int
     step_count: int
     """Number of saved steps."""
+    discounted_token_count: int | None = None
+    """Sum over the saved steps. None stands for 0."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -68,7 +68,7 @@ runs = _define_table(
 phones = _define_table(
     "phones",
     {"phone_id": sa.LargeBinary},
-    nullable=["token_id", "is_withdrawn", "finished_step_index"],
+    nullable=["token_id", "is_withdrawn", "finished_step_index", "discounted_token_count"],
     token_id=sa.LargeBinary,
     is_revoked=sa.Boolean,
     # True if the phone revoked itself, which does not exclude its user from later runs.
@@ -79,6 +79,7 @@ phones = _define_table(
     step_count=sa.Integer,
     # The highest saved step when the phone last had none left. The references up to it are obsolete.
     finished_step_index=sa.Integer,
+    discounted_token_count=sa.BigInteger,
 )
 phones.append_constraint(sa.UniqueConstraint("run_id", "token_id"))
 # The phones of earlier runs, which the operator may revoke before they return.
@@ -89,8 +90,11 @@ former_phones = _define_table(
 phone_totals = _define_table(
     "phone_totals",
     {"partition_index": sa.Integer},
+    nullable=["discounted_token_count", "planned_discounted_token_count"],
     phone_count=sa.Integer,
     reported_token_count=sa.BigInteger,
+    discounted_token_count=sa.BigInteger,
+    planned_discounted_token_count=sa.BigInteger,
 )
 # The bytes at the sockets of one shard process, since its start.
 phone_traffic = _define_table(

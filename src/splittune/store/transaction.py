@@ -53,8 +53,7 @@ _SELECT_RUN = sa.select(
 # One statement, so that a concurrent round cannot make tokens count twice or not at all.
 _SELECT_TOTALS = sa.select(
     _select_from_latest_round(Stream.SHARD, rounds.c.total_token_count).label("claimed_token_count"),
-    _select_sum(phone_totals.c.phone_count).label("phone_count"),
-    _select_sum(phone_totals.c.reported_token_count).label("reported_token_count"),
+    *(_select_sum(column).label(column.name) for column in phone_totals.c if not column.primary_key),
     *(
         _select_sum(unclaimed_groups.c.token_count, unclaimed_groups.c.stream == stream).label(
             f"unclaimed_{stream}_token_count"
@@ -125,6 +124,8 @@ class RunTransaction:
             acknowledged_token_count=totals.claimed_token_count + totals.unclaimed_shard_token_count,
             phone_count=totals.phone_count,
             cool_down_start_token_count=self.run_row.cool_down_start_token_count,
+            discounted_token_count=totals.discounted_token_count,
+            planned_discounted_token_count=totals.planned_discounted_token_count,
         )
 
     def execute_statement(self, statement: sa.Executable, **parameters: Any) -> sa.CursorResult[Any]:

@@ -36,7 +36,9 @@ def is_storable(update: AnyUpdate, value_count: int) -> bool:
     if isinstance(update, ShardUpdate):
         indices: tuple[int, ...] = (update.step_index, update.epoch_index)
         is_consistent = (
-            0 < update.sample_count <= update.token_count and abs(update.loss_sum or 0.0) < MAX_MAGNITUDE
+            0 < update.sample_count <= update.token_count
+            and 0 <= update.discounted_token_count < update.token_count
+            and abs(update.loss_sum or 0.0) < MAX_MAGNITUDE
         )
     else:
         indices = update.step_indices
@@ -139,6 +141,10 @@ class LedgerExcerpt:
         )
         self.add_steps([(update.phone_id, step)])
         phone = self.phones[update.phone_id]
+        # The discount depends on the text and has no noise, so a private run's schedule must not use it.
+        if update.discounted_token_count and self.max_phone_token_count is None:
+            discounted_token_count = (phone.discounted_token_count or 0) + update.discounted_token_count
+            phone = dataclasses.replace(phone, discounted_token_count=discounted_token_count)
         token_count = phone.acknowledged_token_count + update.token_count
         self.phones[update.phone_id] = dataclasses.replace(
             phone,

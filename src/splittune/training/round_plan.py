@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
-from splittune.training.progress import RunProgress, estimate_run_length
+from splittune.training.progress import RunProgress, estimate_effective_run_length
 
 SERIAL_PASS_COUNT = 800
 """The run's tokens over those in gradient passes. Accuracy follows this number."""
@@ -50,7 +50,7 @@ def plan_rounds(
     phone_end_token_count: int | None = None,
 ) -> RoundPlan:
     """The two token counts are the fleet's measured means. They determine the round sizes, not the limits."""
-    run_token_count = estimate_run_length(settings, progress)
+    run_token_count = estimate_effective_run_length(settings, progress)
     if settings.differential_privacy.is_enabled:
         # Rounds that are sized for the phones enrolled so far would each add the full noise to few tokens.
         if (
@@ -62,7 +62,7 @@ def plan_rounds(
     default_limit = _compute_default_computing_limit(run_token_count)
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
     if phone_end_token_count and progress.acknowledged_token_count <= phone_end_token_count:
-        run_token_count = phone_end_token_count
+        run_token_count = phone_end_token_count - progress.discounted_token_count
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
         settings.in_flight_token_count, settings.phone_round_token_count, max(default_limit, computing_limit)

@@ -16,6 +16,8 @@ MIN_FULL_RATE_ROUND_COUNT = 35
 WARM_UP_ROUND_COUNT = 6
 MIN_WARM_UP_WEIGHT = 0.05
 """A round with a lower mean weight barely moves the adapters, so it does not count."""
+MIN_ROUND_WEIGHT = 1e-6
+"""Keeps the covariances of a first round within the range of float32."""
 MIN_DECAY_FACTOR = 0.05
 MAX_UNDAMPED_STALENESS = 3.0
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
@@ -67,9 +69,15 @@ def create_schedule_state(progress: RunProgress) -> ScheduleState:
     return ScheduleState(
         round_count=0,
         averaged_token_count=0,
-        reported_token_count=progress.reported_token_count,
-        peak_remaining_token_count=progress.reported_token_count,
+        reported_token_count=progress.effective_token_count,
+        peak_remaining_token_count=progress.effective_token_count,
     )
+
+
+def compute_round_weight(settings: TrainingSettings, counts: RoundCounts) -> float:
+    """Return the fraction of a round by which the momentum and the covariances advance."""
+    # A private round hides its updates' weights, and has the full noise.
+    return 1.0 if settings.differential_privacy.is_enabled else max(counts.mean_weight, MIN_ROUND_WEIGHT)
 
 
 def schedule_round(
@@ -80,9 +88,9 @@ def schedule_round(
     progress: RunProgress,
 ) -> RoundSchedule:
     state = _advance_state(previous, counts, progress)
-    run_fraction = counts.token_count / max(progress.reported_token_count, counts.token_count)
-    warm_up = min(state.round_count / WARM_UP_ROUND_COUNT, 1.0)
-    remaining_fraction = progress.remaining_token_count / state.decay_token_count
+    run_fraction = counts.token_count / max(progress.effective_token_count, counts.token_count)
+    warm_up = min(max(state.round_count, 1) / WARM_UP_ROUND_COUNT, 1.0)
+    remaining_fraction = progress.effective_remaining_token_count / state.decay_token_count
     decay = max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
     damping = MAX_UNDAMPED_STALENESS / max(counts.mean_staleness, MAX_UNDAMPED_STALENESS)
     factor = warm_up * decay * damping * counts.mean_weight
@@ -105,8 +113,8 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     So it is the mean remaining fraction of the open plans: a linear decay if all phones join early, about a
     half while they replace each other, and a decay for each phone if they arrive one at a time.
     """
-    remaining_token_count = max(progress.remaining_token_count, 1)
-    reported_change = progress.reported_token_count - state.reported_token_count
+    remaining_token_count = max(progress.effective_remaining_token_count, 1)
+    reported_change = progress.effective_token_count - state.reported_token_count
     # A cancelled plan leaves both counts. Otherwise one huge report would lower the rate for good.
     cancelled_token_count = max(-reported_change, 0)
     decay_token_count = (state.decay_token_count or state.peak_remaining_token_count) - cancelled_token_count
@@ -119,7 +127,7 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     return ScheduleState(
         round_count=state.round_count + (counts.mean_weight >= MIN_WARM_UP_WEIGHT),
         averaged_token_count=state.averaged_token_count + counts.token_count * counts.mean_weight**2,
-        reported_token_count=progress.reported_token_count,
+        reported_token_count=progress.effective_token_count,
         peak_remaining_token_count=max(
             state.peak_remaining_token_count - cancelled_token_count, remaining_token_count
         ),

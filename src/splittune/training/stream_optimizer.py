@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass
 from functools import partial
 from typing import NamedTuple
 
@@ -16,7 +16,13 @@ from splittune.training.optimizer_state import OptimizerState, update_average
 from splittune.training.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.training.progress import RunProgress
 from splittune.training.regularization import Regularization, RegularizationPlanner, plan_regularization
-from splittune.training.schedule import RoundCounts, ScheduleState, create_schedule_state, schedule_round
+from splittune.training.schedule import (
+    RoundCounts,
+    ScheduleState,
+    compute_round_weight,
+    create_schedule_state,
+    schedule_round,
+)
 from splittune.training.traffic_plan import TrafficPlanner
 from splittune.training.update_weight import compute_norm
 
@@ -92,21 +98,23 @@ class StreamOptimizer:
         regularization = self.plan_regularization(progress)
         end_token_count = self._plan_traffic(progress).phone_end_token_count if self._plan_traffic else None
         if end_token_count:
-            progress = replace(progress, reported_token_count=end_token_count)
+            progress = progress.truncate_plans(end_token_count)
         previous = ScheduleState(**state.scalars) if state.scalars else create_schedule_state(progress)
         schedule = schedule_round(self.settings, regularization, previous, round_sum, progress)
         mean_gradient = (round_sum.gradient_sum / round_sum.token_count).astype(np.float32)
         gradient = self.project(self._gains * mean_gradient)
         gradient_norm = compute_norm(gradient)
-        if gradient_norm > self.settings.max_gradient_norm:
-            gradient *= self.settings.max_gradient_norm / gradient_norm
+        round_weight = compute_round_weight(self.settings, round_sum)
+        max_gradient_norm = round_weight * self.settings.max_gradient_norm
+        if gradient_norm > max_gradient_norm:
+            gradient *= max_gradient_norm / gradient_norm
         previous_momentum = state.momentum if state.momentum.size else np.zeros_like(weights)
         previous_covariances = self._split_covariances(state.covariances)
         # The covariance is that of the deviations, so that a steady gradient is not whitened away.
-        deviation = gradient - previous_momentum
+        deviation = gradient - round_weight * previous_momentum
         momentum = previous_momentum + (1 - MOMENTUM_DECAY) * deviation
         direction = np.empty_like(momentum)
-        update_matrix = functools.partial(_update_matrix, regularization.whitening_exponent)
+        update_matrix = functools.partial(_update_matrix, regularization.whitening_exponent, round_weight)
         matrices = map(self._split_rows, (deviation, previous_momentum, momentum, direction))
         covariances = list(self.map_matrices(update_matrix, previous_covariances, *matrices))
         change = schedule.learning_rate * self.project(self._gains * direction)
@@ -145,6 +153,7 @@ class StreamOptimizer:
 
 def _update_matrix(
     whitening_exponent: float,
+    round_weight: float,
     previous_covariance: RowCovariance,
     deviation: np.ndarray,
     previous_momentum: np.ndarray,
@@ -159,7 +168,7 @@ def _update_matrix(
 
     # Orthogonalization makes the rows, which are strongly correlated, samples of equal weight.
     samples = compute_orthogonalizer(previous_covariance.whiten_rows(deviation)) @ deviation
-    covariance = previous_covariance.add_rows(samples, 1 - COVARIANCE_DECAY)
+    covariance = previous_covariance.add_rows(samples, round_weight * (1 - COVARIANCE_DECAY))
     # Each version lies one step ahead, about where the weights will be when its gradients arrive.
     previous_direction = normalize_rows(previous_momentum, previous_covariance)
     direction[:] = 2 * normalize_rows(momentum, covariance) - previous_direction

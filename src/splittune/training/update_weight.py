@@ -25,7 +25,7 @@ SHARED_CHANGE_PHONE_COUNT = 2
 MAX_SHARED_CHANGE_RATIO = 30
 """A larger change counts only once most phones have shown it, and a known phone must show it twice."""
 FULL_WEIGHT_TRAINED_FRACTION = 0.25
-"""Of a step's labels, those that are not masked. Below it, the weight falls in proportion."""
+"""Of a step's labels, those that are not masked. Below it, the weight falls quadratically."""
 MIN_REPETITION_WEIGHT = 0.005
 SHARE_WINDOW_LENGTH = 64
 MAX_PHONE_SHARE = 0.1
@@ -51,7 +51,19 @@ class _PhoneNorm(NamedTuple):
 def compute_repetition_weight(layout: BatchLayout, masked_row_count: int) -> float:
     """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
     trained_fraction = 1 - (masked_row_count + layout.omitted_label_count) / layout.token_count
-    return min(max(trained_fraction / FULL_WEIGHT_TRAINED_FRACTION, MIN_REPETITION_WEIGHT), 1.0)
+    return min(max((trained_fraction / FULL_WEIGHT_TRAINED_FRACTION) ** 2, MIN_REPETITION_WEIGHT), 1.0)
+
+
+def count_discounted_tokens(token_count: int, repetition_weight: float) -> int:
+    """Return the tokens of a step that the run's length and schedule exclude."""
+    return math.floor((1 - repetition_weight) * token_count)
+
+
+def extrapolate_discounted_tokens(
+    discounted_token_count: int, acknowledged_token_count: int, planned_token_count: int
+) -> int:
+    """Return the discounted tokens of one phone's whole plan."""
+    return discounted_token_count * planned_token_count // max(acknowledged_token_count, 1)
 
 
 def compute_norm(vector: np.ndarray) -> float:

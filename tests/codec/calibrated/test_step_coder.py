@@ -375,6 +375,15 @@ def test_noise_factor_scales_the_gradients_and_less_so_the_activation(profile, a
     assert encode_frames(16, 1, 1e-6) == expected_frames
 
 
+def test_noise_of_masked_rows_is_bounded_by_the_bos_gradient(profile, activation):
+    visits = Visits(profile, BATCH.layout)
+    visits.visit_tensor(activation)
+    gradient = draw_normal(0, BATCH.layout.row_count, 64)
+    gradient[1:] = 0
+    decoded = visits.open_step().decode(CUT_GRADIENT, visits.open_step().encode(CUT_GRADIENT, gradient))
+    assert (decoded - gradient).norm() < 3 * gradient.norm()
+
+
 def test_zero_gradient_decodes_to_zero(profile, activation):
     visits = Visits(profile, BATCH.layout)
     visits.visit_tensor(activation)

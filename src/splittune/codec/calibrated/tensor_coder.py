@@ -146,4 +146,4 @@ def compute_noise_variance(coefficients: np.ndarray, relative_noise: float) -> f
 def compute_mean_energy(coefficients: np.ndarray) -> float:
     """Return the mean square without the BOS row, which in a gradient is a sum over the samples."""
     row_energies = compute_row_energies(coefficients, None)
-    return (row_energies[1:].mean() or row_energies[0]) / coefficients.shape[1]
+    return (row_energies[1:].mean() or row_energies.mean()) / coefficients.shape[1]

@@ -18,7 +18,7 @@ from splittune.shard.step.attempts import Attempt
 from splittune.shard.step.computation import GradientResult
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.store.records import PhoneUpdate, ShardUpdate, StoredReceipt, Stream
-from splittune.training.update_weight import UpdateWeigher, compute_repetition_weight
+from splittune.training.update_weight import UpdateWeigher, compute_repetition_weight, count_discounted_tokens
 
 MAX_REPETITIVE_STEP_COUNT = 4096
 """Steps whose repetition weight is kept for their phone update."""
@@ -78,6 +78,7 @@ class UpdateService:
             gradient=gradient,
             weight=await asyncio.to_thread(weigher.compute_weight, *arguments),
             held_receipt=held_receipt,
+            discounted_token_count=count_discounted_tokens(layout.token_count, repetition_weight),
         )
         self.observe_stage(StepStage.BEFORE_COMMIT)
         saved = await self.committer.commit_shard_update(update)
