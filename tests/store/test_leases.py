@@ -1,14 +1,16 @@
 import dataclasses
+import subprocess
 import types
 
 import pytest
 import sqlalchemy as sa
 
+from splittune.config.store import SQLITE_PREFIX
 from splittune.errors import ConfigurationError
 from splittune.store import ledger as ledger_module
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
-from splittune.store.records import ShardClaim, ShardLease, Stream
+from splittune.store.records import AggregatorLease, ShardClaim, ShardLease, Stream
 from splittune.store.schema import shard_leases
 from tests.ledger_fixtures import (
     RUN_ID,
@@ -18,6 +20,7 @@ from tests.ledger_fixtures import (
     store_settings,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.run.test_operator_commands import copy_database
 
 # ruff: noqa: F811
 
@@ -115,3 +118,33 @@ def test_view_keeps_an_expired_claim_and_counts_the_expiries(ledger, renew_after
     assert ShardClaim("b", True, 0, 0, 3, 10**19) in ledger.renew_lease(None).claims
     expected_claims = {ShardClaim("a", False, 0, 0, 0, 0), ShardClaim("b", False, 1, 0, 3, 10**19)}
     assert [set(ledger.renew_lease(lease).claims) for _ in range(2)] == [expected_claims] * 2
+
+
+def restore_backup(settings, directory):
+    """Return the settings of a store that was restored from a backup of the store with `settings`."""
+    if settings.url.startswith(SQLITE_PREFIX):
+        copy_database(settings.url.removeprefix(SQLITE_PREFIX), directory / "copy")
+        return dataclasses.replace(settings, url=f"{SQLITE_PREFIX}{directory / 'copy'}")
+    dump = subprocess.check_output(["pg_dump", "--format=custom", settings.url])
+    subprocess.run(["pg_restore", "--clean", "--dbname", settings.url], input=dump, check=True)
+    return settings
+
+
+@pytest.mark.parametrize("starts_aggregator", [False, True])
+def test_servers_of_a_restored_store_do_not_see_those_of_the_original(
+    ledger, store_settings, tmp_path, starts_aggregator
+):
+    original, restored = (
+        AggregatorLease(url=f"https://{name}", certificate_digest=b"", access_token=name) for name in "cd"
+    )
+    ledger.renew_aggregator_lease(original)
+    ledger.renew_lease(FIRST)
+    with Ledger(store_settings, RUN_ID) as other:
+        view = other.renew_lease(None)
+    assert (view.shards, view.aggregators) == ((FIRST,), (original,))
+    settings = restore_backup(store_settings, tmp_path)
+    with Ledger(settings, RUN_ID) as shard, Ledger(settings, RUN_ID) as aggregator:
+        if starts_aggregator:
+            aggregator.renew_aggregator_lease(restored)
+        view = shard.renew_lease(SECOND)
+    assert (view.shards, view.aggregators) == ((SECOND,), (restored,) * starts_aggregator)

@@ -94,6 +94,10 @@ class Database(abc.ABC):
         """Like `acquire_lock`, but the lock is held only once the next statement runs."""
 
     @abc.abstractmethod
+    def build_store_id(self) -> sa.ColumnElement[str]:
+        """Return an ID that a store shares with its standbys, but not with a restored dump or copied file."""
+
+    @abc.abstractmethod
     def build_insert(self, table: sa.Table) -> Any:
         """Return an INSERT that has `on_conflict_do_nothing` and `on_conflict_do_update`."""
 

@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection
 import sqlalchemy as sa
 
 from splittune.store.records import AggregatorLease, ShardClaim, ShardLease
-from splittune.store.schema import aggregator_leases, shard_leases
+from splittune.store.schema import aggregator_leases, runs, shard_leases
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 
 MAX_OBSERVATION_GAP_SECONDS = 1.25
@@ -96,6 +96,21 @@ def expire_lease(transaction: RunTransaction, table: sa.Table, renewal_id: bytes
     is_unlocked = table.c.renewal_id.in_(unlocked.correlate(None).with_for_update(skip_locked=True))
     statement = table.update().values(is_expired=True) if table is shard_leases else table.delete()
     transaction.defer_statement(statement.where(table.c.run_id == RUN_ID, is_unlocked))
+
+
+def expire_copied_leases(transaction: RunTransaction) -> None:
+    """Expire all leases if they were written in another store, where their servers may still commit."""
+    store_id = transaction.database.build_store_id()
+    conditions = runs.c.run_id == RUN_ID, runs.c.store_id.is_distinct_from(store_id)
+    copied_run = sa.select(runs.c.run_id).where(*conditions)
+    for statement in (
+        # A server that starts at the same time waits here, and so does not expire this one's lease.
+        copied_run.with_for_update(key_share=True),
+        shard_leases.update().where(shard_leases.c.run_id.in_(copied_run)).values(is_expired=sa.true()),
+        aggregator_leases.delete().where(aggregator_leases.c.run_id.in_(copied_run)),
+        runs.update().where(*conditions).values(store_id=store_id),
+    ):
+        transaction.defer_statement(statement)
 
 
 def write_aggregator_lease(transaction: RunTransaction, lease: AggregatorLease) -> None:

@@ -390,6 +390,10 @@ class PostgresqlDatabase(Database):
                 is_local = duplicate.family == socket.AF_UNIX
                 return super().find_local_address() if is_local else duplicate.getsockname()[0]
 
+    def build_store_id(self) -> sa.ColumnElement[str]:
+        query = "SELECT system_identifier || '/' || 'runs'::regclass::oid FROM pg_control_system()"
+        return sa.literal_column(f"({query})", sa.Text)
+
     def build_insert(self, table: sa.Table) -> Any:
         return postgresql.insert(table)
 

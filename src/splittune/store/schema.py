@@ -49,7 +49,7 @@ schema_version = sa.Table("schema_version", metadata, sa.Column("version", sa.In
 runs = _define_table(
     "runs",
     {},
-    nullable=["cool_down_start_token_count", "clip_norm", "max_phone_token_count", "rotations"],
+    nullable=["cool_down_start_token_count", "clip_norm", "max_phone_token_count", "rotations", "store_id"],
     state=sa.Text,
     halt_reason=sa.Text,
     epoch_count=sa.Integer,
@@ -62,6 +62,8 @@ runs = _define_table(
     clip_norm=sa.Double,
     max_phone_token_count=sa.BigInteger,
     next_run_url=sa.Text,
+    # The store in which the run's leases were written.
+    store_id=sa.Text,
     rotations=sa.LargeBinary,
     manifest=sa.LargeBinary,
 )

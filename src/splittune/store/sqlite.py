@@ -131,6 +131,9 @@ class SqliteDatabase(Database):
     def defer_lock(self, connection: sa.Connection, name: bytes, *, shared: bool) -> None:
         """A WRITE transaction already excludes all others."""
 
+    def build_store_id(self) -> sa.ColumnElement[str]:
+        return sa.literal(str(self._path.stat().st_ino))
+
     def build_insert(self, table: sa.Table) -> Any:
         return sqlite.insert(table)
 
