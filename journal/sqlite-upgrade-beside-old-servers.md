@@ -3,9 +3,10 @@
 An independent tester (a model) upgraded a run on SQLite one process at a time. An aggregator of 0.3.0 then replaced the
 average without its new digest, and `export`, `verify` and `init --after` called the store damaged (2 of 2).
 
-The check for older clients read `pg_stat_activity`, and did nothing on SQLite. It now compares `PRAGMA data_version` over
-3 s, since every server renews its lease more often. So a migration on SQLite takes 3 s longer. As on PostgreSQL, a process that is paused is
-not detected. Test: `test_sqlite_store_is_not_upgraded_while_an_older_server_writes_to_it`.
+The check for older clients read `pg_stat_activity`, and did nothing on SQLite. A first fix compared `PRAGMA data_version` over
+3 s. Another tester showed that it missed the idle aggregators of 0.1.0 and 0.2.0, which have no lease. The check now tries an exclusive lock, which
+any open connection prevents, even that of a paused process or of a `sqlite3` shell. Test:
+`test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open`. On PostgreSQL, a paused process is still not detected.
 
 The tester also found that `init --after` read the damaged average even with `--initial-adapter`, which replaces it. It no
 longer does. Test: `test_next_run_with_an_initial_adapter_does_not_read_a_damaged_average`.

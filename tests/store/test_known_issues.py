@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import time
 
 import pytest
 
@@ -13,7 +14,9 @@ from tests.ledger_fixtures import (
     RUN_ID,
     build_receipt,
     build_update,
+    ledger,  # noqa: F401
     sqlite_ledger,  # noqa: F401
+    store_settings,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
@@ -29,17 +32,20 @@ def test_paused_sqlite_writer_does_not_stop_commits(sqlite_ledger):
         assert other.commit_group("s", [build_update()]) == [build_receipt()]
 
 
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("store_settings", ["postgresql"], indirect=True)
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="only recent activity reveals an older server"
 )
-def test_store_is_not_upgraded_while_an_older_server_is_paused(sqlite_ledger, monkeypatch):
-    """`sqlite_ledger` is the paused server, whose connection stays open."""
-    sqlite_ledger.commit_group("s", [build_update()])
+def test_store_is_not_upgraded_while_an_older_server_is_paused(ledger, monkeypatch):
+    """`ledger` is the paused server, whose connection stays open."""
+    ledger.commit_group("s", [build_update()])
+    time.sleep(creation.MIN_IDLE_SECONDS + 1)
     monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
     monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
     monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
     with (
-        Ledger(sqlite_ledger.settings, RUN_ID) as upgraded,
+        Ledger(ledger.settings, RUN_ID) as upgraded,
         pytest.raises(ConfigurationError, match="stop all"),
     ):
         upgraded.read_manifest()

@@ -334,18 +334,15 @@ def test_running_process_refuses_a_store_that_was_upgraded(ledger, store_setting
     assert (status.version_number, status.update_count) == (0, 1)
 
 
-def test_sqlite_store_is_not_upgraded_while_an_older_server_writes_to_it(sqlite_ledger, monkeypatch):
+def test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open(sqlite_ledger, monkeypatch):
     settings = sqlite_ledger.settings
     monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
     monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
     monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
-    statement = schema.runs.update().values(next_run_url=schema.runs.c.next_run_url + "x")
     with Ledger(settings, RUN_ID) as upgraded:
-        with monkeypatch.context() as patch:
-            clock = types.SimpleNamespace(sleep=lambda seconds: execute_statement(settings, statement))
-            patch.setattr("splittune.store.migrations.clients.time", clock)
-            with pytest.raises(ConfigurationError, match="stop all shards and aggregators"):
-                upgraded.read_manifest()
+        with pytest.raises(ConfigurationError, match="stop all shards and aggregators"):
+            upgraded.read_manifest()
+        sqlite_ledger.close()
         assert upgraded.read_manifest() == b"manifest"
 
 

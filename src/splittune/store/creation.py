@@ -59,6 +59,7 @@ def migrate_database(database: Database, settings: StoreSettings) -> None:
                     f"the store needs an upgrade to schema version {schema.SCHEMA_VERSION}, but an older "
                     f"release uses it from {', '.join(addresses)}; stop all shards and aggregators first"
                 )
+            migrated.close()
             time.sleep(0.25)
         with migrated.open_transaction(Access.WRITE) as connection:
             migrated.acquire_lock(connection, SCHEMA_LOCK, shared=False)

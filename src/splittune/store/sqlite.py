@@ -92,6 +92,18 @@ class SqliteDatabase(Database):
                 yield connection
             self._require_current_file(connection)
 
+    def has_other_connections(self) -> bool:
+        """Close this object's connections, and return whether the file is still open, even idly."""
+        self.close()
+        with self._hold_write_lock(self._timeout_seconds), contextlib.closing(self._connect()) as connection:
+            try:
+                connection.executescript(
+                    "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE"
+                )
+            except sqlite3.OperationalError as error:
+                return error.sqlite_errorname.startswith("SQLITE_BUSY")
+        return False
+
     def _require_current_file(self, connection: sa.Connection) -> None:
         """An open connection keeps committing to a file that was deleted, or replaced by a backup."""
         driver_connection: Any = connection.connection.driver_connection

@@ -8,6 +8,7 @@ import sqlalchemy as sa
 
 from splittune.config.store import SQLITE_PREFIX
 from splittune.store.database import Access, Database
+from splittune.store.sqlite import SqliteDatabase
 
 MAX_RENEWAL_INTERVAL_SECONDS = 3.0
 
@@ -33,12 +34,6 @@ def build_migration_url(url: str) -> str:
     return f"{url}{separator}application_name={urllib.parse.quote(name)}"
 
 
-def _read_data_version(database: Database) -> int:
-    """SQLite changes it when another connection commits. `database` must have at most one connection."""
-    with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
-        return connection.exec_driver_sql("PRAGMA data_version").scalar_one()
-
-
 def has_lease_renewals(database: Database, run_id: bytes | None = None) -> bool:
     """Wait, and return whether a server renewed its lease in `run_id`, or by default in any run."""
     earlier_rows = _read_lease_rows(database)
@@ -55,10 +50,8 @@ def _read_lease_rows(database: Database) -> set[sa.Row[Any]]:
 
 def list_active_clients(database: Database, interval_seconds: float) -> list[str]:
     """Return the addresses of recent clients. `database` has the result of `build_migration_url`."""
-    if database.engine.dialect.name != "postgresql":
-        data_version = _read_data_version(database)
-        time.sleep(interval_seconds)
-        return [] if _read_data_version(database) == data_version else ["localhost"]
+    if isinstance(database, SqliteDatabase):
+        return ["localhost"] if database.has_other_connections() else []
     with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
         addresses = sorted(connection.scalars(_SELECT_ACTIVE_CLIENTS, {"interval_seconds": interval_seconds}))
     # A pooler may have given this process the connection of an older one.
