@@ -5,8 +5,10 @@ import functools
 import json
 import math
 
+import msgspec
 import pytest
 import torch
+from splittune.phone.state.records import Snapshot
 
 import splittune
 from benchmarks.evaluation.__main__ import measure_run
@@ -18,6 +20,7 @@ from splittune.evaluation.sums import EvaluationSums
 from splittune.model.export import load_adapter
 from splittune.phone.client.transport import Connection, Link
 from splittune.phone.runtime import load_phone_runtime
+from splittune.phone.session import evaluation
 from splittune.phone.state.directory import PhoneState
 from splittune.protocol.evaluation import (
     EvaluationFrame,
@@ -146,6 +149,31 @@ def test_evaluating_phone_keeps_its_role_and_finishes_after_the_run(harness):
 
     latest = read_federated_results(harness.ledger, harness.settings.evaluation).latest
     assert (latest.candidate.is_final, latest.phone_count) == (True, 2)
+
+
+def test_start_that_release_0_3_0_scored_with_other_words_is_scored_again(harness, monkeypatch):
+    derive_key, score_batch = Snapshot.derive_key, evaluation.score_batch
+
+    def derive_old_key(snapshot, label):
+        return derive_key(snapshot, b"evaluation" if label.startswith(b"evaluation") else label)
+
+    def score_other_words(*arguments):
+        sums = score_batch(*arguments)
+        return msgspec.structs.replace(sums, word_count=sums.word_count + 1)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Snapshot, "derive_key", derive_old_key)
+        patch.setattr(evaluation, "score_batch", score_other_words)
+        for index in (1, 2):
+            evaluate_phone(harness, index)
+    harness.train_phone(0, create_messages(40))
+    harness.seal_run()
+    for index in (1, 2):
+        evaluate_phone(harness, index, PhoneSettings(max_wait_seconds=math.inf))
+
+    latest = read_federated_results(harness.ledger, harness.settings.evaluation).latest
+    assert (latest.candidate.is_final, latest.phone_count) == (True, 2)
+    assert latest.start_evaluation.word_count == latest.evaluation.word_count
 
 
 def test_unevaluated_adapters_get_no_federated_figures_and_no_default_export(harness, tmp_path):

@@ -24,6 +24,8 @@ from splittune.protocol.evaluation import (
 from splittune.protocol.messages import Message
 
 _BATCH_ID_BYTES = 16
+_BATCH_KEY_LABEL = b"evaluation 2"
+"""Changes with the definition of a figure, since reports with one batch ID are compared."""
 _build_keyboard = functools.lru_cache(maxsize=1)(Keyboard)
 
 
@@ -50,7 +52,7 @@ async def evaluate_candidates(
     if not samples:
         return None
     batch = build_token_batch(samples)
-    key = context.state.snapshot.derive_key(b"evaluation")
+    key = context.state.snapshot.derive_key(_BATCH_KEY_LABEL)
     batch_id = hmac.digest(key, msgspec.msgpack.encode(samples), "sha256")[:_BATCH_ID_BYTES]
     request = EvaluationRequest(batch_id, batch.layout.sample_row_counts)
     compute = context.workers.run_computation
