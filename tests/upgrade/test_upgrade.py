@@ -125,5 +125,12 @@ def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(ru
     assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
 
 
+@pytest.mark.parametrize("run", ["sqlite"], indirect=True)
+def test_simulation_with_a_configured_clipping_norm_resumes(run, old_tables):
+    with open("settings.toml", "a") as file:
+        file.write("training.max_update_norm = 10\n")
+    assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
+
+
 def test_next_run_has_a_complete_package(run):
     assert_next_run_has_complete_package(run)

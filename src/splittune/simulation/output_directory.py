@@ -109,6 +109,10 @@ def open_run(
             on_progress=on_progress,
         )
     stored = (_read_identity(directory) or {}) | flatten_settings(run.bundle.manifest.settings)
+    # Decoding raises the value of release 0.1.0.
+    original_norm = json.loads(run.bundle.manifest_json)["settings"]["training"]["max_update_norm"]
+    if settings.training.max_update_norm == original_norm:
+        stored["training.max_update_norm"] = original_norm
     for name, value in (identity | flatten_settings(settings.get_run_settings())).items():
         # Earlier releases stored no digest of the prior file.
         if stored.get(name, value) != value:
