@@ -64,6 +64,15 @@ def test_changed_authority_reaches_the_enrolment_file(run, run_any_command):
     assert read_enrolment_file(run.enrolment_path).authority_pem == authorities
 
 
+def test_removed_authority_leaves_the_enrolment_file(run):
+    old_authority = run.bundle.authority_pem
+    new_authority = change_authority(run).removeprefix(old_authority)
+    run_command("admin", run, "update-enrolment")
+    (run.phone_path / "authority.pem").write_text(new_authority)
+    run_command("admin", run, "update-enrolment")
+    assert read_enrolment_file(run.enrolment_path).authority_pem == new_authority
+
+
 def test_edited_shard_list_reaches_the_enrolment_file(run):
     (run.phone_path / "shards.txt").write_text("https://localhost:1234\n")
     run_command("admin", run, "update-enrolment")
