@@ -171,6 +171,8 @@ class ShardLease:
     """The shard's claim on the fleet's limit on admitted tokens."""
     claimed_phone_count: int | None = None
     claimed_keyframe_bytes: float | None = None
+    keyframe_budget_bytes: float | None = None
+    """The fleet's budget for one window, by this shard's setting."""
     demanded_phone_count: int | None = None
     """Recent peak of the phones with an admitted or waiting step."""
     is_draining: bool = False
@@ -187,6 +189,7 @@ class ShardClaim:
     claimed_token_count: int
     claimed_phone_count: int
     claimed_keyframe_bytes: int
+    keyframe_budget_bytes: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)

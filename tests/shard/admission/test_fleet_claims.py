@@ -11,6 +11,7 @@ from splittune.shard.admission.fleet_claims import (
     compute_phone_share,
 )
 from splittune.store.records import ShardClaim, ShardLease
+from tests.ledger_fixtures import sqlite_ledger  # noqa: F401
 
 LIMITS = ResourceCounts(100, 10, 1000)
 OWN_CLAIM = ShardClaim("a", False, 0, *LIMITS)
@@ -52,3 +53,14 @@ def test_claims_must_be_confirmed_again_after_an_expiry():
     renewed_claim = dataclasses.replace(OWN_CLAIM, expiry_count=1)
     assert renew_claims(claims, 610, renewed_claim) == (False, (0, 0, 0))
     assert renew_claims(claims, 611, renewed_claim) == (True, LIMITS)
+
+
+def test_shard_with_a_lower_keyframe_budget_keeps_its_share(sqlite_ledger):  # noqa: F811
+    shards = {"a": (FleetClaims("a"), 50_000), "b": (FleetClaims("b"), 1000)}
+    for _ in range(3):
+        for shard_id, (claims, budget_bytes) in shards.items():
+            lease = ShardLease(shard_id=shard_id, url="", load=0)
+            lease = claims.add_claims(lease, ResourceCounts(1, 1, budget_bytes // 2), ResourceCounts(0, 0, 0))
+            limits = LIMITS._replace(keyframe_bytes=budget_bytes)
+            claims.confirm_claims(sqlite_ledger.renew_lease(lease).claims, limits, 0)
+    assert [claims.reserved_counts.keyframe_bytes for claims, _ in shards.values()] == [25_000, 500]

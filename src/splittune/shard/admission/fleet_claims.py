@@ -48,6 +48,7 @@ class FleetClaims:
             TokenReservation(min_count=0),
             TokenReservation(min_count=0),
         )
+        self._keyframe_budget_bytes = 0
         self._expiry_count = 0
         self._expiry_times: dict[ShardClaim, float] = {}
         """When this shard first saw each claim as expired."""
@@ -63,6 +64,7 @@ class FleetClaims:
             claimed_token_count=claims.token_count,
             claimed_phone_count=claims.phone_count,
             claimed_keyframe_bytes=float(claims.keyframe_bytes),
+            keyframe_budget_bytes=float(self._keyframe_budget_bytes),
         )
 
     def confirm_claims(self, claims: Sequence[ShardClaim], limits: ResourceCounts, now: float) -> bool:
@@ -72,6 +74,7 @@ class FleetClaims:
         }
         previous_expiry_count = self._expiry_count
         token_count, phone_count, keyframe_bytes = limits
+        self._keyframe_budget_bytes = limits.keyframe_bytes
         for claim in claims:
             if claim.shard_id == self._shard_id:
                 self._expiry_count = claim.expiry_count
@@ -80,7 +83,9 @@ class FleetClaims:
                 token_count -= claim.claimed_token_count
                 phone_count -= claim.claimed_phone_count
             if now - self._expiry_times.get(claim, now) <= WINDOW_SECONDS:
-                keyframe_bytes -= claim.claimed_keyframe_bytes
+                # A claim on a larger budget counts as the same share of this shard's.
+                budget_bytes = max(claim.keyframe_budget_bytes, limits.keyframe_bytes)
+                keyframe_bytes -= claim.claimed_keyframe_bytes * limits.keyframe_bytes // budget_bytes
         has_kept_lease = self._expiry_count == previous_expiry_count
         unclaimed_counts = (token_count, phone_count, keyframe_bytes)
         for reservation, unclaimed_count in zip(self._reservations, unclaimed_counts, strict=True):
