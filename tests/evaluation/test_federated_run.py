@@ -8,7 +8,6 @@ import math
 import msgspec
 import pytest
 import torch
-from splittune.phone.state.records import Snapshot
 
 import splittune
 from benchmarks.evaluation.__main__ import measure_run
@@ -22,6 +21,7 @@ from splittune.phone.client.transport import Connection, Link
 from splittune.phone.runtime import load_phone_runtime
 from splittune.phone.session import evaluation
 from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.records import Snapshot
 from splittune.protocol.evaluation import (
     EvaluationFrame,
     EvaluationGrant,

@@ -310,6 +310,7 @@ def test_store_of_schema_version_3_is_upgraded_and_its_run_continues(ledger, sto
         "ALTER TABLE optimizer_states DROP COLUMN state_digest",
         "ALTER TABLE evaluation_candidates DROP COLUMN weights_digest",
         "ALTER TABLE runs DROP COLUMN store_id",
+        "ALTER TABLE runs RENAME legacy_version_count TO joint_version_count",
         "UPDATE schema_version SET version = 3",
     ):
         execute_statement(store_settings, sa.text(statement))

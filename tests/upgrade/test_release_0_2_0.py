@@ -4,9 +4,11 @@ import json
 from pathlib import Path
 
 import pytest
+import sqlalchemy as sa
 
 from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.findings import Check
+from splittune.errors import StoreUnavailableError
 from splittune.run.directory import RunDirectory
 from splittune.store.records import RunState, Stream
 from splittune.store.schema import phones
@@ -90,3 +92,13 @@ def test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run(run, old_tables
         is_phone = phones.c.phone_id == old_tables["phones"][0]["phone_id"]
         execute_statement(ledger.settings, phones.update().where(is_phone).values(is_revoked=True))
         assert not ledger.read_enrolment_policy().revoked_phones
+
+
+def test_old_server_that_was_paused_or_partitioned_cannot_use_the_upgraded_store(run, old_tables):
+    """Each transaction of 0.2.0 and 0.3.0 selects these columns."""
+    statement = sa.text(f"SELECT {', '.join(old_tables['runs'][0].keys() - {'manifest'})} FROM runs")
+    with run.open_ledger() as ledger:
+        execute_statement(ledger.settings, statement)
+        ledger.read_status()
+    with pytest.raises(StoreUnavailableError, match="column"):
+        execute_statement(ledger.settings, statement)

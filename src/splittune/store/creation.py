@@ -110,7 +110,7 @@ def create_run(
                     epoch_count=epoch_count,
                     shard_value_count=shard_weights.size,
                     phone_value_count=phone_weights.size,
-                    joint_version_count=0,
+                    legacy_version_count=0,
                     next_run_url="",
                     manifest=manifest,
                     **privacy_limits,

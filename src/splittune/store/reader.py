@@ -147,7 +147,7 @@ class LedgerReader:
     def read_joint_version_count(self) -> int:
         """Return the number of versions from schema version 1, whose digests cover both streams."""
         with self._open_transaction() as transaction:
-            return transaction.run_row.joint_version_count
+            return transaction.run_row.legacy_version_count
 
     def read_phone(self, phone_id: bytes) -> PhoneRecord | None:
         with self._open_transaction() as transaction:

@@ -56,7 +56,7 @@ runs = _define_table(
     shard_value_count=sa.Integer,
     phone_value_count=sa.Integer,
     # Versions below this number come from schema version 1. Their digests cover the weights of both streams.
-    joint_version_count=sa.Integer,
+    legacy_version_count=sa.Integer,
     cool_down_start_token_count=sa.BigInteger,
     # Both are null without differential privacy.
     clip_norm=sa.Double,

@@ -103,7 +103,7 @@ def read_version(transaction: RunTransaction, stream: Stream, number: int | None
     if version is None:
         retained_numbers = list_retained_versions(transaction, stream)
         raise ConfigurationError(f"version is {number}; the store retains {retained_numbers}")
-    if version.number >= transaction.run_row.joint_version_count:
+    if version.number >= transaction.run_row.legacy_version_count:
         is_round = (rounds.c.stream == stream) & (rounds.c.number == version.number)
         digest = transaction.read_value(rounds, rounds.c.content_digest, is_round)
         name = f"{stream} version {version.number}"

@@ -137,7 +137,7 @@ class _RunMigration:
             epoch_count=self._settings["training"]["epochs"],
             shard_value_count=run.value_count - self._phone_value_count,
             phone_value_count=self._phone_value_count,
-            joint_version_count=self._latest_version.number + 1,
+            legacy_version_count=self._latest_version.number + 1,
             next_run_url="",
             manifest=run.manifest,
         )
