@@ -178,6 +178,8 @@ def test_run_seals_only_when_draining_with_nothing_unclaimed(ledger):
 
 
 def test_older_schema_is_migrated_and_newer_schema_is_refused(ledger, store_settings, monkeypatch):
+    ledger.close()
+
     def migrate_manifests(connection):
         connection.execute(schema.runs.update().values(manifest=b"migrated"))
 

@@ -127,7 +127,7 @@ def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(ru
 
 @pytest.mark.parametrize("run", ["sqlite"], indirect=True)
 def test_simulation_with_a_configured_clipping_norm_resumes(run, old_tables):
-    with open("settings.toml", "a") as file:
+    with Path("settings.toml").open("a") as file:
         file.write("training.max_update_norm = 10\n")
     assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
 
