@@ -27,12 +27,16 @@ Held-out perplexity with pythia-14m, one figure for each run:
 
 | The repetitive phone | Before | With the ledger's discount |
 | --- | --- | --- |
-| Absent, `simulate` | 97, 88, 90 | 87, 96, 98 |
+| Absent, `simulate` | 97, 88, 90 | 87, 96, 98, with the last failed attempt below |
 | Absent, emulated with the same seeds | 85, 82, 91, 76 | 85, 82, 91, 76 |
 | Trains first | 184 | 85 |
 | Trains between two halves of the others (100 without it) | 146 | 116 |
 | Trains last | 92, 81, and `verify` fails | 82 |
 | Joins with the others, `simulate` | 186, 182, 169 | 138, 118, 125 |
+| The same with distilgpt2 (45 without it) | 80 | 76, 82, 60 |
+| Joins with 24 phones of real chat (72.6 and 71.6 without it) | 72.3 | 72.7 |
+
+Ten phones with only short everyday messages gave a mean of 8.25 before and 8.34 after, over 8 seeds that range from 6.4 to 9.7.
 
 ## Failed attempts
 
@@ -58,8 +62,9 @@ Keeping the decay from falling when a discount appears should have made up for t
 
 ## Still open
 
-A plan counts in full until its first step is saved. In the bundled example, the others train half of their tokens before that. The phone
-would have to estimate its discount before it enrols, and send it with `join`.
+A plan counts in full until its first step is saved. In the bundled example, the others train about half of their tokens before that.
+Emulated distilgpt2 gives 43 without the phone, 48 with its steps spread evenly, and 63 if 9 other steps precede its first. A weight of 0.001 does
+not help then (64). The phone would have to estimate its discount before it enrols, and send it with `join`.
 
 ## Tests
 
