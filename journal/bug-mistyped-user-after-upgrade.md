@@ -6,3 +6,4 @@
 - **Fix:** The command then refuses if another user of the data file has most of the stored tokens. A withdrawal deletes the record.
 - **Tests:** `test_mistyped_user_is_refused_without_a_record_of_the_user`, `test_withdrawal_erases_the_digest_of_the_user`.
 - **Cost:** In that case the command tokenizes the whole data file.
+- **A gap:** Another tester showed that the check read `--data` a second time, so a pipe bypassed it. The file is now read once. Test: `test_mistyped_user_is_refused_with_data_from_a_pipe`.

@@ -1,9 +1,11 @@
 """`splittune phone` with a data file that has lost rows."""
 
+import subprocess
+
 import pytest
 
 from splittune import withdraw_phone
-from tests.cluster_harness import run_command
+from tests.cluster_harness import build_command, run_command
 
 
 def run_phone(phone, path, rows, *options):
@@ -38,3 +40,14 @@ def test_withdrawal_erases_the_digest_of_the_user(phone, tmp_path):
     assert (phone.directory / "splittune-user").exists()
     assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert not (phone.directory / "splittune-user").exists()
+
+
+def test_mistyped_user_is_refused_with_data_from_a_pipe(phone):
+    phone.train(["hello there"])
+    arguments = ("phone", phone.harness.run.phone_path, "--state-dir", phone.directory, "--user", "anne")
+    command = build_command(*arguments, "--data", "/dev/stdin")
+    result = subprocess.run(
+        command, input="user,text\nann,hello there\n", capture_output=True, text=True, check=False
+    )
+    assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
+    assert phone.has_text_on_disk("hello there")

@@ -48,8 +48,10 @@ def _record_user(state_directory: Path, user: str) -> None:
             replace_file(path, _digest_user(user))
 
 
-def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSettings) -> tuple[str, list[str]]:
-    """Return no messages if the file has lost all rows of the user whose text the phone holds."""
+def _read_user_messages(
+    arguments: argparse.Namespace, settings: DataFileSettings
+) -> tuple[str, dict[str, list[str]]]:
+    """Return the user's messages, or else all others' if the file has lost the rows of the phone's user."""
     from splittune.phone.data.reader import normalize_user, read_messages
     from splittune.phone.state.ownership import USER_FILE_NAME, has_phone_state
     from splittune.phone.storage import report_storage_errors
@@ -63,7 +65,7 @@ def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSetting
         messages = read_messages(arguments.data, settings)
     except NoMessagesError:
         if is_stored_user or (has_state and not user):
-            return user, []
+            return user, {}
         raise
     if arguments.user is None and len(messages) == 1:
         (user,) = messages
@@ -71,15 +73,14 @@ def _read_user_messages(arguments: argparse.Namespace, settings: DataFileSetting
         raise DataError(
             f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
         )
-    return user, messages.get(user, [])
+    return user, {user: messages[user]} if user in messages else messages
 
 
 def _require_no_other_owner(
-    arguments: argparse.Namespace, settings: DataFileSettings, runtime: "PhoneRuntime"
+    arguments: argparse.Namespace, messages_by_user: dict[str, list[str]], runtime: "PhoneRuntime"
 ) -> None:
     """Without a record of the user, one who has most of the stored tokens shows that `--user` is mistyped."""
     from splittune.phone.data.dataset import list_stored_messages
-    from splittune.phone.data.reader import read_messages
     from splittune.phone.state.directory import read_stored_batches
     from splittune.phone.state.migration import encode_as_stored
     from splittune.phone.state.ownership import USER_FILE_NAME
@@ -90,14 +91,13 @@ def _require_no_other_owner(
             return
         batches = read_stored_batches(arguments.state_dir, runtime)
     stored = set(list_stored_messages(batches, runtime.spec, runtime.settings.samples))
-    with contextlib.suppress(NoMessagesError):
-        for user, messages in read_messages(arguments.data, settings).items() if stored else ():
-            shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
-            if 2 * sum(map(len, shared)) > sum(map(len, stored)):
-                raise DataError(
-                    f"{arguments.data} has no rows of --user {arguments.user!r}, and {arguments.state_dir} "
-                    f"holds the messages of {user!r}"
-                )
+    for user, messages in messages_by_user.items() if stored else ():
+        shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
+        if 2 * sum(map(len, shared)) > sum(map(len, stored)):
+            raise DataError(
+                f"{arguments.data} has no rows of --user {arguments.user!r}, and {arguments.state_dir} "
+                f"holds the messages of {user!r}"
+            )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -115,7 +115,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.phone.session.trainer import train_phone
     from splittune.simulation.link import create_link
 
-    user, messages = _read_user_messages(arguments, settings.data)
+    user, messages_by_user = _read_user_messages(arguments, settings.data)
+    messages = messages_by_user.get(user, [])
     link = create_link(settings.fleet.link, random.Random())
     bundle_directory = arguments.bundle_directory
     if bundle_directory.is_file():
@@ -142,7 +143,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     if messages:
         _record_user(arguments.state_dir, user)
     else:
-        _require_no_other_owner(arguments, settings.data, runtime)
+        _require_no_other_owner(arguments, messages_by_user, runtime)
     result = run_session(messages)
     if result.is_evaluating:
         print("This phone evaluates each new version until the run ends, and does not train", flush=True)
