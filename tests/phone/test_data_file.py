@@ -92,6 +92,13 @@ def test_further_header_in_formerly_ignored_columns_is_no_message(read_content):
         read_content("a.csv", first + "id,year,user,text\n1,2025,b,yes\n")
 
 
+def test_row_whose_message_is_a_column_name_is_not_taken_for_a_header(read_content):
+    rows = "date,user,role,type,text\n2024,ana,user,text,date\n2024,bob,bot,text,hi\n"
+    for later_row in ("", "2025,ana,user,text,bye\n"):
+        with pytest.raises(DataError, match="line 2: the row may be a message or a header"):
+            read_content("a.csv", rows + later_row)
+
+
 def test_further_header_below_rows_that_hold_both_names_is_refused(read_content):
     chat = "user,role,type,text\na,user,text,hi\nbot,bot,text,hello\nb,user,text,hey\n"
     assert read_content("a.csv", chat + "bot,bot,text,bye\n")["b"] == ["hey"]

@@ -278,6 +278,8 @@ class _CsvLayout:
         self._names = {name.strip().casefold() for name in header}
         self._header_like_rows: dict[tuple[str, ...], int] = {}
         """Up to two different rows that hold both column names, with their line numbers."""
+        self._guessed_line_number = 0
+        """Of this layout's header, if that is also a valid row of the previous layout."""
         self._has_later_row = False
         self._possible_header_line = self._last_line_number = 0
         self._users: dict[str, int] = {}
@@ -286,6 +288,11 @@ class _CsvLayout:
 
     def is_header(self, fields: list[str], line_number: int) -> bool:
         """Return whether the row is a further header. A data row may also hold both column names."""
+        if self._guessed_line_number and fields != self._header:
+            # A role or a type recurs in its column, and a column's name does not.
+            for index in (self.user_index, self.text_index):
+                if fields[index : index + 1] == [self._header[index]]:
+                    raise _LineError(self._guessed_line_number, _AMBIGUOUS_HEADER_CAUSE)
         if _count_columns(fields, self._settings) < 2:
             return False
         indexes = (self.user_index, self.text_index)
@@ -306,6 +313,12 @@ class _CsvLayout:
         if not has_columns or len(fields) > self._field_count:
             return True
         raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
+
+    def build_next_layout(self, header: list[str], line_number: int) -> "_CsvLayout":
+        layout = _CsvLayout(header, self._delimiter, self._settings, line_number)
+        if len(header) == self._field_count and header[self.user_index].strip().casefold() not in self._names:
+            layout._guessed_line_number = line_number
+        return layout
 
     def record_row(self, fields: list[str], line_number: int) -> None:
         if error := self._enclosed_user_errors.get(fields[self.user_index]):
@@ -391,7 +404,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
             if layout.is_header(fields, line_number):
                 # Concatenated files repeat the header, possibly with other columns or in another order.
                 layout.require_unambiguous_rows(precedes_header=True)
-                layout = _CsvLayout(fields, delimiter, settings, line_number)
+                layout = layout.build_next_layout(fields, line_number)
             elif any(field.strip() for field in fields):
                 if cause := layout.find_ambiguity(fields, last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
