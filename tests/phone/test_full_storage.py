@@ -7,8 +7,9 @@ import pytest
 from splittune.errors import ConfigurationError, DataError, PhoneStorageError
 from splittune.files import get_partial_path, replace_file
 from splittune.phone.hooks import PhoneHooks
-from splittune.phone.state.directory import PhoneState, _overwrite_record
-from tests.cluster_harness import create_messages, start_harness
+from splittune.phone.session.withdrawal import withdraw_phone
+from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState, _overwrite_record
+from tests.cluster_harness import create_messages, list_files, start_harness
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError
 
 KEPT = "see you at dinner"
@@ -78,20 +79,84 @@ def test_closed_run_is_erased_and_the_identity_stays(tmp_path, monkeypatch):
         assert PhoneState(phone.directory, harness.runtime).snapshot.secret == secret
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the overwrite is not atomic")
-def test_power_loss_during_an_erasure_keeps_the_identity(phone, monkeypatch):
-    def write_first_sector(path, data):
-        previous_data = path.read_bytes()
-        _overwrite_record(path, data)
-        path.write_bytes(path.read_bytes()[:512] + previous_data[512:])
-        raise SimulatedCrashError
+def interrupt_erasure(phone, messages, write_index, sector_index):
+    """Lose power during overwrite number `write_index`, of which only one sector reaches the disk."""
+    paths = []
 
-    messages = create_messages(100)
+    def write_one_sector(path, data):
+        previous_data = bytearray(path.read_bytes())
+        _overwrite_record(path, data)
+        paths.append(path)
+        if len(paths) > write_index:
+            sector = slice(512 * sector_index, 512 * (sector_index + 1))
+            previous_data[sector] = path.read_bytes()[sector]
+            path.write_bytes(previous_data)
+            raise SimulatedCrashError
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(SimulatedCrashError):
+        fill_storage(patch)
+        patch.setattr("splittune.phone.state.directory._overwrite_record", write_one_sector)
+        phone.train(messages)
+
+
+@pytest.mark.parametrize("write_index", range(3))
+@pytest.mark.parametrize("sector_index", range(2))
+def test_power_loss_during_an_erasure_keeps_the_identity(phone, monkeypatch, write_index, sector_index):
+    messages = [KEPT, *create_messages(100)]
     phone.train([DELETED, *messages], max_epochs=1)
     phone_id = phone.phone_id
-    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
-        fill_storage(patch)
-        patch.setattr("splittune.phone.state.directory._overwrite_record", write_first_sector)
-        phone.train(messages)
-    phone.train(messages)
+    batch_ids = {step.batch_id for step in phone.list_saved_steps()}
+    interrupt_erasure(phone, messages, write_index, sector_index)
+    fill_storage(monkeypatch)
+    assert phone.train(messages[1:]).is_finished
     assert phone.phone_id == phone_id
+    assert {step.batch_id for step in phone.list_saved_steps()} == batch_ids
+    assert not (phone.has_text_on_disk(DELETED) or phone.has_text_on_disk(KEPT))
+
+
+@pytest.mark.parametrize("write_index", range(3))
+def test_second_power_loss_during_the_recovery_keeps_the_text(phone, write_index):
+    phone.train([DELETED, KEPT], max_epochs=1)
+    interrupt_erasure(phone, [KEPT], 1, 0)
+    interrupt_erasure(phone, [KEPT], write_index, 0)
+    phone.train([KEPT], max_bytes=0)
+    assert list_trained_messages(phone, None) == {KEPT}
+
+
+def test_withdrawal_after_an_interrupted_erasure_erases_both_copies(phone):
+    phone.train([DELETED, KEPT], max_epochs=1)
+    interrupt_erasure(phone, [KEPT], 1, 0)
+    (phone.directory / PROGRESS_FILE_NAME).unlink()
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not list_files(phone.directory)
+
+
+def test_directory_of_an_earlier_release_gets_a_redo_file(phone):
+    phone.train([DELETED, KEPT], max_epochs=1)
+    (phone.directory / "splittune-snapshot-redo").unlink()
+    phone.train(None, max_bytes=0)
+    interrupt_erasure(phone, [KEPT], 1, 0)
+    assert list_trained_messages(phone, None) == {KEPT}
+
+
+@pytest.mark.parametrize(
+    "loses_power",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="no block for a copy"),
+        ),
+    ],
+)
+def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, loses_power):
+    def fail_allocation(path, byte_count):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    phone.train([DELETED, KEPT], max_epochs=1)
+    (phone.directory / "splittune-snapshot-redo").unlink()
+    monkeypatch.setattr("splittune.phone.state.directory._allocate_file", fail_allocation)
+    if loses_power:
+        interrupt_erasure(phone, [KEPT], 0, 0)
+    phone.train([KEPT], max_bytes=0)
+    assert not phone.has_text_on_disk(DELETED)

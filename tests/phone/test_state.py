@@ -11,6 +11,7 @@ from splittune.errors import ConfigurationError, DataError
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, PhoneState
+from splittune.phone.state.ownership import REDO_FILE_NAME
 from splittune.phone.state.records import Progress, decode_record, encode_record
 from splittune.protocol.messages import Enrolment, Receipt
 
@@ -86,7 +87,8 @@ def test_copy_from_an_interrupted_write_is_deleted(tmp_path):
     open_state(tmp_path)
     (tmp_path / f"{SNAPSHOT_FILE_NAME}.partial").write_bytes(b"a deleted message")
     open_state(tmp_path)
-    assert [path.name for path in tmp_path.iterdir()] == [SNAPSHOT_FILE_NAME]
+    assert {path.name for path in tmp_path.iterdir()} == {SNAPSHOT_FILE_NAME, REDO_FILE_NAME}
+    assert not any((tmp_path / REDO_FILE_NAME).read_bytes())
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

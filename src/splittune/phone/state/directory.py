@@ -24,6 +24,7 @@ from splittune.phone.state.ownership import (
     ADAPTERS_FILE_NAME,
     FAILED_ERASURE_FILE_NAME,
     PROGRESS_FILE_NAME,
+    REDO_FILE_NAME,
     REFERENCES_DIRECTORY_NAME,
     SNAPSHOT_FILE_NAME,
     delete_nested_files,
@@ -53,6 +54,7 @@ class PhoneState:
     def __init__(self, directory: Path, runtime: PhoneRuntime) -> None:
         """Open the directory, and create or migrate the snapshot if necessary. Raises OSError."""
         self.directory = directory
+        self._redo_path = directory / REDO_FILE_NAME
         path = directory / SNAPSHOT_FILE_NAME
         if not path.exists():
             require_no_foreign_paths(directory)
@@ -61,11 +63,18 @@ class PhoneState:
                 self.snapshot.former_role = "train"
             self._start_identity()
         else:
-            data = path.read_bytes()
+            redo_data = _read_redo_record(directory)
+            data = redo_data or path.read_bytes()
             self.snapshot = _require_snapshot(data, path, runtime)
-            if read_format_version(data) == 1:
+            if redo_data:
+                self.write_erasure()
+            elif read_format_version(data) == 1:
                 self._finish_migration()
         delete_partial_files(directory)
+        self._clear_redo_file()
+        # Release 0.3.0 and earlier allocated no redo file.
+        with contextlib.suppress(OSError):
+            _allocate_file(self._redo_path, path.stat().st_size)
         self.progress = _read_progress(directory, self.snapshot)
         if self.snapshot.run_id != runtime.bundle.run_id:
             self._start_next_run(runtime.bundle.run_id)
@@ -130,8 +139,12 @@ class PhoneState:
         self.write_snapshot()
 
     def write_snapshot(self) -> None:
+        data = encode_record(self.snapshot, b"")
         try:
-            replace_file(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
+            # Appended zeros would make a pending record undecodable.
+            if not _read_redo_record(self.directory):
+                _allocate_file(self._redo_path, len(data))
+            replace_file(self.directory / SNAPSHOT_FILE_NAME, data)
         except OSError:
             delete_partial_files(self.directory)
             raise
@@ -149,8 +162,26 @@ class PhoneState:
             try:
                 self.write_snapshot()
             except OSError:
-                _overwrite_record(self.directory / SNAPSHOT_FILE_NAME, encode_record(self.snapshot, b""))
+                self._overwrite_snapshot()
+        self._clear_redo_file()
         marker_path.unlink(missing_ok=True)
+
+    def _overwrite_snapshot(self) -> None:
+        """Write only to allocated blocks. After a power loss, the redo file or the snapshot is intact."""
+        data = encode_record(self.snapshot, b"")
+        # The redo file is too short only if the storage has been full since an upgrade.
+        if len(_read_file(self._redo_path)) >= len(pad_record(data, 0)):
+            _overwrite_record(self._redo_path, data)
+        _overwrite_record(self.directory / SNAPSHOT_FILE_NAME, data)
+
+    def _clear_redo_file(self) -> None:
+        if _read_file(self._redo_path).strip(b"\0"):
+            try:
+                _overwrite_record(self._redo_path, b"")
+            except OSError:
+                # A copy-on-write file system needs free blocks even for an overwrite.
+                self._redo_path.unlink()
+                sync_directory(self.directory)
 
     def write_progress(self) -> None:
         self._write_file(PROGRESS_FILE_NAME, encode_record(self.progress, self.snapshot.secret))
@@ -165,6 +196,7 @@ class PhoneState:
 
     def _start_identity(self) -> None:
         """Remove what a lost snapshot left behind. Its history is kept apart, as that of another phone."""
+        self._redo_path.unlink(missing_ok=True)
         delete_nested_files(self.directory / REFERENCES_DIRECTORY_NAME)
         history_path = self.directory / HISTORY_FILE_NAME
         if history_path.exists():
@@ -199,7 +231,15 @@ def has_unmigrated_text(directory: Path, runtime: PhoneRuntime) -> bool:
 def read_stored_batches(directory: Path, runtime: PhoneRuntime) -> list[StoredBatch]:
     """Read the snapshot's batches without changing the directory. Raises OSError."""
     path = directory / SNAPSHOT_FILE_NAME
-    return _require_snapshot(path.read_bytes(), path, runtime).batches if path.exists() else []
+    if not path.exists():
+        return []
+    return _require_snapshot(_read_redo_record(directory) or path.read_bytes(), path, runtime).batches
+
+
+def _read_redo_record(directory: Path) -> bytes | None:
+    """Return the encoded snapshot of an interrupted erasure, which supersedes the snapshot's file."""
+    data = _read_file(directory / REDO_FILE_NAME)
+    return data if decode_record(data, Snapshot, b"") else None
 
 
 def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
@@ -211,11 +251,22 @@ def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
     return progress
 
 
+def _allocate_file(path: Path, byte_count: int) -> None:
+    """Append zeros until `path` can hold a record of `byte_count` bytes and its padding. Raises OSError."""
+    stored_count = path.stat().st_size if path.exists() else 0
+    if stored_count < byte_count + _SECTOR_BYTES:
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as file:
+            file.write(bytes(byte_count + _SECTOR_BYTES - stored_count))
+            file.flush()
+            os.fsync(file.fileno())
+        sync_directory(path.parent)
+
+
 def _overwrite_record(path: Path, data: bytes) -> None:
-    """Replace a record with one write to the blocks that it has. A power loss meanwhile can corrupt it."""
+    """Fill the blocks of `path` with a padded record, or with zeros if `data` is empty. It is not atomic."""
     with path.open("r+b") as file:
         byte_count = os.fstat(file.fileno()).st_size
-        data = pad_record(data, byte_count)
+        data = pad_record(data, byte_count) if data else bytes(byte_count)
         if len(data) > byte_count + -byte_count % _SECTOR_BYTES:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
         file.write(data)

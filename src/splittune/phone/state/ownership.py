@@ -17,6 +17,8 @@ RECORD_FILE_NAMES = (SNAPSHOT_FILE_NAME, PROGRESS_FILE_NAME, ADAPTERS_FILE_NAME)
 REFERENCES_DIRECTORY_NAME = "references"
 FAILED_ERASURE_FILE_NAME = "splittune-failed-erasure"
 """An empty file that exists while the snapshot holds messages that the user has deleted."""
+REDO_FILE_NAME = "splittune-snapshot-redo"
+"""Preallocated zeros, or the new snapshot while an erasure on full storage overwrites the old one."""
 USER_FILE_NAME = "splittune-user"
 """A digest of the user whose text the state directory holds. It tells deleted rows from a mistyped user."""
 
@@ -64,6 +66,7 @@ def erase_state(directory: Path) -> None:
     """Delete every file of the phone, its text first. Raises OSError."""
     delete_partial_files(directory)
     (directory / SNAPSHOT_FILE_NAME).unlink(missing_ok=True)
+    (directory / REDO_FILE_NAME).unlink(missing_ok=True)
     (directory / USER_FILE_NAME).unlink(missing_ok=True)
     erase_run_files(directory)
 

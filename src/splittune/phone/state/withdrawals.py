@@ -10,7 +10,12 @@ import secrets
 from pathlib import Path
 
 from splittune.files import replace_file, sync_directory
-from splittune.phone.state.ownership import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, require_supported_format
+from splittune.phone.state.ownership import (
+    PROGRESS_FILE_NAME,
+    REDO_FILE_NAME,
+    SNAPSHOT_FILE_NAME,
+    require_supported_format,
+)
 from splittune.phone.state.records import (
     PendingWithdrawal,
     Progress,
@@ -29,10 +34,12 @@ _IDENTITY_PATTERN = re.compile(rb"run_id\xc4\x10(.{16}).*?secret\xc4\x20(.{32})"
 
 def prepare_withdrawal(directory: Path) -> PendingWithdrawal:
     """Return what identifies the phone to its run. Raises OSError."""
-    data, progress_data = (
+    data, redo_data, progress_data = (
         path.read_bytes() if (path := directory / name).exists() else b""
-        for name in (SNAPSHOT_FILE_NAME, PROGRESS_FILE_NAME)
+        for name in (SNAPSHOT_FILE_NAME, REDO_FILE_NAME, PROGRESS_FILE_NAME)
     )
+    if data and decode_record(redo_data, Snapshot, b""):
+        data = redo_data
     require_supported_format(data, directory / SNAPSHOT_FILE_NAME)
     match = _IDENTITY_PATTERN.search(data)
     if match is None:
