@@ -120,6 +120,27 @@ def test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences():
     assert expected and actual == expected
 
 
+def count_later_run_copies(earlier_text, text):
+    """Return the copy counts of `text`, under a filter without noise that has `earlier_text`."""
+    content = bytes(1 << 18)
+    counter = create_counter(PhraseFilter(KEY, content))
+    counter.count_copies(encode_samples([earlier_text]))
+    content = add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)])
+    return create_counter(PhraseFilter(KEY, content)).count_copies(encode_samples([text]))
+
+
+@pytest.mark.parametrize(
+    ("number", "is_marked"),
+    [("7", False), ("45", False), ("1500", False), ("2019", False), ("915", True), ("4831", True)],
+)
+def test_only_a_code_of_an_earlier_run_is_marked_in_a_new_sentence(number, is_marked):
+    assert count_later_run_copies(f"see you at {number}", f"we need {number} chairs").any() == is_marked
+
+
+def test_common_number_of_an_earlier_run_is_marked_in_the_same_sentence():
+    assert count_later_run_copies("my pin is 1987", "my pin is 1987")[1:].all()
+
+
 def test_one_in_eight_unseen_phrases_is_in_a_new_filter():
     phrases = np.arange(200_000, dtype=np.uint64).reshape(-1, 2)
     hits = [PhraseFilter(KEY, create_filter_content(0)).contains_phrases(phrases) for _ in range(2)]

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import re
 import unicodedata
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
@@ -20,7 +21,9 @@ CONTEXT_WIDTHS = (4, 8, 12)
 MIN_CONTINUATION_SHARE = 0.75
 """Of a context's earlier occurrences. One of many continuations is ordinary language, not a phrase."""
 FILTER_CONTEXT_WIDTH = 8
-"""The filter holds one context of each label: this one, or the shortest if the label is a number."""
+"""The filter holds one context of each label: this one, or the shortest if the label is part of a code."""
+COMMON_NUMBER_PATTERN = re.compile(r"\d{1,2}0*|(19|20)\d\d")
+"""Small numbers, round numbers and years. Any other number is treated as a code."""
 MIN_CODE_DIGIT_COUNT = 3
 SYMBOL_WIDTH = 0.5
 """Of a space, a symbol, or a token that holds only some of a character's bytes."""
@@ -106,7 +109,8 @@ class RepetitionCounter:
         np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
         is_earlier = np.zeros(len(all_indices), bool)
         if self._phrase_filter is not None:
-            contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, all_indices)
+            is_code = _mask_codes([texts[index] for index in text_indices], is_number)
+            contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, is_code, all_indices)
             phrases = np.column_stack([contexts, token_ids[all_indices]])
             if self._has_earlier_runs:
                 is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
@@ -172,14 +176,23 @@ def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
     return np.array([len(ending) == MIN_CODE_DIGIT_COUNT and ending.isdigit() for ending in endings])
 
 
+def _mask_codes(texts: Sequence[str], is_number: np.ndarray) -> np.ndarray:
+    """Return which tokens are part of a number that does not match `COMMON_NUMBER_PATTERN`."""
+    is_code = is_number.copy()
+    for start, end in np.flatnonzero(np.diff(is_number, prepend=False, append=False)).reshape(-1, 2):
+        is_code[start:end] = not COMMON_NUMBER_PATTERN.fullmatch("".join(map(str.strip, texts[start:end])))
+    return is_code
+
+
 def _hash_filter_contexts(
     token_ids: np.ndarray,
     widths: np.ndarray,
     is_start: np.ndarray,
     is_number: np.ndarray,
+    is_code: np.ndarray,
     label_indices: np.ndarray,
 ) -> np.ndarray:
-    """Return one hash for each label. No entry of the filter relates a number to the words around it.
+    """Return one hash for each label. No entry of the filter relates a code to the words around it.
 
     Otherwise each sentence with the same code would add evidence of that code.
     """
@@ -197,7 +210,7 @@ def _hash_filter_contexts(
         label_indices,
         np.array(CONTEXT_WIDTHS[:1]),
     )
-    return np.where(is_number[label_indices], number_hashes, word_hashes)
+    return np.where(is_code[label_indices], number_hashes, word_hashes)
 
 
 def _hash_contexts(
