@@ -6,4 +6,4 @@
 - **Fix:** After a session has exceeded its limit without progress, the replays of complete batches follow the unsaved steps.
 - **Rejected:** Deferring them under every `max_bytes` would also delay replays that fit, and the run might close first.
 - **Test:** `test_last_epoch_replay_that_exceeded_the_byte_limit_follows_the_unsaved_steps`.
-- **Limit:** The replay itself still needs a session that fits keyframes. Until then the phone reports `is_byte_limit_too_low`, and is not finished.
+- **Limit:** The replay itself still needed keyframes, until [a later fix](bug-last-epoch-replay-needs-keyframes.md).

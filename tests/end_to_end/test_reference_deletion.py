@@ -84,6 +84,8 @@ def test_finished_phone_is_deleted_without_its_leave_request(phone, harness, is_
         phone.run_step(index, batch_id=BATCH_IDS[0], epoch_index=index)
     if is_plan_cancelled:
         phone.join(planned_token_count=TOKEN_COUNT)
+    else:
+        assert phone.send_update(phone.build_update(*range(epoch_count))).receipt
     wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))
 
 

@@ -12,6 +12,7 @@ from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PROGRESS_FILE_NAME
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.protocol.messages import StepReply, StepStage
+from splittune.shard.reference_collector import MIN_POLL_SECONDS
 from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
 from tests.cluster_harness import create_messages, start_harness
 from tests.phone.harness_phone import (
@@ -151,18 +152,7 @@ def test_step_of_a_phone_that_returns_to_a_closed_run_gets_its_phone_update(tmp_
         assert_all_steps_covered(phone)
 
 
-@pytest.mark.parametrize(
-    "crash_epoch_count",
-    [
-        EPOCH_COUNT - 1,
-        pytest.param(
-            EPOCH_COUNT,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the last epoch deletes the reference"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("crash_epoch_count", [EPOCH_COUNT - 1, EPOCH_COUNT])
 def test_replay_fits_a_byte_limit_that_fits_only_later_visits(tmp_path, crash_epoch_count):
     values = {"codec.name": "svd", "samples.batch_token_count": 2048, "training.epochs": EPOCH_COUNT}
     with start_harness(tmp_path, values) as harness:
@@ -170,5 +160,48 @@ def test_replay_fits_a_byte_limit_that_fits_only_later_visits(tmp_path, crash_ep
         first_visit = phone.train(create_messages(90), max_epochs=1)
         max_bytes = (first_visit.uplink_bytes + first_visit.downlink_bytes) * 3 // 4
         crash_session(phone, None, count=crash_epoch_count - 1)
+        # The shard's collector must keep the reference too.
+        time.sleep(3 * MIN_POLL_SECONDS)
         assert any(phone.train(None, max_bytes=max_bytes).is_finished for _ in range(8))
         assert_all_steps_covered(phone)
+
+
+def test_reference_is_deleted_once_the_last_epoch_has_its_phone_update(phone):
+    phone.train(["hello there"], max_epochs=EPOCH_COUNT - 1)
+    (complete_id,) = phone.list_own_references()
+    assert not phone.train(["hello there", "a new message"], max_epochs=1).is_finished
+    assert complete_id not in phone.list_own_references()
+    assert not phone.train(None, max_epochs=1).is_finished
+    assert phone.list_shard_references() == phone.list_own_references() != set()
+
+
+def test_replay_of_a_refused_last_update_needs_no_keyframes_under_a_byte_limit(phone, monkeypatch):
+    phone.train(["hello there"], max_epochs=EPOCH_COUNT - 1)
+    create_update = UpdateOutbox._create_update
+    frames = [b"malformed"]
+    monkeypatch.setattr(
+        UpdateOutbox,
+        "_create_update",
+        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
+    )
+    assert phone.train(None, max_bytes=10**7).is_finished
+    assert phone.read_events(CommitEvent)[EPOCH_COUNT].reference_version == EPOCH_COUNT - 1
+    assert_all_steps_covered(phone)
+    wait_until(lambda: not phone.list_shard_references())
+
+
+def test_step_that_needs_no_phone_update_is_not_replayed(tmp_path):
+    values = {
+        "training.epochs": EPOCH_COUNT,
+        "codec.calibrated.assumed_tokens_per_weight": 2400,
+        "codec.calibrated.data_rich_phone_fraction": 0.25,
+    }
+    with start_harness(tmp_path, values) as harness:
+        phone = HarnessPhone(harness)
+        phone.train(["hello there"], max_epochs=EPOCH_COUNT - 1)
+        # After this time, a shard that serves has read the end of the phones' schedule.
+        time.sleep(MAX_VIEW_AGE_SECONDS)
+        crash_session(phone, None)
+        commit_count = len(phone.read_events(CommitEvent))
+        assert phone.train(None).is_finished
+        assert len(phone.read_events(CommitEvent)) == commit_count

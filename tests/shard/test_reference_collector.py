@@ -13,6 +13,7 @@ from splittune.shard.store_client import StoreClient
 from tests.ledger_fixtures import (
     PLANNED_TOKEN_COUNT,
     TRAINING,
+    build_phone_update,
     build_update,
     ledger,  # noqa: F401
     store_settings,  # noqa: F401
@@ -28,7 +29,9 @@ class CollectorHarness:
     def __init__(self, ledger, storage):
         self.ledger = ledger
         self.storage = storage
-        self.collector = ReferenceCollector(SimpleNamespace(store=StoreClient(ledger)), storage)
+        tracker = SimpleNamespace(store=StoreClient(ledger))
+        self.gate = SimpleNamespace(tracker=tracker, is_run_closed=False, needs_phone_updates=lambda: True)
+        self.collector = ReferenceCollector(self.gate, storage)
 
     def save_step(self, step_index, batch_id, epoch_index=0):
         update = build_update(0, step_index, phone_id=PHONE_ID, batch_id=batch_id, epoch_index=epoch_index)
@@ -62,11 +65,18 @@ def test_only_references_from_before_a_completion_are_deleted(harness, ledger):
     assert not harness.collect_references()
 
 
-def test_phone_that_exceeds_its_plan_keeps_the_batches_with_an_epoch_left(harness, ledger):
+@pytest.mark.parametrize("cause", ["phone update", "complete schedule", "closed run"])
+def test_phone_that_exceeds_its_plan_keeps_the_batches_with_an_epoch_left(harness, ledger, cause):
     ledger.report_plan(PHONE_ID, 0)
     harness.save_step(0, b"active")
     harness.save_step(1, b"complete", epoch_index=TRAINING.epochs - 1)
     ledger.report_plan(PHONE_ID, 0)
+    for _ in range(2):
+        assert harness.collect_references() == {b"active", b"complete"}
+    if cause == "phone update":
+        ledger.commit_group("s", [build_phone_update(0, (1,), phone_id=PHONE_ID)])
+    harness.gate.needs_phone_updates = lambda: cause != "complete schedule"
+    harness.gate.is_run_closed = cause == "closed run"
     assert harness.collect_references() == {b"active"}
 
 

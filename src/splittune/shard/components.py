@@ -133,7 +133,7 @@ class ShardComponents:
             self.steps.attempts.enforce_deadlines(),
             enforce_connection_limits(runner),
             self._traffic.save_periodically(),
-            ReferenceCollector(self.tracker, self.reference_cache).collect_periodically(),
+            ReferenceCollector(self._gate, self.reference_cache).collect_periodically(),
         ]
 
     def has_store_contact(self) -> bool:

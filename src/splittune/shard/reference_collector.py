@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from splittune.errors import RefusalError
 from splittune.shard.reference_storage import ReferenceStorage
-from splittune.shard.run_tracker import RunTracker
+from splittune.shard.run_gate import RunGate
 
 MAX_PHONES_PER_POLL = 256
 MIN_POLL_SECONDS = 1.0
@@ -17,11 +17,12 @@ MAX_FLEET_POLLS_PER_SECOND = 10
 class ReferenceCollector:
     """It keeps no state on disk, so an old disk or a power loss cannot undo a deletion permanently."""
 
-    def __init__(self, tracker: RunTracker, storage: ReferenceStorage) -> None:
-        self._tracker = tracker
+    def __init__(self, gate: RunGate, storage: ReferenceStorage) -> None:
+        self._gate = gate
+        self._tracker = gate.tracker
         self._storage = storage
         self._checked_hashes: dict[bytes, int] = {}
-        """By phone ID: the hash of its completion and stored batch IDs when all of those were active."""
+        """By phone ID: the hash of its completion and stored batch IDs when each had an epoch left."""
 
     async def collect_periodically(self) -> NoReturn:
         phone_ids: list[bytes] = []
@@ -49,9 +50,11 @@ class ReferenceCollector:
             return
         # A reference is written after its step's commit, so this read has the steps of all listed files.
         active_batches = await store.call_ledger(store.ledger.peek_active_batches, list(unchecked))
+        if self._gate.is_run_closed or not self._gate.needs_phone_updates():
+            active_batches = {key: True for key, has_epoch_left in active_batches.items() if has_epoch_left}
         for phone_id, (batch_ids, state_hash) in unchecked.items():
             obsolete_ids = [batch_id for batch_id in batch_ids if (phone_id, batch_id) not in active_batches]
             for batch_id in obsolete_ids:
                 await self._storage.delete_batch(phone_id, batch_id)
-            if not obsolete_ids:
+            if all(active_batches.get((phone_id, batch_id)) for batch_id in batch_ids):
                 self._checked_hashes[phone_id] = state_hash

@@ -54,6 +54,10 @@ class RunGate:
         view = self.tracker.view
         return view.run_state is RunState.OPEN and view.progress.cool_down_fraction == 1
 
+    def needs_phone_updates(self) -> bool:
+        """Return False once the schedule of the phones' adapters is complete."""
+        return self.plan_traffic(self.tracker.view.progress).trains_phone_adapters
+
     def compute_round_plan(self) -> RoundPlan:
         if not self.tracker.has_view:
             progress = RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0)

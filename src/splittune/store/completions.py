@@ -11,7 +11,7 @@ from splittune.store.transaction import RunTransaction
 
 @dataclass(frozen=True, kw_only=True)
 class PhoneCompletion:
-    """While it stays equal, so do the phone's active batches."""
+    """While it stays equal, so do the phone's active batches that have an epoch left."""
 
     phone_id: bytes
     step_count: int
@@ -37,19 +37,23 @@ def read_completions(transaction: RunTransaction, phone_ids: Collection[bytes]) 
 
 def read_active_batches(
     transaction: RunTransaction, phone_ids: Collection[bytes]
-) -> set[tuple[bytes, bytes]]:
-    """Return the phone and batch IDs with an epoch left, and a step since the phone's last completion."""
+) -> dict[tuple[bytes, bytes], bool]:
+    """Return, by phone and batch ID, the batches with a step since the phone's last completion.
+
+    The value is True if an epoch is left, and False if only a phone update is missing. Others are omitted.
+    """
     updates = shard_updates.c
+    has_epoch_left = sa.func.max(updates.epoch_index) + 1 < transaction.run_row.epoch_count
     query = (
         transaction.select_rows(
             shard_updates,
-            [updates.phone_id, updates.batch_id],
+            [updates.phone_id, updates.batch_id, has_epoch_left.label("has_epoch_left")],
             updates.phone_id.in_(phone_ids),
             phones.c.run_id == updates.run_id,
             phones.c.phone_id == updates.phone_id,
             updates.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
         )
         .group_by(updates.phone_id, updates.batch_id)
-        .having(sa.func.max(updates.epoch_index) + 1 < transaction.run_row.epoch_count)
+        .having(has_epoch_left | (sa.func.count(updates.phone_update_index) < sa.func.count()))
     )
-    return {(row.phone_id, row.batch_id) for row in transaction.connection.execute(query)}
+    return {(row.phone_id, row.batch_id): row.has_epoch_left for row in transaction.connection.execute(query)}

@@ -206,9 +206,8 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
             change = apply_messages(snapshot.batches, encoded_messages, runtime.spec, settings)
     if change.changed_batch_ids:
         # Before the snapshot, so that the next session repeats all of it after a kill.
-        context.references.delete_references(change.changed_batch_ids)
+        context.references.drop_references(change.changed_batch_ids)
         if state.progress.used_shard_ids:
-            state.progress.dropped_batch_ids.update(change.changed_batch_ids)
             state.write_progress()
     with report_storage_errors(state.directory):
         _write_change(state, change)

@@ -285,7 +285,9 @@ class TrainingSession:
             outbox.discard_updates()
         if outbox.is_empty and not self._progress.used_shard_ids:
             return
-        while outbox.unsent_update_count > 1:
+        # `finished` deletes the references, without which a refused update's replay may exceed `max_bytes`.
+        piggybacked_count = 0 if self._has_run_all_steps and self._context.client.budget.is_limited else 1
+        while outbox.unsent_update_count > piggybacked_count:
             await outbox.send_update()
         reason = LeaveReason.FINISHED if self._has_run_all_steps else LeaveReason.SESSION_ENDED
         with outbox.take_update() as update:

@@ -1,7 +1,7 @@
 """The references of a phone's batches."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from splittune.codec.interface import Reference
 from splittune.phone.data.dataset import StoredBatch
@@ -42,6 +42,12 @@ class BatchReferences:
     def delete_references(self, batch_ids: Iterable[bytes]) -> None:
         for batch_id in batch_ids:
             self._cache.discard(_OWNER_ID, batch_id)
+
+    def drop_references(self, batch_ids: Collection[bytes]) -> None:
+        """Delete the references, and the shard's copies with the next request."""
+        self.delete_references(batch_ids)
+        if self._progress.used_shard_ids:
+            self._progress.dropped_batch_ids.update(batch_ids)
 
     def delete_all_references(self) -> None:
         self._cache.delete_phone(_OWNER_ID)

@@ -163,11 +163,18 @@ class StepPlan:
         self._summed_indexes -= indexes
         self.drop_uncovered_steps(indexes & self._replayed_indexes)
 
-    def drop_uncovered_steps(self, step_indexes: Iterable[int]) -> None:
-        """Call for steps that have their phone update, or that need none."""
+    def drop_uncovered_steps(self, step_indexes: Iterable[int]) -> set[bytes]:
+        """Call for steps that have their phone update, or that need none.
+
+        Return the IDs of their batches that have neither an epoch nor an uncovered step left.
+        """
+        batch_ids = set()
         for index in step_indexes:
-            self._progress.uncovered_steps.pop(index, None)
+            if step := self._progress.uncovered_steps.pop(index, None):
+                batch_ids.add(step.batch_id)
             self._summed_indexes.discard(index)
+        batch_ids -= {step.batch_id for step in self._progress.uncovered_steps.values()}
+        return {batch_id for batch_id in batch_ids if not self._count_remaining_epochs(batch_id)}
 
     def record_saved_step(self, step_index: int, batch_id: bytes, epoch_index: int) -> None:
         """Idempotent. The batch may be one that the phone has deleted."""

@@ -48,7 +48,7 @@ class ReceiptRecorder:
         if is_new:
             progress.last_receipt = step.receipt
         if step.has_phone_update:
-            self._plan.drop_uncovered_steps([index])
+            self._context.references.drop_references(self._plan.drop_uncovered_steps([index]))
         elif step.token_count and (is_new or index in progress.uncovered_steps):
             self._plan.record_uncovered_step(
                 index,

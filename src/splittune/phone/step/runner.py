@@ -74,7 +74,8 @@ async def run_attempt(
     if result.link is not None:
         reference = extend_reference(attempt.coder_context.reference, *result.link)
         context.references.store_reference(step.batch.stored, reference)
-    elif is_saved_attempt:
+    elif is_saved_attempt and (has_next_epoch or result.adapter_gradient is None):
+        # Otherwise a replay may need the reference, until the step has its phone update.
         context.references.delete_references([step.batch_id])
     context.history.record_event(
         StepEndEvent(

@@ -70,7 +70,11 @@ class UpdateOutbox:
         step = attempt.step
         if gradient is None:
             # The schedule of the phone's adapters is complete.
-            self._plan.drop_uncovered_steps([step.index, *self._plan.replay_indexes])
+            batch_ids = self._plan.drop_uncovered_steps([step.index, *self._plan.replay_indexes])
+            # Both sides have already deleted the reference of a new step of the last epoch.
+            self._context.references.drop_references(
+                batch_ids if step.is_replay else batch_ids - {step.batch_id}
+            )
             await self.close_sum()
             return
         total = self._open_sum
@@ -132,7 +136,7 @@ class UpdateOutbox:
         if reply.receipt is not None:
             context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
             context.state.progress.last_update_receipt = reply.receipt
-            self._plan.drop_uncovered_steps(update.step_indexes)
+            context.references.drop_references(self._plan.drop_uncovered_steps(update.step_indexes))
             context.state.write_progress()
             context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         elif reply.refusal is not None:

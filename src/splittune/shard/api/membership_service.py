@@ -140,12 +140,13 @@ class MembershipService:
 
     def _sign_steps(self, phone_id: bytes, steps: list[SavedStep]) -> tuple[ListedStep, ...]:
         signer = self.keyring.signer
+        needs_updates = self.gate.needs_phone_updates()
         return tuple(
             ListedStep(
                 receipt=signer.sign_receipt(Stream.SHARD, phone_id, step.step_index, step.attempt_id),
                 batch_id=step.batch_id,
                 epoch_index=step.epoch_index,
-                has_phone_update=step.phone_update_index is not None,
+                has_phone_update=step.phone_update_index is not None or not needs_updates,
                 token_count=step.token_count,
             )
             for step in steps
