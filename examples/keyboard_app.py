@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import json
 import logging
 import os
@@ -27,6 +28,8 @@ CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NE
 """Earlier versions of the app stored only the newest time of each list."""
 ENROLMENT_FILE_NAME = "current-enrolment.json"
 """Describes the installed run, so that a lost package can be downloaded again."""
+ERASURE_FILE_NAMES = ("model.json", "tokenizer.json.xz")
+"""The app keeps copies of these files of the package, so that it can erase messages while that is lost."""
 
 
 class Message(NamedTuple):
@@ -102,7 +105,7 @@ class KeyboardApp:
             if fields := self._read_run_files():
                 text = json.dumps(json.loads(self.first_enrolment_path.read_bytes()) | fields)
                 if not (path.exists() and path.read_bytes() == text.encode()):
-                    self._write_file(ENROLMENT_FILE_NAME, text)
+                    self._write_file(ENROLMENT_FILE_NAME, text.encode())
         return path if path.exists() else self.first_enrolment_path
 
     def _read_run_files(self) -> dict[str, Sequence[str]] | None:
@@ -133,7 +136,9 @@ class KeyboardApp:
                 return None
         return fields
 
-    def _load_runtime(self, stop_event: threading.Event) -> splittune.PhoneRuntime | None:
+    def _load_runtime(
+        self, messages: Sequence[Message], stop_event: threading.Event
+    ) -> splittune.PhoneRuntime | None:
         """Download what is missing or corrupt. Return None if that needs another call."""
         enrolment_path = self._find_enrolment_path()
         try:
@@ -141,11 +146,29 @@ class KeyboardApp:
                 return splittune.load_phone_runtime(self.directory / "package")
         except splittune.SplittuneError as error:
             if error.is_retryable:
+                self._erase_deleted_messages(enrolment_path, messages)
                 raise
+        self._erase_deleted_messages(enrolment_path, messages)
         if not self._download_package(enrolment_path, stop_event):
             return None
         self._find_enrolment_path()
         return splittune.load_phone_runtime(self.directory / "package")
+
+    def _erase_deleted_messages(self, enrolment_path: Path, messages: Sequence[Message]) -> None:
+        texts = [message.text for message in messages]
+        try:
+            splittune.erase_deleted_messages(enrolment_path, texts, self.directory / "state")
+        except splittune.SplittuneError as error:
+            logging.warning("no erasure until the package is loaded: %s", error)
+
+    def _copy_erasure_files(self) -> None:
+        entries = json.loads((self.directory / "package" / "manifest.json").read_bytes()).get("files", {})
+        (self.directory / "files").mkdir(exist_ok=True)
+        for digest in (entries[name]["digest"] for name in ERASURE_FILE_NAMES if name in entries):
+            name = f"files/{digest}"
+            path = self.directory / name
+            if not (path.exists() and hashlib.sha256(path.read_bytes()).hexdigest() == digest):
+                self._write_file(name, (self.directory / "package" / name).read_bytes())
 
     def _download_package(self, enrolment_path: Path | str, stop_event: threading.Event) -> bool:
         return splittune.download_phone_package(
@@ -155,9 +178,12 @@ class KeyboardApp:
     def _run_session(
         self, messages: Sequence[Message], stop_event: threading.Event
     ) -> splittune.PhoneResult | None:
-        runtime = self._load_runtime(stop_event)
+        runtime = self._load_runtime(messages, stop_event)
         if runtime is None:
             return None
+        # Full storage must not prevent the session's erasure.
+        with contextlib.suppress(OSError):
+            self._copy_erasure_files()
         self._migrate_cutoff_files(messages)
         used_times = self._read_times(USED_TIMES_FILE_NAME)
         new_messages = [message for message in messages if message.unix_time not in used_times]
@@ -200,13 +226,13 @@ class KeyboardApp:
         return set(map(float, path.read_text().split())) if path.exists() else set()
 
     def _write_times(self, file_name: str, unix_times: set[float]) -> None:
-        self._write_file(file_name, " ".join(map(str, unix_times)))
+        self._write_file(file_name, " ".join(map(str, unix_times)).encode())
 
-    def _write_file(self, file_name: str, text: str) -> None:
+    def _write_file(self, file_name: str, content: bytes) -> None:
         partial_path = self.directory / f"{file_name}.partial"
         partial_path.touch(0o600)
-        with partial_path.open("w") as file:
-            file.write(text)
+        with partial_path.open("wb") as file:
+            file.write(content)
             file.flush()
             os.fsync(file)
         partial_path.replace(self.directory / file_name)

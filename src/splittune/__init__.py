@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from splittune.phone.runtime import PhoneRuntime as PhoneRuntime
     from splittune.phone.runtime import load_phone_runtime as load_phone_runtime
     from splittune.phone.session.trainer import PhoneResult as PhoneResult
+    from splittune.phone.session.trainer import erase_deleted_messages as erase_deleted_messages
     from splittune.phone.session.trainer import train_phone as train_phone
     from splittune.phone.session.withdrawal import withdraw_phone as withdraw_phone
     from splittune.report.summary import Summary as Summary
@@ -39,6 +40,7 @@ _MODULE_NAMES = {
     "TrainingProgress": "phone.observer",
     "build_settings": "config.loading",
     "download_phone_package": "phone.download",
+    "erase_deleted_messages": "phone.session.trainer",
     "issue_enrolment_token": "run.enrolment_tokens",
     "load_phone_runtime": "phone.runtime",
     "load_settings": "config.loading",

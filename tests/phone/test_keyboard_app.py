@@ -181,15 +181,23 @@ def test_text_that_a_paused_run_never_trained_on_goes_to_the_next_run(tmp_path):
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="erasing a message needs the package's tokenizer"
-)
 def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
     phone.directory = app.directory / "state"
     app.train_when_idle([Message(1, "keep this"), Message(2, "delete that one")], threading.Event())
     shutil.rmtree(app.directory / "package")
     dataclasses.replace(app, max_bytes=0).train_when_idle([Message(1, "keep this")], threading.Event())
     assert not phone.has_text_on_disk("delete that one")
+    step_count = len(phone.list_saved_steps())
+    app.train_when_idle([Message(1, "keep this")], threading.Event())
+    assert phone.has_text_on_disk("keep this") and len(phone.list_saved_steps()) == step_count
+
+
+def test_package_is_downloaded_although_the_copies_for_an_erasure_are_lost(app):
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    for name in ("package", "files"):
+        shutil.rmtree(app.directory / name)
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+    assert len(list_files(app.directory / "files")) == 2
 
 
 @pytest.mark.parametrize(

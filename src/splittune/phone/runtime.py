@@ -19,7 +19,22 @@ from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 DECODED_DIRECTORY_NAME = "decoded"
 
 
-class PhoneRuntime:
+class TextRuntime:
+    """The part of a runtime that maps messages to a state directory's batches. It reads no weights."""
+
+    def __init__(self, bundle: PhoneBundle, model_name: str | None = None) -> None:
+        self.bundle = bundle
+        self.settings = bundle.manifest.settings
+        if bundle.has_package:
+            self.spec = bundle.apply_eos_token(read_model_spec(bundle.files, self.settings.model))
+            self.tokenizer = read_tokenizer(bundle.files)
+            flag_boundary_tokens(self.tokenizer, self.spec)
+        else:
+            self.spec = bundle.inspect_model(model_name)
+            self.tokenizer = load_tokenizer(self.spec)
+
+
+class PhoneRuntime(TextRuntime):
     @use_default_arithmetic()
     def __init__(
         self,
@@ -30,21 +45,14 @@ class PhoneRuntime:
         expands_weights: bool = False,
         decoded_directory: str | Path | None = None,
     ) -> None:
-        self.bundle = bundle
-        self.settings = bundle.manifest.settings
+        super().__init__(bundle, model_name)
         self.compute = compute or ComputeSettings()
+        weights = None
         if bundle.has_package:
-            self.spec = bundle.apply_eos_token(read_model_spec(bundle.files, self.settings.model))
-            self.tokenizer = read_tokenizer(bundle.files)
-            flag_boundary_tokens(self.tokenizer, self.spec)
             directory = Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
             weights = PackageWeights(
                 bundle.files, self.spec.architecture, None if expands_weights else directory
             )
-        else:
-            self.spec = bundle.inspect_model(model_name)
-            self.tokenizer = load_tokenizer(self.spec)
-            weights = None
         self.model = PhoneModel(self.spec, self.compute, weights, streams_large_head=not expands_weights)
         self.codec = bundle.create_codec(self.spec, self.compute)
         self.codec.prepare_phone()

@@ -2,8 +2,9 @@
 
 import contextlib
 import logging
+import sys
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from splittune.config.loading import Settings
@@ -15,19 +16,21 @@ from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples, encode_messages
-from splittune.phone.data.dataset import DatasetChange, apply_messages, find_message_batches
+from splittune.phone.data.dataset import DatasetChange, StoredBatch, apply_messages, find_message_batches
 from splittune.phone.data.reader import clean_message
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
-from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.runtime import PhoneRuntime, TextRuntime
 from splittune.phone.session.lifecycle import open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
 from splittune.phone.state.directory import PhoneState, has_unmigrated_text
 from splittune.phone.state.migration import encode_as_stored
-from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME
+from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME, SNAPSHOT_FILE_NAME
+from splittune.phone.state.references import BatchReferences
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
+from splittune.protocol.enrolment_file import read_enrolment_file
 
 logger = logging.getLogger(__name__)
 
@@ -78,10 +81,7 @@ def train_phone(
     epochs, or `max_epochs` more, are acknowledged. It ends earlier to stay within `max_bytes`, within 1 s of
     `stop_event`, or with `retry_after_seconds`. `enrolment_token` is ignored once the phone is enrolled.
     """
-    if isinstance(messages, str | bytes):
-        raise DataError("messages is one string; pass a list with one string for each message")
-    if not isinstance(messages, Iterable | None):
-        raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings, or None")
+    _require_message_list(messages)
     require_methods("stop_event", stop_event, "is_set")
     require_methods("observer", observer, "report_task")
     require_limit("max_epochs", max_epochs)
@@ -171,6 +171,34 @@ def train_phone(
         )
 
 
+def erase_deleted_messages(
+    enrolment_path: str | Path, messages: Sequence[str] | None, directory: str | Path
+) -> None:
+    """Erase the stored messages that `messages` no longer lists, as `train_phone` does, without a runtime.
+
+    The directory `files` beside the enrolment file must have the package's tokenizer and `model.json`.
+    """
+    _require_message_list(messages)
+    enrolment_path = parse_path("enrolment_path", enrolment_path)
+    directory = parse_path("directory", directory)
+    with lock_phone_directory(directory), report_storage_errors(directory):
+        if messages is None or not (directory / SNAPSHOT_FILE_NAME).exists():
+            return
+        runtime = TextRuntime(read_enrolment_file(enrolment_path).create_bundle(enrolment_path.parent))
+        state = PhoneState(directory, runtime)
+        change = _compute_change(state, messages, runtime)
+        references = BatchReferences(state, runtime.bundle, sys.maxsize)
+        with contextlib.closing(references):
+            _apply_change(state, references, replace(change, batches=_list_kept_batches(state, change)))
+
+
+def _require_message_list(messages: Sequence[str] | None) -> None:
+    if isinstance(messages, str | bytes):
+        raise DataError("messages is one string; pass a list with one string for each message")
+    if not isinstance(messages, Iterable | None):
+        raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings, or None")
+
+
 def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> Sequence[set[bytes] | None]:
     """Return each message's batch IDs, or None if it is not stored. Return none if all are trained on."""
     snapshot = context.state.snapshot
@@ -189,10 +217,8 @@ def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> S
 
 
 def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) -> DatasetChange:
-    runtime = context.runtime
     state = context.state
     snapshot = state.snapshot
-    settings = runtime.settings.samples
     change = DatasetChange(batches=snapshot.batches, excluded_message_count=snapshot.excluded_sample_count)
     marker_path = state.directory / FAILED_ERASURE_FILE_NAME
     if messages is None and snapshot.batches and marker_path.exists():
@@ -202,17 +228,31 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
         )
     if messages is not None:
         with context.hooks.enter_compute():
-            encoded_messages = encode_as_stored(messages, snapshot.batches, runtime)
-            change = apply_messages(snapshot.batches, encoded_messages, runtime.spec, settings)
+            change = _compute_change(state, messages, context.runtime)
+    _apply_change(state, context.references, change)
+    return change
+
+
+def _compute_change(state: PhoneState, messages: Sequence[str], runtime: TextRuntime) -> DatasetChange:
+    batches = state.snapshot.batches
+    encoded_messages = encode_as_stored(messages, batches, runtime)
+    return apply_messages(batches, encoded_messages, runtime.spec, runtime.settings.samples)
+
+
+def _list_kept_batches(state: PhoneState, change: DatasetChange) -> list[StoredBatch]:
+    stored_ids = {batch.batch_id for batch in state.snapshot.batches}
+    return [batch for batch in change.batches if batch.batch_id in stored_ids]
+
+
+def _apply_change(state: PhoneState, references: BatchReferences, change: DatasetChange) -> None:
     if change.changed_batch_ids:
         # Before the snapshot, so that the next session repeats all of it after a kill.
-        context.references.drop_references(change.changed_batch_ids)
+        references.drop_references(change.changed_batch_ids)
         if state.progress.used_shard_ids:
             state.write_progress()
     with report_storage_errors(state.directory):
         _write_change(state, change)
-        marker_path.unlink(missing_ok=True)
-    return change
+        (state.directory / FAILED_ERASURE_FILE_NAME).unlink(missing_ok=True)
 
 
 def _write_change(state: PhoneState, change: DatasetChange) -> None:
@@ -220,7 +260,7 @@ def _write_change(state: PhoneState, change: DatasetChange) -> None:
     snapshot = state.snapshot
     if (change.batches, change.excluded_message_count) == (snapshot.batches, snapshot.excluded_sample_count):
         return
-    stored_ids = {batch.batch_id for batch in snapshot.batches}
+    kept_batches = _list_kept_batches(state, change)
     changed_ids = set(change.changed_batch_ids)
     snapshot.phrase_filter = state.build_phrase_filter(
         batch for batch in snapshot.batches if batch.batch_id in changed_ids
@@ -231,7 +271,7 @@ def _write_change(state: PhoneState, change: DatasetChange) -> None:
         with contextlib.suppress(OSError):
             state.write_snapshot()
             return
-        snapshot.batches = [batch for batch in change.batches if batch.batch_id in stored_ids]
+        snapshot.batches = kept_batches
         state.write_erasure()
         if snapshot.batches == change.batches:
             return

@@ -18,7 +18,7 @@ from splittune.phone.history import (
     JoinEvent,
     read_history,
 )
-from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.runtime import TextRuntime
 from splittune.phone.state.migration import convert_progress, convert_snapshot
 from splittune.phone.state.ownership import (
     ADAPTERS_FILE_NAME,
@@ -51,7 +51,7 @@ _SECTOR_BYTES = 512
 class PhoneState:
     """The checksums of the other records are keyed by the snapshot's secret, which binds them to it."""
 
-    def __init__(self, directory: Path, runtime: PhoneRuntime) -> None:
+    def __init__(self, directory: Path, runtime: TextRuntime) -> None:
         """Open the directory, and create or migrate the snapshot if necessary. Raises OSError."""
         self.directory = directory
         self._redo_path = directory / REDO_FILE_NAME
@@ -218,7 +218,7 @@ class PhoneState:
             replace_file(self.directory / name, data, is_durable=False)
 
 
-def has_unmigrated_text(directory: Path, runtime: PhoneRuntime) -> bool:
+def has_unmigrated_text(directory: Path, runtime: TextRuntime) -> bool:
     """Return whether the directory has a snapshot of format 1 with at least one sample."""
     path = directory / SNAPSHOT_FILE_NAME
     try:
@@ -228,7 +228,7 @@ def has_unmigrated_text(directory: Path, runtime: PhoneRuntime) -> bool:
     return read_format_version(data) == 1 and bool(_require_snapshot(data, path, runtime).batches)
 
 
-def read_stored_batches(directory: Path, runtime: PhoneRuntime) -> list[StoredBatch]:
+def read_stored_batches(directory: Path, runtime: TextRuntime) -> list[StoredBatch]:
     """Read the snapshot's batches without changing the directory. Raises OSError."""
     path = directory / SNAPSHOT_FILE_NAME
     if not path.exists():
@@ -281,14 +281,14 @@ def _read_file(path: Path) -> bytes:
         return b""
 
 
-def _decode_snapshot(data: bytes, path: Path, runtime: PhoneRuntime) -> Snapshot | None:
+def _decode_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot | None:
     require_supported_format(data, path)
     if read_format_version(data) == 1:
         return convert_snapshot(data, runtime.spec, runtime.settings.samples)
     return decode_record(data, Snapshot, b"")
 
 
-def _require_snapshot(data: bytes, path: Path, runtime: PhoneRuntime) -> Snapshot:
+def _require_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot:
     snapshot = _decode_snapshot(data, path, runtime)
     if snapshot is None:
         raise ConfigurationError(

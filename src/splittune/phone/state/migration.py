@@ -15,7 +15,7 @@ from splittune.model.spec import ModelSpec
 from splittune.phone.data.batches import MAX_CHUNK_CHARACTERS, Sample, encode_messages
 from splittune.phone.data.dataset import StoredBatch, list_stored_messages, split_segments
 from splittune.phone.data.reader import clean_message
-from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.runtime import TextRuntime
 from splittune.phone.state.records import Progress, Snapshot
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 from splittune.protocol.shard_url import parse_shard_url
@@ -80,7 +80,7 @@ def convert_progress(data: bytes) -> Progress | None:
 
 
 def encode_as_stored(
-    messages: Iterable[str], batches: Sequence[StoredBatch], runtime: PhoneRuntime
+    messages: Iterable[str], batches: Sequence[StoredBatch], runtime: TextRuntime
 ) -> list[list[int]]:
     """Return the token IDs of the cleaned messages, or of format 1 for those that `batches` has in that form.
 
