@@ -7,9 +7,9 @@ import pytest
 
 from splittune.errors import ShardUnreachableError
 from splittune.phone.client.shard_client import ShardClient
-from splittune.phone.history import CommitEvent
+from splittune.phone.history import CommitEvent, JoinEvent
 from splittune.phone.hooks import PhoneHooks
-from splittune.phone.state.directory import PROGRESS_FILE_NAME
+from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.protocol.messages import StepReply, StepStage
 from splittune.shard.reference_collector import MIN_POLL_SECONDS
@@ -205,3 +205,15 @@ def test_step_that_needs_no_phone_update_is_not_replayed(tmp_path):
         commit_count = len(phone.read_events(CommitEvent))
         assert phone.train(None).is_finished
         assert len(phone.read_events(CommitEvent)) == commit_count
+
+
+def test_join_does_not_grow_behind_a_deferred_replay(phone):
+    crash_session(phone, ["hello there"], count=EPOCH_COUNT)
+    state = PhoneState(phone.directory, phone.harness.runtime)
+    state.progress.defers_replays = True
+    state.write_progress()
+    for _ in range(EPOCH_COUNT - 1):
+        crash_session(phone, ["hello there", "a new message"], StepStage.ADMITTED)
+    assert not phone.read_events(JoinEvent)[-1].saved_steps
+    assert phone.train(None).is_finished
+    assert_all_steps_covered(phone)

@@ -69,7 +69,10 @@ class MembershipClient:
     async def join_run(self, planned_token_count: int) -> list[ListedStep]:
         """Select a shard, and return the saved steps that the phone may not know of."""
         saved_steps: list[ListedStep] = []
-        first_step_index = min([self._progress.first_unconfirmed_index, *self._progress.uncovered_steps])
+        unlisted_indexes = [
+            index for index, step in self._progress.uncovered_steps.items() if not step.is_listed
+        ]
+        first_step_index = min([self._progress.first_unconfirmed_index, *unlisted_indexes])
         while True:
             reply = await self._ask_shards(planned_token_count, first_step_index)
             self._progress.enrolment = reply.enrolment or self._progress.enrolment

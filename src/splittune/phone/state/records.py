@@ -51,6 +51,8 @@ class UncoveredStep(msgspec.Struct, frozen=True, kw_only=True):
     epoch_index: int
     token_count: int
     """As the ledger has it. The batch may have lost messages since."""
+    is_listed: bool = False
+    """Whether `join` has listed it as uncovered, and the phone has held no gradient of it since."""
 
 
 class Progress(msgspec.Struct, kw_only=True):

@@ -6,6 +6,8 @@ import random
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splittune.phone.data.batches import Sample
 from splittune.phone.data.dataset import StoredBatch
 from splittune.phone.state.records import Progress, UncoveredStep
@@ -148,14 +150,17 @@ class StepPlan:
 
     def record_uncovered_step(self, step_index: int, step: UncoveredStep) -> None:
         if step.batch_id in self.batches:
-            self._progress.uncovered_steps[step_index] = step
+            is_listed = step.is_listed and step_index not in self._summed_indexes
+            self._progress.uncovered_steps[step_index] = replace(step, is_listed=is_listed)
 
     def record_summed_step(self, step: Step) -> int:
         """Call once the session holds the gradient of `step`. Return the step's token count in the ledger."""
         self._summed_indexes.add(step.index)
         if step.is_replay:
             self._replayed_indexes.add(step.index)
-        return self._progress.uncovered_steps.setdefault(step.index, step.build_record()).token_count
+        record = self._progress.uncovered_steps.get(step.index) or step.build_record()
+        self._progress.uncovered_steps[step.index] = replace(record, is_listed=False)
+        return record.token_count
 
     def record_discarded_gradients(self, step_indexes: Iterable[int]) -> None:
         """Make the steps of a refused update due again. A session replays a step at most once."""

@@ -53,7 +53,10 @@ class ReceiptRecorder:
             self._plan.record_uncovered_step(
                 index,
                 UncoveredStep(
-                    batch_id=step.batch_id, epoch_index=step.epoch_index, token_count=step.token_count
+                    batch_id=step.batch_id,
+                    epoch_index=step.epoch_index,
+                    token_count=step.token_count,
+                    is_listed=True,
                 ),
             )
         self._record_step(step.receipt, step.batch_id, step.epoch_index, None)
