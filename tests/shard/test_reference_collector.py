@@ -74,7 +74,7 @@ def test_phone_that_exceeds_its_plan_keeps_the_batches_with_an_epoch_left(harnes
     for _ in range(2):
         assert harness.collect_references() == {b"active", b"complete"}
     if cause == "phone update":
-        ledger.commit_group("s", [build_phone_update(0, (1,), phone_id=PHONE_ID)])
+        ledger.commit_group("s", [build_phone_update(0, (0, 1), phone_id=PHONE_ID)])
     harness.gate.needs_phone_updates = lambda: cause != "complete schedule"
     harness.gate.is_run_closed = cause == "closed run"
     assert harness.collect_references() == {b"active"}

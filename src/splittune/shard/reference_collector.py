@@ -22,7 +22,7 @@ class ReferenceCollector:
         self._tracker = gate.tracker
         self._storage = storage
         self._checked_hashes: dict[bytes, int] = {}
-        """By phone ID: the hash of its completion and stored batch IDs when each had an epoch left."""
+        """By phone ID: the hash of its completion and stored batch IDs when all of those were active."""
 
     async def collect_periodically(self) -> NoReturn:
         phone_ids: list[bytes] = []
@@ -40,8 +40,11 @@ class ReferenceCollector:
     async def collect_references(self, phone_ids: Sequence[bytes]) -> None:
         """Delete the references that these phones no longer need. Raises RefusalError."""
         store = self._tracker.store
+        expects_replays = self._gate.needs_phone_updates() and not self._gate.is_run_closed
         unchecked: dict[bytes, tuple[frozenset[bytes], int]] = {}
         for completion in await store.call_ledger(store.ledger.peek_completions, phone_ids):
+            if completion.has_uncovered_step and expects_replays:
+                continue
             batch_ids = await self._storage.list_batch_ids(completion.phone_id)
             state_hash = hash((completion, batch_ids))
             if self._checked_hashes.get(completion.phone_id) != state_hash:
@@ -50,11 +53,9 @@ class ReferenceCollector:
             return
         # A reference is written after its step's commit, so this read has the steps of all listed files.
         active_batches = await store.call_ledger(store.ledger.peek_active_batches, list(unchecked))
-        if self._gate.is_run_closed or not self._gate.needs_phone_updates():
-            active_batches = {key: True for key, has_epoch_left in active_batches.items() if has_epoch_left}
         for phone_id, (batch_ids, state_hash) in unchecked.items():
             obsolete_ids = [batch_id for batch_id in batch_ids if (phone_id, batch_id) not in active_batches]
             for batch_id in obsolete_ids:
                 await self._storage.delete_batch(phone_id, batch_id)
-            if all(active_batches.get((phone_id, batch_id)) for batch_id in batch_ids):
+            if not obsolete_ids:
                 self._checked_hashes[phone_id] = state_hash

@@ -11,11 +11,13 @@ from splittune.store.transaction import RunTransaction
 
 @dataclass(frozen=True, kw_only=True)
 class PhoneCompletion:
-    """While it stays equal, so do the phone's active batches that have an epoch left."""
+    """While it stays equal, so do the phone's active batches."""
 
     phone_id: bytes
     step_count: int
     finished_step_index: int | None
+    has_uncovered_step: bool
+    """Whether a step after `finished_step_index` has no phone update."""
 
 
 def record_completion(transaction: RunTransaction, phone_id: bytes) -> None:
@@ -32,28 +34,41 @@ def read_completions(transaction: RunTransaction, phone_ids: Collection[bytes]) 
     has_finished = phones.c.finished_step_index.is_not(None) | (
         phones.c.planned_token_count <= phones.c.acknowledged_token_count
     )
-    return transaction.read_records(phones, PhoneCompletion, phones.c.phone_id.in_(phone_ids), has_finished)
+    has_uncovered_step = sa.exists().where(
+        shard_updates.c.run_id == phones.c.run_id,
+        shard_updates.c.phone_id == phones.c.phone_id,
+        shard_updates.c.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
+        shard_updates.c.phone_update_index.is_(None),
+    )
+    query = transaction.select_rows(
+        phones,
+        [
+            phones.c.phone_id,
+            phones.c.step_count,
+            phones.c.finished_step_index,
+            has_uncovered_step.label("has_uncovered_step"),
+        ],
+        phones.c.phone_id.in_(phone_ids),
+        has_finished,
+    )
+    return [PhoneCompletion(**row) for row in transaction.connection.execute(query).mappings()]
 
 
 def read_active_batches(
     transaction: RunTransaction, phone_ids: Collection[bytes]
-) -> dict[tuple[bytes, bytes], bool]:
-    """Return, by phone and batch ID, the batches with a step since the phone's last completion.
-
-    The value is True if an epoch is left, and False if only a phone update is missing. Others are omitted.
-    """
+) -> set[tuple[bytes, bytes]]:
+    """Return the phone and batch IDs with an epoch left, and a step since the phone's last completion."""
     updates = shard_updates.c
-    has_epoch_left = sa.func.max(updates.epoch_index) + 1 < transaction.run_row.epoch_count
     query = (
         transaction.select_rows(
             shard_updates,
-            [updates.phone_id, updates.batch_id, has_epoch_left.label("has_epoch_left")],
+            [updates.phone_id, updates.batch_id],
             updates.phone_id.in_(phone_ids),
             phones.c.run_id == updates.run_id,
             phones.c.phone_id == updates.phone_id,
             updates.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
         )
         .group_by(updates.phone_id, updates.batch_id)
-        .having(has_epoch_left | (sa.func.count(updates.phone_update_index) < sa.func.count()))
+        .having(sa.func.max(updates.epoch_index) + 1 < transaction.run_row.epoch_count)
     )
-    return {(row.phone_id, row.batch_id): row.has_epoch_left for row in transaction.connection.execute(query)}
+    return {(row.phone_id, row.batch_id) for row in transaction.connection.execute(query)}
