@@ -24,6 +24,8 @@ USED_TIMES_FILE_NAME = "used-times"
 The times only identify messages. A wrong clock makes their order meaningless.
 """
 NEXT_USED_TIMES_FILE_NAME = "next-used-times"
+OFFERED_TIMES_FILE_NAME = "offered-times"
+"""Exists while a session has not reported which of these messages it has trained on."""
 CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NEXT_USED_TIMES_FILE_NAME}
 """Earlier versions of the app stored only the newest time of each list."""
 ENROLMENT_FILE_NAME = "current-enrolment.json"
@@ -82,6 +84,8 @@ class KeyboardApp:
                 finally:
                     # Full storage must not hide a confirmation.
                     with contextlib.suppress(OSError, ValueError):
+                        if (path := self.directory / OFFERED_TIMES_FILE_NAME).exists():
+                            path.replace(self.directory / NEXT_USED_TIMES_FILE_NAME)
                         self._mark_times_as_used()
         except (splittune.SplittuneError, OSError) as error:
             logging.warning("no withdrawal yet: %s", error)
@@ -187,6 +191,8 @@ class KeyboardApp:
         self._migrate_cutoff_files(messages)
         used_times = self._read_times(USED_TIMES_FILE_NAME)
         new_messages = [message for message in messages if message.unix_time not in used_times]
+        with contextlib.suppress(OSError):
+            self._write_times(OFFERED_TIMES_FILE_NAME, {message.unix_time for message in messages})
         result = splittune.train_phone(
             runtime,
             [message.text for message in new_messages],
@@ -200,6 +206,7 @@ class KeyboardApp:
         trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
         if trained_times - stored_times:
             self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)
+        (self.directory / OFFERED_TIMES_FILE_NAME).unlink(missing_ok=True)
         if result.is_run_closed:
             self._mark_times_as_used()
         return result

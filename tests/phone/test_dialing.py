@@ -1,4 +1,5 @@
 import contextlib
+import json
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 from splittune import download_phone_package, withdraw_phone
 from splittune.errors import ConfigurationError, DownloadError
 from splittune.phone.client.dialing import open_socket
+from tests.phone.harness_phone import SimulatedCrashError
 
 HOST = "shard.test"
 """Resolved by the tests, never by the system."""
@@ -166,3 +168,22 @@ def test_wait_for_the_proxy_ends_with_a_download_or_withdrawal(monkeypatch, list
     with pytest.raises(DownloadError):
         download_phone_package(phone.harness.run.enrolment_path, tmp_path, timeout_seconds=0.5)
     assert max(timeouts) <= 0.5
+
+
+def test_wait_for_the_proxy_leaves_time_for_other_servers(monkeypatch, listener, phone, tmp_path):
+    def report_timeout(connected, *arguments):
+        raise SimulatedCrashError(connected.gettimeout())
+
+    enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
+    enrolment["shard_urls"].append(f"https://127.0.0.1:{listener.getsockname()[1]}")
+    path = tmp_path / "enrolment.json"
+    path.write_text(json.dumps(enrolment))
+    phone.train(["hello"], max_bytes=0)
+    monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{listener.getsockname()[1]}")
+    monkeypatch.setattr("splittune.phone.client.dialing.LOCAL_HOSTS", ())
+    monkeypatch.setattr("splittune.phone.client.dialing._open_tunnel", report_timeout)
+    with pytest.raises(SimulatedCrashError) as withdrawal:
+        withdraw_phone(path, phone.directory)
+    with pytest.raises(SimulatedCrashError) as download:
+        download_phone_package(path, tmp_path / "package", timeout_seconds=30)
+    assert max(withdrawal.value.args[0], download.value.args[0]) <= 15

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import errno
+import functools
 import json
 import os
 import shutil
@@ -13,11 +14,13 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.files import get_partial_path
+from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
-from tests.phone.harness_phone import HarnessPhone
+from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
 
 
 @pytest.fixture
@@ -104,6 +107,27 @@ def test_shorter_shard_list_is_not_taken_for_a_truncated_file(app, is_next_run):
 
 def test_withdrawal_before_the_first_session_is_complete(app):
     assert app.withdraw_user()
+
+
+def test_withdrawal_after_a_kill_during_the_first_write_is_complete(app, monkeypatch):
+    def write_partial_file(path, content):
+        get_partial_path(path).write_bytes(content)
+        raise SimulatedCrashError
+
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr("splittune.phone.state.directory.replace_file", write_partial_file)
+        app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert app.withdraw_user() and not list_files(app.directory / "state")
+
+
+def test_user_who_withdraws_after_a_killed_session_is_not_trained_on_twice(app, monkeypatch):
+    train = functools.partial(splittune.train_phone, hooks=create_crash_hooks(StepStage.COMMITTED))
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert app.withdraw_user()
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello"), Message(2, "new")]) == ["new"]
 
 
 def test_failed_write_of_the_app_is_retried(app, monkeypatch):

@@ -60,6 +60,11 @@ def open_socket(
     return connected
 
 
+def compute_tunnel_timeout(deadline: float, server_count: int) -> float:
+    """A proxy is silent about an unreachable server, so half of the remaining time is kept for others."""
+    return (deadline - time.monotonic()) / min(server_count, 2)
+
+
 def demote_address(address_cache: AddressCache, socket_address: Any) -> bool:
     """Make later connections try the host's other addresses first. Return whether it has any."""
     has_alternative = False

@@ -12,6 +12,7 @@ from typing import BinaryIO, TypeVar
 
 from splittune.codec.weights.package_files import FileEntry
 from splittune.errors import CertificateError, DownloadError
+from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.client.transport import Link
@@ -82,7 +83,7 @@ class Downloader:
             for source in [item for item in sources if item not in errors or _allows_retry(errors[item])]:
                 if self._timeout_seconds:
                     deadline = self._contact_time + self._timeout_seconds
-                    source.tunnel_timeout_seconds = deadline - time.monotonic()
+                    source.tunnel_timeout_seconds = compute_tunnel_timeout(deadline, len(sources))
                 try:
                     return fetch(source)
                 except DownloadError as error:

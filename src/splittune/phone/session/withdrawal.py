@@ -10,6 +10,7 @@ from pathlib import Path
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError, ShardUnreachableError
 from splittune.files import sync_directory
 from splittune.phone.arguments import parse_path
+from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link, create_client_context
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.ownership import (
@@ -18,6 +19,7 @@ from splittune.phone.state.ownership import (
     delete_nested_files,
     erase_state,
     has_phone_state,
+    list_initial_files,
 )
 from splittune.phone.state.records import PendingWithdrawal
 from splittune.phone.state.withdrawals import (
@@ -61,7 +63,7 @@ def withdraw_phone(
     source = runtime.bundle if isinstance(runtime, PhoneRuntime) else parse_path("runtime", runtime)
     directory = parse_path("directory", directory)
     with report_storage_errors(directory):
-        if not (has_phone_state(directory) or has_withdrawals(directory)):
+        if not (has_phone_state(directory) or has_withdrawals(directory) or list_initial_files(directory)):
             raise ConfigurationError(f"{directory} holds no phone's state; pass the directory of train_phone")
     with lock_phone_directory(directory), report_storage_errors(directory):
         erase_renamed_snapshots(directory)
@@ -72,6 +74,8 @@ def withdraw_phone(
                 _persist_withdrawal(directory, withdrawal)
             erase_state(directory)
             sync_directory(directory)
+        for path in list_initial_files(directory):
+            path.unlink()
         bundle = _read_bundle(source) if isinstance(source, Path) else source
         deadline = time.monotonic() + WITHDRAWAL_TIMEOUT_SECONDS
         is_confirmed = True
@@ -120,7 +124,7 @@ def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: L
     for attempt_index, url in enumerate(itertools.cycle(urls)):
         try:
             connection = Connection(url, ssl_context, link, CONNECT_TIMEOUT_SECONDS)
-            connection.tunnel_timeout_seconds = deadline - time.monotonic()
+            connection.tunnel_timeout_seconds = compute_tunnel_timeout(deadline, len(urls))
             with contextlib.closing(connection):
                 status, reply = connection.post(
                     f"{PATH_PREFIX}/withdraw",

@@ -44,6 +44,14 @@ def has_phone_state(directory: Path) -> bool:
     return False
 
 
+def list_initial_files(directory: Path) -> list[Path]:
+    """Return what an interrupted write of the first snapshot left. Such a phone has sent no request."""
+    if any((directory / name).exists() for name in _SIGNATURES):
+        return []
+    names = (f"{SNAPSHOT_FILE_NAME}.partial", REDO_FILE_NAME)
+    return [path for name in names if (path := directory / name).exists()]
+
+
 def require_no_foreign_paths(directory: Path) -> None:
     """Raise ConfigurationError if a new phone would use a name that another program has taken."""
     paths = [] if has_phone_state(directory) else [directory / name for name in _SIGNATURES]
