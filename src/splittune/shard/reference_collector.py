@@ -43,9 +43,9 @@ class ReferenceCollector:
         expects_replays = self._gate.needs_phone_updates() and not self._gate.is_run_closed
         unchecked: dict[bytes, tuple[frozenset[bytes], int]] = {}
         for completion in await store.call_ledger(store.ledger.peek_completions, phone_ids):
-            if completion.has_uncovered_step and expects_replays:
-                continue
             batch_ids = await self._storage.list_batch_ids(completion.phone_id)
+            if expects_replays:
+                batch_ids -= completion.uncovered_batch_ids
             state_hash = hash((completion, batch_ids))
             if self._checked_hashes.get(completion.phone_id) != state_hash:
                 unchecked[completion.phone_id] = (batch_ids, state_hash)

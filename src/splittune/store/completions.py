@@ -1,5 +1,6 @@
 """What the ledger knows of phones that have finished, and of the references that they still need."""
 
+from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -7,6 +8,12 @@ import sqlalchemy as sa
 
 from splittune.store.schema import phones, shard_updates
 from splittune.store.transaction import RunTransaction
+
+_FOLLOWS_COMPLETION = (
+    phones.c.run_id == shard_updates.c.run_id,
+    phones.c.phone_id == shard_updates.c.phone_id,
+    shard_updates.c.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -16,8 +23,8 @@ class PhoneCompletion:
     phone_id: bytes
     step_count: int
     finished_step_index: int | None
-    has_uncovered_step: bool
-    """Whether a step after `finished_step_index` has no phone update."""
+    uncovered_batch_ids: frozenset[bytes]
+    """Of the steps after `finished_step_index` that have no phone update."""
 
 
 def record_completion(transaction: RunTransaction, phone_id: bytes) -> None:
@@ -34,24 +41,23 @@ def read_completions(transaction: RunTransaction, phone_ids: Collection[bytes]) 
     has_finished = phones.c.finished_step_index.is_not(None) | (
         phones.c.planned_token_count <= phones.c.acknowledged_token_count
     )
-    has_uncovered_step = sa.exists().where(
-        shard_updates.c.run_id == phones.c.run_id,
-        shard_updates.c.phone_id == phones.c.phone_id,
-        shard_updates.c.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
-        shard_updates.c.phone_update_index.is_(None),
+    conditions = (phones.c.phone_id.in_(phone_ids), has_finished)
+    columns = [phones.c.phone_id, phones.c.step_count, phones.c.finished_step_index]
+    rows = (
+        transaction.connection.execute(transaction.select_rows(phones, columns, *conditions)).mappings().all()
     )
+    updates = shard_updates.c
     query = transaction.select_rows(
-        phones,
-        [
-            phones.c.phone_id,
-            phones.c.step_count,
-            phones.c.finished_step_index,
-            has_uncovered_step.label("has_uncovered_step"),
-        ],
-        phones.c.phone_id.in_(phone_ids),
-        has_finished,
+        shard_updates,
+        [updates.phone_id, updates.batch_id],
+        *conditions,
+        *_FOLLOWS_COMPLETION,
+        updates.phone_update_index.is_(None),
     )
-    return [PhoneCompletion(**row) for row in transaction.connection.execute(query).mappings()]
+    batch_ids: dict[bytes, set[bytes]] = defaultdict(set)
+    for phone_id, batch_id in transaction.connection.execute(query.distinct()) if rows else ():
+        batch_ids[phone_id].add(batch_id)
+    return [PhoneCompletion(**row, uncovered_batch_ids=frozenset(batch_ids[row["phone_id"]])) for row in rows]
 
 
 def read_active_batches(
@@ -64,9 +70,7 @@ def read_active_batches(
             shard_updates,
             [updates.phone_id, updates.batch_id],
             updates.phone_id.in_(phone_ids),
-            phones.c.run_id == updates.run_id,
-            phones.c.phone_id == updates.phone_id,
-            updates.step_index > sa.func.coalesce(phones.c.finished_step_index, -1),
+            *_FOLLOWS_COMPLETION,
         )
         .group_by(updates.phone_id, updates.batch_id)
         .having(sa.func.max(updates.epoch_index) + 1 < transaction.run_row.epoch_count)
