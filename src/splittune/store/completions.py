@@ -55,8 +55,8 @@ def read_completions(transaction: RunTransaction, phone_ids: Collection[bytes]) 
         updates.phone_update_index.is_(None),
     )
     batch_ids: dict[bytes, set[bytes]] = defaultdict(set)
-    for phone_id, batch_id in transaction.connection.execute(query.distinct()) if rows else ():
-        batch_ids[phone_id].add(batch_id)
+    for step in transaction.connection.execute(query.distinct()) if rows else ():
+        batch_ids[step.phone_id].add(step.batch_id)
     return [PhoneCompletion(**row, uncovered_batch_ids=frozenset(batch_ids[row["phone_id"]])) for row in rows]
 
 
