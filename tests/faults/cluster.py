@@ -12,6 +12,7 @@ from splittune.errors import StoreUnavailableError
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, ReceiptEvent, StepEndEvent, read_history
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LOOPBACK_HOST
+from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, Stream
 from tests.cluster_harness import create_messages
 from tests.faults import processes, recording
@@ -229,6 +230,9 @@ class FaultCluster(contextlib.ExitStack):
         self.wait_for_phones()
         self.wait_until(lambda: self.ledger.set_run_state(RunState.DRAINING) is None)
         self.wait_until(lambda: self.ledger.read_status().state is RunState.SEALED)
+        # The checks do not retry, and the store ends a transaction that is idle for half of its timeout.
+        store_settings = dataclasses.replace(self.ledger.settings, timeout_seconds=TIMEOUT_SECONDS)
+        self.ledger = self.enter_context(Ledger(store_settings, self.ledger.run_id))
         findings = self.verify_run()
         assert not findings.violation_counts, findings.format_report()
         assert findings.covered_phone_count == len(self.phones)
