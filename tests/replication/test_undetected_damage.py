@@ -10,11 +10,17 @@ import pytest
 
 from splittune.replication.comparison import find_missing_pages, parse_committed_xids
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
+from splittune.replication.integrity import find_commit_log_damage
 from splittune.replication.records import Membership, MemberState, Role, Term
 from splittune.replication.server_configuration import build_role_parameters
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
-from tests.replication.member_faults import get_data_path, list_set_aside_paths, read_own_state
+from tests.replication.member_faults import (
+    get_data_path,
+    list_set_aside_paths,
+    read_own_state,
+    wait_for_sole_standby,
+)
 
 PAGE_BYTES = 8192
 ROW_COUNT = 1000
@@ -135,6 +141,75 @@ def test_standby_that_is_damaged_while_it_runs_serves_no_client(store):
     assert_repair(store, damaged, inode)
 
 
+def elect_damaged_sole_standby(store, load, relative_path, damage, *, misses_election=False):
+    """Elect a damaged standby with a member that must clone it. Return it and its data's inode."""
+    write_checkpoints(store)
+    primary, damaged, absent = find_roles(store)
+    store.kill_member(absent)
+    wait_for_sole_standby(store, load, primary)
+    if misses_election:
+        store.restart_member(primary)
+        primary = store.find_primary()
+        (damaged,) = {0, 1, 2} - {primary, absent}
+        wait_for_sole_standby(store, load, primary)
+    else:
+        store.wipe_member(absent)
+    DAMAGES[damage](get_data_path(store, damaged) / relative_path)
+    inode = get_data_path(store, damaged).stat().st_ino
+    with pause_processes(find_processes(store, primary, "walsender")):
+        record = "pg_logical_emit_message(true, 'test', '')"
+        run_query(store, primary, f"SET synchronous_commit = local; SELECT {record}")
+        store.kill_member(primary)
+    store.restart_member(absent)
+    wait_until(lambda: read_own_state(store, absent).is_voter or read_own_state(store, damaged).last_error)
+    return damaged, inode
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize(
+    ("relation", "damage", "misses_election"),
+    [
+        ("numbers", "zeroed_block", True),
+        ("numbers", "truncated_file", False),
+        ("numbers_index", "zeroed_block", False),
+    ],
+)
+def test_clones_do_not_copy_the_damage_of_a_new_primary(store, load, relation, damage, misses_election):
+    insert_rows(store)
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        connection.execute("CREATE INDEX numbers_index ON numbers (value)")
+        ((relative_path,),) = connection.execute("SELECT pg_relation_filepath(%s)", [relation])
+    damaged, inode = elect_damaged_sole_standby(
+        store, load, relative_path, damage, misses_election=misses_election
+    )
+    assert f"{relative_path} lacks block" in read_own_state(store, damaged).last_error
+    assert_repair(store, damaged, inode)
+
+
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an index or another copy shows the loss")
+def test_clones_do_not_copy_the_damage_of_a_table_without_an_index(store, load):
+    elect_damaged_sole_standby(store, load, insert_rows(store), "zeroed_block")
+    store.restore_members()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("damage", ["syntax", "switch_lsn", "missing_file"])
+def test_damaged_timeline_history_reaches_no_other_member(store, load, damage):
+    primary, damaged, other = find_roles(store)
+    load.wait_for_commits(400)
+    path = max(get_data_path(store, damaged).glob("pg_wal/*.history"))
+    content = path.read_bytes()
+    if damage == "missing_file":
+        path.unlink()
+    else:
+        path.write_bytes(b"q" + content[1:] if damage == "syntax" else content.replace(b"\t0/", b"\t1/"))
+    lag_standby_and_kill_members(store, other, primary)
+    assert store.find_primary() == damaged
+    assert max(get_data_path(store, other).glob("pg_wal/*.history")).read_bytes().startswith(content)
+
+
 @pytest.mark.replicated_store
 def test_standby_that_cannot_write_a_checkpoint_is_cloned(store):
     relative_path = insert_rows(store)
@@ -196,6 +271,31 @@ def test_standby_with_the_file_of_a_dropped_table_deposes_no_primary(store):
 
 
 @pytest.mark.replicated_store
+def test_vacuumed_tables_and_unused_pages_are_no_damage(store, load):
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        connection.execute("""
+            CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY);
+            CREATE TABLE partitioned (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE items (id int PRIMARY KEY, category int);
+            CREATE INDEX ON items (category);
+            CREATE INDEX ON items USING hash (id);
+            INSERT INTO items SELECT id, id / 100 FROM generate_series(1, 30000) AS id;
+            DELETE FROM items WHERE id NOT BETWEEN 10000 AND 20000
+        """)
+        connection.execute("VACUUM items")
+        ((relative_path,),) = connection.execute("SELECT pg_relation_filepath('items_pkey')")
+    write_checkpoints(store)
+    primary, standby, empty = find_roles(store)
+    with (get_data_path(store, standby) / relative_path).open("ab") as file:
+        file.write(bytes(PAGE_BYTES))
+    store.wipe_member(empty)
+    wait_for_sole_standby(store, load, primary)
+    store.kill_member(primary)
+    store.restart_member(empty)
+    assert store.find_primary() == standby
+
+
+@pytest.mark.replicated_store
 def test_table_whose_drop_waits_for_a_standby_is_no_damage(store):
     insert_rows(store)
     write_checkpoints(store)
@@ -242,6 +342,21 @@ def test_file_that_is_truncated_under_the_primary_erases_no_copy(store):
 def test_page_is_missing_if_it_lacks_a_write_before_the_checkpoint(page, reference_page, is_missing):
     headers, reference = (struct.pack("=III", 0, *item) if item else b"" for item in (page, reference_page))
     assert list(find_missing_pages(headers, reference, redo_lsn=100)) == [(0, 50)] * is_missing
+
+
+@pytest.mark.parametrize(
+    ("block", "is_damaged"),
+    [
+        pytest.param(b"\x56" * 3096 + bytes(1000), False, id="crash"),
+        pytest.param(bytes(4096), True, id="zeroed"),
+        pytest.param(b"", True, id="truncated"),
+        pytest.param(random.Random(0).randbytes(4096), True, id="random"),
+    ],
+)
+def test_commit_log_is_checked_without_another_copy(tmp_path, block, is_damaged):
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0000").write_bytes(b"\x55" * 4096 + block)
+    assert any(find_commit_log_damage(tmp_path, 700, 4 * PAGE_BYTES)) == is_damaged
 
 
 def test_only_committed_transactions_in_the_range_are_compared():

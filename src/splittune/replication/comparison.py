@@ -22,9 +22,9 @@ from splittune.replication.page_checksum import PAGE_BYTES, has_valid_checksum
 from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
 
 _POLL_SECONDS = 0.02
-_RETRY_SECONDS = 0.5
+RETRY_SECONDS = 0.5
 _RECHECK_COUNT = 2
-_MAX_FAILURE_COUNT = 16
+MAX_FAILURE_COUNT = 16
 _MAX_PAGE_COUNT = 1000
 """The differences that are kept for each file."""
 _PAGES_PER_FILE = 1 << 17
@@ -40,6 +40,8 @@ _HEADERS_QUERY = r"""
     ), files AS MATERIALIZED (
         SELECT path || '/' || name AS path FROM directories, pg_ls_dir(path, true, false) AS name
         WHERE name ~ '^\d+(\.\d+)?$' AND (%(paths)s::text[] IS NULL OR path || '/' || name = ANY(%(paths)s))
+            -- Only an unlogged relation has this fork, and no standby has its pages.
+            AND (pg_stat_file(path || '/' || split_part(name, '.', 1) || '_init', true)).size IS NULL
     )
     SELECT path, (
         SELECT string_agg(substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4), '' ORDER BY start, page)
@@ -125,7 +127,7 @@ class CopyComparison:
 
     @property
     def keeps_failing(self) -> bool:
-        return self.result is None and self.failure_count >= _MAX_FAILURE_COUNT
+        return self.result is None and self.failure_count >= MAX_FAILURE_COUNT
 
     def cancel(self) -> None:
         self._stop.set()
@@ -141,7 +143,7 @@ class CopyComparison:
             except psycopg.Error as error:
                 self.error = f"the comparison with the primary failed: {str(error).splitlines()[0]}"
                 self.failure_count += 1
-                self._stop.wait(_RETRY_SECONDS)
+                self._stop.wait(RETRY_SECONDS)
         self._on_result()
 
     def _connect(self, *, is_primary: bool, **overrides: str) -> psycopg.Connection[Any]:
@@ -160,7 +162,7 @@ class CopyComparison:
         # One server truncates or deletes a file shortly before the other does.
         for _ in range(_RECHECK_COUNT):
             if differences:
-                self._stop.wait(_RETRY_SECONDS)
+                self._stop.wait(RETRY_SECONDS)
                 paths = sorted({difference.path for difference in differences})
                 differences &= self._find_differences(primary, standby, paths)
         differences = {
@@ -253,15 +255,20 @@ def _verify_reference_page(reference: psycopg.Connection[Any], difference: Diffe
     )
 
 
+def list_commit_log_ranges(oldest_xid: int, end_xid: int) -> Iterator[tuple[str, tuple[int, int]]]:
+    """Yield the `pg_xact` files and index ranges from `oldest_xid` to `end_xid`, which may have wrapped."""
+    end_xid = oldest_xid + (end_xid - oldest_xid) % _XID_COUNT
+    for first_xid in range(oldest_xid - oldest_xid % _XIDS_PER_SEGMENT, end_xid, _XIDS_PER_SEGMENT):
+        path = f"pg_xact/{first_xid % _XID_COUNT // _XIDS_PER_SEGMENT:04X}"
+        yield path, (max(oldest_xid - first_xid, 0), min(end_xid - first_xid, _XIDS_PER_SEGMENT))
+
+
 def _compare_commit_logs(
     primary: psycopg.Connection[Any], standby: psycopg.Connection[Any], oldest_xid: int, end_xid: int
 ) -> set[Difference]:
-    """Compare the outcome of the transactions from `oldest_xid` to `end_xid`, which may have wrapped."""
-    end_xid = oldest_xid + (end_xid - oldest_xid) % _XID_COUNT
+    """Compare the outcome of the transactions from `oldest_xid` to `end_xid`."""
     differences = set()
-    for first_xid in range(oldest_xid - oldest_xid % _XIDS_PER_SEGMENT, end_xid, _XIDS_PER_SEGMENT):
-        path = f"pg_xact/{first_xid % _XID_COUNT // _XIDS_PER_SEGMENT:04X}"
-        index_range = max(oldest_xid - first_xid, 0), min(end_xid - first_xid, _XIDS_PER_SEGMENT)
+    for path, index_range in list_commit_log_ranges(oldest_xid, end_xid):
         primary_mask, standby_mask = (
             parse_committed_xids(_read_range(server, path, 0, _XIDS_PER_SEGMENT // 4), *index_range)
             for server in (primary, standby)

@@ -39,6 +39,9 @@ from splittune.replication.wal import complete_timeline_segments
 logger = logging.getLogger(__name__)
 
 ORIGIN_FILE_NAME = "splittune_origin.json"
+_HISTORIES_FILE_NAME = "splittune_histories.json"
+_MAX_HISTORY_COUNT = 4
+"""Promotions, standbys and clones read only the latest history files."""
 _SET_ASIDE_PATH = "postgres/set-aside"
 _MAX_UNCONFIRMED_COPY_COUNT = 2
 _CLONE_RETRY_SECONDS = 3.0
@@ -47,6 +50,11 @@ _Record = TypeVar("_Record", bound=msgspec.Struct)
 
 class DamagedDataError(OSError):
     """The data is corrupt or incomplete."""
+
+
+class _TimelineHistories(msgspec.Struct):
+    contents: dict[str, bytes] = {}
+    """By file name."""
 
 
 class DataDirectory:
@@ -93,12 +101,40 @@ class DataDirectory:
             self.term = term
             self.clone_failure_count = 0
         if origin != self.origin:
-            # A clone fails on a file in the data that the server cannot read yet.
-            staged_path = self._parent / ORIGIN_FILE_NAME
-            _write_record(staged_path, origin)
-            staged_path.replace(self.path / ORIGIN_FILE_NAME)
-            sync_directory(self.path)
+            self._write_data_record(ORIGIN_FILE_NAME, origin)
             self.origin = origin
+
+    def preserve_timeline_histories(self) -> None:
+        """Copy new timeline history files into a record with a checksum, and restore those that differ.
+
+        PostgreSQL never changes these files. They have no checksum, and it sends them to standbys unparsed.
+        """
+        if not self.has_data:
+            return
+        saved = _TimelineHistories()
+        with contextlib.suppress(OSError):
+            saved = _read_record(self.path / _HISTORIES_FILE_NAME, _TimelineHistories) or saved
+        names = {path.name for path in self.path.glob("pg_wal/*.history")}
+        contents = {}
+        for name in sorted(names.union(saved.contents))[-_MAX_HISTORY_COUNT:]:
+            path = self.path / "pg_wal" / name
+            content = b""
+            with contextlib.suppress(OSError):
+                content = path.read_bytes()
+            if expected := saved.contents.get(name, content):
+                contents[name] = expected
+            if content != expected and path.parent.is_dir():
+                logger.warning("%s is corrupt or missing, and is restored", path)
+                write_service_file(path, expected, is_durable=True)
+        if contents != saved.contents:
+            self._write_data_record(_HISTORIES_FILE_NAME, _TimelineHistories(contents))
+
+    def _write_data_record(self, file_name: str, record: msgspec.Struct) -> None:
+        # A clone fails on a file in the data that the server cannot read yet.
+        staged_path = self._parent / file_name
+        _write_record(staged_path, record)
+        staged_path.replace(self.path / file_name)
+        sync_directory(self.path)
 
     def require_same_data(self) -> None:
         """Raise if the data was replaced since the last call. Each call leaves a mark that copies lack."""
@@ -131,7 +167,7 @@ class DataDirectory:
         with self._clone_log_path.open("wb") as log:
             self._clone = (start_program(command, self._parent, stderr=log), origin)
 
-    def poll_clone(self) -> LogOrigin | None:
+    def poll_clone(self, *, is_source_verified: bool) -> LogOrigin | None:
         """Return the origin of the clone, once, when it is ready for `replace_data`."""
         if self._clone is None or self._clone[0].poll() is None:
             return None
@@ -141,6 +177,8 @@ class DataDirectory:
             self.cancel_clone()
             shutil.rmtree(self._partial_path, ignore_errors=True)
             self.postpone_clone(f"the clone failed: {summarize_errors(log_lines)}")
+            return None
+        if not is_source_verified:
             return None
         self._clone = None
         return msgspec.structs.replace(origin, synced_term=origin.source_term)

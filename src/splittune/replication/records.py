@@ -157,9 +157,9 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     is_damaged: bool = False
     """The disk has data that no server can use. `origin` is that of an empty disk."""
     is_unverified: bool = False
-    """The member is no standby whose files have matched those of the primary of `term`."""
+    """Unset on a standby whose files have matched its primary's, and on a primary that may be cloned."""
     primary_damage: str = ""
-    """On a standby: what the files of the primary of `term` lack."""
+    """What the files of the primary of `term` lack, as a standby or that primary has found."""
     suspected_membership: Membership | None = None
     """The membership under which this member's probes of the primary keep failing."""
     server_version: int | None = None

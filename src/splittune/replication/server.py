@@ -18,6 +18,7 @@ from splittune.config.replicated_store import MEMBER_COUNT, MemberSettings
 from splittune.replication import rule
 from splittune.replication.credentials import CLIENT_DATABASE
 from splittune.replication.data_directory import DamagedDataError, DataDirectory
+from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.postmaster import Postmaster
 from splittune.replication.processes import find_postgres_version
 from splittune.replication.records import Divergence, MemberState, Role, ServerStatus
@@ -106,6 +107,8 @@ class Server:
         self._is_killed = False
         self._min_end_lsn = 0
         self._divergence: Divergence | None = None
+        self._is_clone_source_verified = False
+        self._integrity_check: IntegrityCheck | None = None
         self._last_status = ServerStatus(origin=self.data.origin)
         self._stall_timer = StallTimer()
         self._lost_wal_timer = StallTimer()
@@ -116,7 +119,7 @@ class Server:
 
     def observe_status(self) -> ServerStatus:
         with self._detect_failure():
-            if origin := self.data.poll_clone():
+            if origin := self.data.poll_clone(is_source_verified=self._is_clone_source_verified):
                 self.stop_server(signal.SIGQUIT)
                 self.data.replace_data(origin, self._divergence or Divergence.UNKNOWN)
                 self._min_end_lsn = 0
@@ -142,6 +145,7 @@ class Server:
                 self.data.cancel_clone()
                 self._divergence = None
             self.data.save_state(state.term, state.origin)
+            self.data.preserve_timeline_histories()
             if state.role is Role.INITIALIZING:
                 self.data.initialize_data(state.incarnation)
             address = self._settings.members[primary.index] if primary else None
@@ -168,7 +172,16 @@ class Server:
             # After a failover, the comparison of files would wait for a checkpoint without end.
             self._limit_pause("checkpointer", is_paused=self._postmaster.has_paused_process("checkpointer"))
 
+    def poll_integrity_check(self, *, may_start: bool) -> str | None:
+        """Return `IntegrityCheck.damage` of this new primary, or None if no check has started."""
+        if may_start and self._integrity_check is None and self._postmaster and self._is_primary:
+            self._integrity_check = IntegrityCheck(self.data.path, self._postmaster.open_connection)
+        return self._integrity_check.damage if self._integrity_check else None
+
     def stop_server(self, shutdown_signal: signal.Signals) -> None:
+        if self._integrity_check:
+            self._integrity_check.cancel()
+            self._integrity_check = None
         if self._postmaster:
             self._postmaster.stop_processes(shutdown_signal)
         self._postmaster = None
@@ -300,6 +313,7 @@ class Server:
             postmaster.maintain_fence_session()
 
     def _start_clone(self, state: MemberState, primary: MemberState) -> None:
+        self._is_clone_source_verified = not primary.is_unverified
         if primary.server_version not in (None, self.version):
             self.data.postpone_clone(
                 f"the primary runs PostgreSQL {primary.server_version} and this member {self.version}; "

@@ -58,6 +58,20 @@ def run_member(settings: MemberSettings, stop: threading.Event) -> None:
         _Supervisor(settings, write_tls_files(settings), stop).run_incarnations()
 
 
+def _verify_primary(server: Server, state: MemberState, peer_states: list[MemberState]) -> MemberState:
+    """Check a new primary that a peer clones. Raises DamagedDataError if both peers have data instead."""
+    if state.membership.is_established:
+        return replace(state, is_unverified=False)
+    peers = [peer for peer in peer_states if peer.term == state.term]
+    damage = server.poll_integrity_check(may_start=any(peer.role is Role.CLONING for peer in peers))
+    if not damage:
+        return replace(state, is_unverified=damage is None)
+    # Beside an empty or absent member, an election needs this member's vote.
+    if sum(not peer.is_empty for peer in peers) >= rule.COPY_COUNT:
+        raise DamagedDataError(damage)
+    return replace(state, is_unverified=True, primary_damage=damage, last_error=damage)
+
+
 class _Supervisor:
     def __init__(self, settings: MemberSettings, tls_files: TlsFiles, stop: threading.Event) -> None:
         self._settings = settings
@@ -157,6 +171,8 @@ class _Supervisor:
             state = force_membership(previous, forced_incarnations)
         primary = next((peer for peer in peer_states if peer.incarnation == state.term.candidate), None)
         state = self._verify_files(state, primary, peer_states)
+        if state.role is Role.PRIMARY:
+            state = _verify_primary(server, state, peer_states)
         server.apply_state(state, primary)
         if state == previous:
             return False

@@ -147,16 +147,25 @@ def _awaits_comparison(primary: MemberState, peers: Sequence[MemberState]) -> bo
     )
 
 
+def _can_replace_primary(member: MemberState, primary: MemberState) -> bool:
+    """Return whether `member` is detached, and has all the WAL with which the new `primary` was elected."""
+    assert primary.branch is not None
+    resigned = replace(primary, resigned_position=primary.branch.parent_position)
+    return member.end_lsn is not None and rule.has_all_commits(member, resigned)
+
+
 def _follow_primary(
     state: MemberState, server: ServerStatus, primary: MemberState, peers: Sequence[MemberState]
 ) -> MemberState:
     assert primary.branch is not None
     if primary.branch.start_lsn is None:
         return state
+    needs_clone = state.end_lsn is not None and not rule.can_stream(state, primary)
+    if primary.primary_damage and (needs_clone or _can_replace_primary(state, primary)):
+        return _detach(state)
     if state.role is Role.CLONING:
         return replace(state, end_lsn=None) if server.is_cloning else _detach(state)
     is_wal_recycled = server.received_lsn is not None and server.received_lsn < primary.branch.oldest_lsn
-    needs_clone = state.end_lsn is not None and not rule.can_stream(state, primary)
     if needs_clone and _awaits_comparison(primary, peers):
         return state
     if server.is_stalled or is_wal_recycled or needs_clone:
@@ -184,7 +193,8 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
         return _detach(state)
     # No member can catch up from a primary that it cannot reach, or clone one that has a corrupt page.
     is_unreachable = bool(peers) and all(peer.suspected_membership == membership for peer in peers)
-    if not membership.is_established and (is_unreachable or server.has_corrupt_pages):
+    has_successor = bool(state.primary_damage) and any(_can_replace_primary(peer, state) for peer in peers)
+    if not membership.is_established and (is_unreachable or server.has_corrupt_pages or has_successor):
         return replace(_detach(state), resigned_position=state.branch.parent_position)
     start_lsn = state.branch.start_lsn or server.lsn
     state = replace(state, branch=replace(state.branch, start_lsn=start_lsn, oldest_lsn=server.oldest_lsn))

@@ -1,0 +1,149 @@
+"""Checks a new primary's files against each other, because a comparison with its own clone proves nothing.
+
+PostgreSQL initializes a page before an index entry refers to it, and removes those entries before it
+truncates the page. See journal/bug-clone-copies-zeroed-block.md.
+"""
+
+import collections
+import itertools
+import struct
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from splittune.replication.comparison import MAX_FAILURE_COUNT, RETRY_SECONDS, list_commit_log_ranges
+from splittune.replication.page_checksum import PAGE_BYTES
+
+# The layouts and flags are those of PostgreSQL's `bufpage.h`, `itup.h` and `nbtree.h`.
+_PAGE_HEADER = struct.Struct("=12xHH8x")
+"""The bounds of the page's free space."""
+_BTREE_TRAILER = struct.Struct("=4xI4xH2x")
+"""The right sibling and the flags."""
+_INDEX_TUPLE = struct.Struct("=4H")
+_ROW_POINTER = struct.Struct("=HH2x")
+_LEAF_FLAG = 0x01
+_META_FLAG = 0x08
+_DELETED_FLAGS = 0x14
+_POSTING_LIST_FLAG = 0x2000
+_COMMIT_LOG_BLOCK_BYTES = 4096
+"""A crash leaves far fewer transactions without an outcome than such a block holds."""
+_FINAL_STATUS_BYTES = bytes(value for value in range(256) if not value & value >> 1 & 0x55)
+"""The bytes without the status "sub-committed", which lasts only during a commit."""
+
+_DATABASES_QUERY = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"
+_XID_RANGE_QUERY = """
+    SELECT oldest_xid::text::bigint, split_part(next_xid, ':', 2)::bigint FROM pg_control_checkpoint()
+"""
+# A path is NULL if one of the two catalogs lacks a row.
+_INDEXES_QUERY = """
+    SELECT pg_relation_filepath(indexrelid) AS index_path, pg_relation_filepath(indrelid) AS table_path
+    FROM pg_index FULL JOIN (SELECT * FROM pg_class WHERE relkind IN ('i', 'I')) AS class ON oid = indexrelid
+    WHERE (relkind = 'i' AND relpersistence = 'p' AND indisvalid
+        AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')) IS NOT FALSE
+"""
+
+
+class IntegrityCheck:
+    """Checks a primary that has no clients and no vacuum, in a thread that repeats failed attempts."""
+
+    def __init__(self, data_path: Path, open_connection: Callable[..., psycopg.Connection[Any]]) -> None:
+        self.damage: str | None = None
+        """None until the check ends, and empty if the files are consistent."""
+        self._data_path = data_path
+        self._open_connection = open_connection
+        self._stop = threading.Event()
+        threading.Thread(target=self._run_attempts, daemon=True).start()
+
+    def cancel(self) -> None:
+        self._stop.set()
+
+    def _run_attempts(self) -> None:
+        for _ in range(MAX_FAILURE_COUNT):
+            try:
+                self.damage = next(self._find_damage(), "")
+                return
+            except (psycopg.Error, OSError, struct.error) as error:
+                message = str(error).partition("\n")[0]
+            if self._stop.wait(RETRY_SECONDS):
+                return
+        self.damage = f"the check of the files keeps failing: {message}"
+
+    def _find_damage(self) -> Iterator[str]:
+        with self._open_connection() as connection:
+            connection.execute("CHECKPOINT")
+            # `pg_xact` comes first: with its damage, a read of the catalogs would mark their rows as aborted.
+            ((oldest_xid, end_xid),) = connection.execute(_XID_RANGE_QUERY)
+            yield from find_commit_log_damage(self._data_path, oldest_xid, end_xid)
+            databases = connection.execute(_DATABASES_QUERY).fetchall()
+        index_paths = collections.defaultdict(set)
+        for (database,) in databases:
+            with self._open_connection(dbname=database) as connection:
+                for index_path, table_path in connection.execute(_INDEXES_QUERY):
+                    if None in (index_path, table_path):
+                        yield f"the catalogs of database {database} lack rows"
+                    index_paths[table_path].add(index_path)
+        for table_path in index_paths:
+            yield from self._find_missing_blocks(table_path, index_paths[table_path])
+
+    def _find_missing_blocks(self, table_path: str, index_paths: set[str]) -> Iterator[str]:
+        referenced: dict[str, set[int]] = {table_path: set(), **{path: {0} for path in index_paths}}
+        initialized = collections.defaultdict(set)
+        for path in referenced:
+            for block_number, page in self._read_initialized_pages(path):
+                initialized[path].add(block_number)
+                if path != table_path:
+                    index_blocks, table_blocks = _parse_block_references(page)
+                    referenced[path] |= index_blocks
+                    referenced[table_path] |= table_blocks
+        for path, blocks in referenced.items():
+            if missing_blocks := blocks - initialized[path]:
+                yield f"{path} lacks block {min(missing_blocks)}, to which an index refers"
+
+    def _read_initialized_pages(self, relation_path: str) -> Iterator[tuple[int, bytes]]:
+        block_number = 0
+        for file_index in itertools.count():
+            path = self._data_path / (f"{relation_path}.{file_index}" if file_index else relation_path)
+            if not path.exists():
+                return
+            with path.open("rb") as file:
+                while len(page := file.read(PAGE_BYTES)) == PAGE_BYTES:
+                    if self._stop.is_set():
+                        raise InterruptedError("the check was cancelled")
+                    if _PAGE_HEADER.unpack_from(page)[1]:
+                        yield block_number, page
+                    block_number += 1
+
+
+def _parse_block_references(page: bytes) -> tuple[set[int], set[int]]:
+    """Return the blocks of the index and of its table to which the B-tree's `page` refers."""
+    right_sibling, flags = _BTREE_TRAILER.unpack_from(page, -_BTREE_TRAILER.size)
+    if flags & _META_FLAG:
+        return set(struct.unpack_from("=8xI", page, _PAGE_HEADER.size)), set()
+    if flags & _DELETED_FLAGS:
+        return set(), set()
+    items = struct.iter_unpack("=I", page[_PAGE_HEADER.size : _PAGE_HEADER.unpack_from(page)[0]])
+    blocks: set[int] = set()
+    # The first item of a page with a right sibling is only an upper bound.
+    for (item,) in itertools.islice(items, bool(right_sibling), None):
+        offset = item & 0x7FFF
+        high, low, position, info = _INDEX_TUPLE.unpack_from(page, offset)
+        if info & position & _POSTING_LIST_FLAG:
+            pointers = page[offset + low : offset + low + (position & 0xFFF) * _ROW_POINTER.size]
+            blocks.update(high << 16 | low for high, low in _ROW_POINTER.iter_unpack(pointers))
+        else:
+            blocks.add(high << 16 | low)
+    return ({right_sibling}, blocks) if flags & _LEAF_FLAG else ({right_sibling, *blocks}, set())
+
+
+def find_commit_log_damage(data_path: Path, oldest_xid: int, end_xid: int) -> Iterator[str]:
+    """Describe each `pg_xact` file that is short, zeroed or invalid between `oldest_xid` and `end_xid`."""
+    for path, (start_index, end_index) in list_commit_log_ranges(oldest_xid, end_xid):
+        # A byte holds four transactions.
+        start, end = start_index // 4 // _COMMIT_LOG_BLOCK_BYTES * _COMMIT_LOG_BLOCK_BYTES, end_index // 4
+        statuses = (data_path / path).read_bytes()[start:end]
+        is_invalid = bytes(_COMMIT_LOG_BLOCK_BYTES) in statuses or statuses.strip(_FINAL_STATUS_BYTES)
+        if is_invalid or len(statuses) < end - start:
+            yield f"{path} lacks the outcome of transactions"
