@@ -114,6 +114,22 @@ def test_new_primary_with_a_corrupt_page_that_fails_every_clone_is_replaced(stor
     assert store.find_primary() == primary
 
 
+def test_status_names_a_corrupt_page_whose_primary_resigns_before_the_clone_ends(store, load):
+    primary, corrupt, empty = find_roles(store)
+    query = "SELECT pg_relation_filepath('information_schema.sql_features')"
+    path = get_data_path(store, corrupt) / run_query(store, corrupt, query)
+    flip_byte(path, 4000)
+    # These empty pages follow the corrupt one in the clone.
+    os.truncate(path, 1 << 30)
+    store.wipe_member(empty)
+    wait_for_sole_standby(store, load, primary)
+    store.kill_member(primary)
+    store.restart_member(empty)
+    wait_until(lambda: "checksum" in read_own_state(store, corrupt).last_error)
+    store.restore_members()
+    wait_until(lambda: not read_own_state(store, corrupt).last_error)
+
+
 @pytest.mark.parametrize("name", ["pg_filenode.map", "PG_VERSION"])
 def test_member_that_cannot_open_the_client_database_is_cloned(store, load, name):
     primary = store.find_primary()

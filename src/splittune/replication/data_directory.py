@@ -75,6 +75,8 @@ class DataDirectory:
         self._next_clone_seconds = 0.0
         self._marker: tuple[int, int] | None = None
         self.is_damaged = is_damaged
+        self.page_error = ""
+        """Set from the detection of a corrupt page until the data is replaced."""
         self.is_new = False
         """The data was cloned or created, and its server has not been a voter yet."""
         self.clone_error = ""
@@ -205,6 +207,7 @@ class DataDirectory:
         self._install_complete_data(divergence)
         self.origin = self._load_origin()
         self.is_damaged = False
+        self.page_error = ""
         self.is_new = True
         self.clone_failure_count = 0
         self.clone_error = ""

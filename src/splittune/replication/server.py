@@ -247,9 +247,11 @@ class Server:
     def _observe_primary(self, postmaster: Postmaster) -> ServerStatus:
         row = postmaster.run_query(_PRIMARY_QUERY)
         has_corrupt_pages = row.has_corrupt_pages or postmaster.has_failed_clone
-        # Without a counted standby, this disk may be needed for a quorum.
-        if has_corrupt_pages and row.confirmed_lsn:
-            raise DamagedDataError("a page of the data has an incorrect checksum")
+        if has_corrupt_pages:
+            self.data.page_error = "a page of the data has an incorrect checksum"
+            # Without a counted standby, this disk may be needed for a quorum.
+            if row.confirmed_lsn:
+                raise DamagedDataError(self.data.page_error)
         confirmed_lsn = 0
         if row.confirmed_lsn and time.monotonic() >= self._next_confirmed_lsn_seconds:
             confirmed_lsn = row.confirmed_lsn

@@ -164,6 +164,7 @@ class _Supervisor:
             self._diagnosis.record_success()
             server.data.is_new = False
         last_error = "" if state.is_voter else server.data.clone_error or state.last_error
+        last_error = last_error or server.data.page_error
         state = replace(state, last_error=last_error, probe_error=self._probe.get_error())
         forced_incarnations = take_recovery_request(self._settings.directory)
         if state.incarnation in forced_incarnations and state.role is Role.DETACHED:
