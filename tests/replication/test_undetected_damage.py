@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import struct
 
 import psycopg
@@ -161,7 +162,10 @@ def elect_damaged_sole_standby(store, load, relative_path, damage, *, misses_ele
         run_query(store, primary, f"SET synchronous_commit = local; SELECT {record}")
         store.kill_member(primary)
     store.restart_member(absent)
-    wait_until(lambda: read_own_state(store, absent).is_voter or read_own_state(store, damaged).last_error)
+    wait_until(lambda: read_own_state(store, damaged).role is Role.PRIMARY)
+    wait_until(
+        lambda: (state := read_own_state(store, damaged)).last_error or state.membership.is_established
+    )
     return damaged, inode
 
 
@@ -191,7 +195,9 @@ def test_clones_do_not_copy_the_damage_of_a_new_primary(store, load, relation, d
 def test_clones_do_not_copy_the_damage_of_a_table_without_an_index(store, load):
     elect_damaged_sole_standby(store, load, insert_rows(store), "zeroed_block")
     store.restore_members()
-    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+    # The primary still has the block in its cache.
+    with connect_to_member(store, find_roles(store)[1]) as connection:
+        assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (ROW_COUNT,)
 
 
 @pytest.mark.replicated_store
@@ -271,7 +277,22 @@ def test_standby_with_the_file_of_a_dropped_table_deposes_no_primary(store):
 
 
 @pytest.mark.replicated_store
-def test_vacuumed_tables_and_unused_pages_are_no_damage(store, load):
+def test_standby_with_files_of_an_uncommitted_database_deposes_no_primary(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, standby, _ = find_roles(store)
+    incarnation = read_own_state(store, primary).incarnation
+    store.kill_member(standby)
+    directory = get_data_path(store, standby) / "base/999999"
+    directory.mkdir()
+    (directory / "112").write_bytes((get_data_path(store, standby) / relative_path).read_bytes())
+    store.restore_members()
+    shutil.rmtree(directory, ignore_errors=True)
+    assert read_own_state(store, primary).incarnation == incarnation
+
+
+@pytest.mark.replicated_store
+def test_vacuumed_and_unlogged_tables_are_no_damage(store, load):
     with psycopg.connect(store.url, autocommit=True) as connection:
         connection.execute("""
             CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY);

@@ -216,11 +216,13 @@ class CopyComparison:
         directory, *database_oid, name = path.split("/")
         if directory == "base":
             with contextlib.suppress(psycopg.Error):
-                query = "SELECT datname FROM pg_database WHERE oid = %s::oid"
+                # An interrupted CREATE DATABASE leaves no row, and an interrupted DROP leaves this limit.
+                query = "SELECT datname FROM pg_database WHERE oid = %s::oid AND datconnlimit <> -2"
                 for (database,) in standby.execute(query, database_oid):
                     with self._connect(is_primary=False, dbname=database) as connection:
                         query = "SELECT WHERE pg_filenode_relation(0, %s::oid) IS NULL"
                         return bool(connection.execute(query, [name.partition(".")[0]]).rowcount)
+                return True
         return False
 
 
