@@ -126,7 +126,9 @@ class DataDirectory:
             if expected := saved.contents.get(name, content):
                 contents[name] = expected
             if content != expected and path.parent.is_dir():
-                logger.warning("%s is corrupt or missing, and is restored", path)
+                # A clone has the primary's record, but only its latest file.
+                if path.exists():
+                    logger.warning("%s is corrupt, and is restored", path)
                 write_service_file(path, expected, is_durable=True)
         if contents != saved.contents:
             self._write_data_record(_HISTORIES_FILE_NAME, _TimelineHistories(contents))
