@@ -11,15 +11,17 @@ from splittune.store import ledger as ledger_module
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import AggregatorLease, ShardClaim, ShardLease, Stream
-from splittune.store.schema import shard_leases
+from splittune.store.schema import runs, shard_leases
 from tests.ledger_fixtures import (
     RUN_ID,
     TOKEN_COUNT,
     build_update,
+    execute_statement,
     ledger,  # noqa: F401
     store_settings,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.replication.test_undetected_damage import connect_to_member, wait_for_replay
 from tests.run.test_operator_commands import copy_database
 
 # ruff: noqa: F811
@@ -148,3 +150,23 @@ def test_servers_of_a_restored_store_do_not_see_those_of_the_original(
             aggregator.renew_aggregator_lease(restored)
         view = shard.renew_lease(SECOND)
     assert (view.shards, view.aggregators) == ((SECOND,), (restored,) * starts_aggregator)
+
+
+def test_dump_that_is_restored_under_a_running_shard_brings_no_leases(ledger, store_settings):
+    ledger.renew_aggregator_lease(AggregatorLease(url="https://c", certificate_digest=b"", access_token="c"))
+    assert ledger.renew_lease(FIRST).aggregators
+    execute_statement(store_settings, runs.update().values(store_id="original"))
+    assert not ledger.renew_lease(FIRST).aggregators
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("store_settings", ["postgresql"], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copied data directory looks like a standby")
+def test_physical_copy_has_another_store_id(ledger, replicated_store):
+    query = f"SELECT {ledger._database.build_store_id()}"
+    wait_for_replay(replicated_store)
+    store_ids = set()
+    for index in range(2):
+        with connect_to_member(replicated_store, index) as connection:
+            store_ids.update(connection.execute(query))
+    assert len(store_ids) == 2

@@ -7,7 +7,7 @@ each other only over the same phone, and no update is accepted after a pause or 
 import contextlib
 import functools
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 import sqlalchemy as sa
@@ -81,8 +81,6 @@ _SOURCE_STATES = {
 
 class Ledger(EvaluationLedger):
     """Adds the write operations. Each is safe to retry after a StoreUnavailableError."""
-
-    _has_expired_copied_leases = False
 
     @functools.cached_property
     def run_constants(self) -> RunConstants:
@@ -286,17 +284,10 @@ class Ledger(EvaluationLedger):
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
             transaction.halt_run(reason)
 
-    @contextlib.contextmanager
-    def _open_renewal(self) -> Iterator[RunTransaction]:
-        with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
-            if not self._has_expired_copied_leases:
-                expire_copied_leases(transaction)
-            yield transaction
-        self._has_expired_copied_leases = True
-
     def renew_lease(self, lease: ShardLease | None) -> RunView:
         """Without `lease`, only read the view."""
-        with self._open_renewal() as transaction:
+        with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
+            expire_copied_leases(transaction)
             if lease is not None:
                 write_lease(transaction, lease)
             transaction.defer_totals()
@@ -320,7 +311,8 @@ class Ledger(EvaluationLedger):
 
     def renew_aggregator_lease(self, lease: AggregatorLease) -> tuple[dict[Stream, int], int]:
         """Return the latest version numbers and the number of aggregators. Delete expired leases."""
-        with self._open_renewal() as transaction:
+        with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
+            expire_copied_leases(transaction)
             write_aggregator_lease(transaction, lease)
             fetch_leases = request_aggregator_leases(transaction)
         self._database.terminate_expired_transactions()
