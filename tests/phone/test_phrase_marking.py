@@ -10,6 +10,7 @@ from splittune.run.keyring import Keyring
 from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.manual_phone import ManualPhone
+from tests.phone.harness_phone import HarnessPhone
 from tests.polling import wait_until
 
 SECRET = "purple rocket ladder"
@@ -78,3 +79,21 @@ def test_number_may_repeat_a_message_that_release_0_2_0_deleted(phone):
     (phone.directory / SNAPSHOT_FILE_NAME).write_bytes(encode_record(content, b""))
     phone.train(["hello there", "my door code is 48213377"])
     assert get_copy_count(phone) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts include untrained batches")
+@pytest.mark.parametrize("trained_messages", [[], ["hello there"]], ids=["no saved step", "saved steps"])
+def test_edit_of_an_untrained_message_is_not_a_repetition(tmp_path, trained_messages):
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness:
+        phone = HarnessPhone(harness)
+        phone.train(trained_messages)
+        harness.ledger.set_run_state(RunState.PAUSED)
+
+        def is_counted_after_session():
+            phone.train([*trained_messages, SECRET], {"max_wait_seconds": 0})
+            return read_state(phone).snapshot.batches[-1].repetitions is not None
+
+        wait_until(is_counted_after_session, timeout_seconds=60)
+        harness.ledger.set_run_state(RunState.OPEN)
+        wait_until(lambda: phone.train([*trained_messages, f"{SECRET} :)"]).is_finished)
+        assert read_state(phone).snapshot.batches[-1].repetitions == ()
