@@ -16,4 +16,4 @@ Held-out perplexity of number tokens with pythia-14m and 16 phones, one chain ea
 | With the bug | 132 | 195 | 250 | 235 | 345 | 415 | 76.4, 70.4 |
 | Fixed | 139 | 128 | 119 | 106 | 117 | 108 | 76.8, 69.3 |
 
-The last column shows a gap of 9% to 0.3.0 that this fix does not close. With the filter and before the bug, one chain went from 75.3 to 66.3.
+The last column shows [a gap of 9% to 0.3.0](bug-later-runs-mask-shared-phrases.md) that this fix does not close. With the filter and before the bug, one chain went from 75.3 to 66.3.
