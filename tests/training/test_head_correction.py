@@ -123,17 +123,45 @@ def test_omitted_first_labels_are_not_in_the_gradient(tmp_path):
     assert sum(part.first_label_count for part in split_layout(batch.layout, 3)) == 1
 
 
-@pytest.mark.parametrize(("copy_count", "expected_rows"), [(4, [1, 2, 3]), (EARLIER_RUN_COPY_COUNT, [1, 3])])
-def test_known_label_of_an_earlier_run_is_trained_between_unknown_ones(tmp_path, copy_count, expected_rows):
+def compute_limited_gradient(head, hidden, labels, copy_count):
+    batch = build_token_batch([[0, *labels]], tuple((row, copy_count) for row in range(1, len(labels))))
+    # The offset keeps a certain prediction's row from being zero.
+    label_term = head.compute_loss_gradient(hidden, batch)[1] - head.compute_expected_rows(hidden) + 1e-5
+    return add_prediction_term(label_term, hidden, head, batch.layout)
+
+
+@pytest.mark.parametrize(("copy_count", "masked_row_count"), [(4, 3), (EARLIER_RUN_COPY_COUNT, 2)])
+def test_known_label_of_an_earlier_run_is_trained_between_unknown_ones(
+    tmp_path, copy_count, masked_row_count
+):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     head = PhoneModel(spec, ComputeSettings(precision="float32")).head
     hidden = 20 * torch.randn(4, spec.hidden_size, generator=torch.Generator().manual_seed(0))
-    logits = head.compute_logits(hidden)
-    labels = [*logits[:2].argmin(1).tolist(), int(logits[2].argmax()), int(logits[3].argmin())]
-    batch = build_token_batch([[0, *labels]], tuple((row, copy_count) for row in (1, 2, 3)))
-    # The offset keeps a certain prediction's row from being zero.
-    label_term = head.compute_loss_gradient(hidden, batch)[1] - head.compute_expected_rows(hidden) + 1e-5
+    ranked_ids = head.compute_logits(hidden).argsort(1)
 
-    gradient = add_prediction_term(label_term, hidden, head, batch.layout).gradient
+    first, second = (
+        compute_limited_gradient(head, hidden, ranked_ids[range(4), [0, rank, -1, rank]].tolist(), copy_count)
+        for rank in (0, 1)
+    )
 
-    assert (~gradient.any(1)).nonzero().flatten().tolist() == expected_rows
+    assert first.masked_row_count == masked_row_count
+    assert torch.equal(first.gradient, second.gradient), "the gradient depends on an unknown label"
+    assert first.gradient[2].any() == first.gradient[1:].any() == (copy_count == EARLIER_RUN_COPY_COUNT)
+
+
+@pytest.mark.parametrize("next_label_count", [0, 1])
+def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, next_label_count):
+    """The mean gradient is 0 if labels follow the model's prediction, alone or before an unknown label."""
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    hidden = 3 * torch.randn(3, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+    probabilities = head.compute_logits(hidden).softmax(1)
+    next_labels = [int(probabilities[2].argmin())] * next_label_count
+    terms = {False: 0, True: 0}
+
+    for label, probability in enumerate(probabilities[1]):
+        labels = [0, label, *next_labels]
+        result = compute_limited_gradient(head, hidden[: len(labels)], labels, EARLIER_RUN_COPY_COUNT)
+        terms[result.masked_row_count > next_label_count] += probability * result.gradient[1]
+
+    assert (terms[False] + terms[True]).norm() < 0.3 * terms[False].norm()

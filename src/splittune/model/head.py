@@ -30,6 +30,7 @@ _MAX_UNSHIFTED_LOGIT = 80
 """float32 and bfloat16 overflow at exp(88.7). The rest of the range is for the weight's entries."""
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
+_QUANTILE_COUNT = 32
 _SAMPLED_TILE_TOKEN_COUNT = 3072
 _MIN_SAMPLED_SIZE = 1 << 22
 """A smaller head's second product costs no more than sampling."""
@@ -149,6 +150,27 @@ class OutputHead:
         gradient -= label_rows
         losses = log_normalizers - label_rows.mul_(operand).sum(1)
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
+
+    @flush_denormals()
+    def estimate_censored_gradient(self, hidden: torch.Tensor, min_losses: torch.Tensor) -> torch.Tensor:
+        """Return each row's gradient of `-log P(the label's loss exceeds min_loss)`, which needs no label."""
+        gradient = torch.zeros_like(hidden)
+        for rows in self.iterate_row_chunks(len(hidden)):
+            log_probabilities = self.compute_logits(hidden[rows]).log_softmax(1)
+            is_likely = log_probabilities >= -min_losses[rows, None]
+            likely = log_probabilities.exp().mul_(is_likely)
+            unlikely = log_probabilities.masked_fill_(is_likely, torch.finfo(torch.float32).min).softmax(1)
+            difference = self._estimate_mean_rows(likely) - self._estimate_mean_rows(unlikely)
+            gradient[rows] = likely.sum(1, keepdim=True) * difference
+        return gradient
+
+    def _estimate_mean_rows(self, token_weights: torch.Tensor) -> torch.Tensor:
+        """Average the weight's rows at evenly spaced quantiles of each row of `token_weights`."""
+        totals = token_weights.cumsum(1)
+        quantiles = (torch.arange(_QUANTILE_COUNT, dtype=torch.float32) + 0.5) / _QUANTILE_COUNT
+        token_ids = torch.searchsorted(totals, totals[:, -1:] * quantiles)
+        rows = self._read_rows(token_ids.clamp_(max=self._vocabulary_size - 1).flatten())
+        return rows.view(*token_ids.shape, -1).mean(1, dtype=torch.float32)
 
     def estimate_loss_sum(
         self,

@@ -33,7 +33,7 @@ class CorrectedGradient(NamedTuple):
     loss_sum: float
     """Estimate of the cross-entropy at the current hidden state, summed over the batch's tokens."""
     masked_row_count: int
-    """Rows that the phrase limit has set to zero."""
+    """Rows whose labels the phrase limit has removed."""
 
 
 def compute_cancelled_rows(coder: StepCoder, phone_head: PhoneHead) -> torch.Tensor:
@@ -91,19 +91,29 @@ def add_prediction_term(
     if layout.repetitions:
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
         losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
-        unknown_rows = select_unknown_phrases(rows, losses)
-        known_rows = rows[(copy_counts == EARLIER_RUN_COPY_COUNT) & (losses <= MAX_KNOWN_LABEL_LOSS)]
-        masked_rows = unknown_rows[~torch.isin(unknown_rows, known_rows)]
-        gradient[masked_rows] = 0
-        masked_row_count = len(masked_rows)
+        is_earlier = copy_counts == EARLIER_RUN_COPY_COUNT
+        is_masked = torch.isin(rows, select_unknown_phrases(rows, losses))
+        is_masked &= ~(is_earlier & (losses <= MAX_KNOWN_LABEL_LOSS))
+        gradient[rows[is_masked]] = 0
+        masked_row_count = int(is_masked.sum())
+        # Training only on the labels that the model predicts would make it overconfident.
+        is_censored = is_masked & is_earlier
+        min_losses = MAX_KNOWN_PHRASE_LOSS - _sum_phrase_losses(rows, losses) + losses
+        gradient[rows[is_censored]] = exact_head.estimate_censored_gradient(
+            final_hidden[rows[is_censored]], min_losses[is_censored].clamp_(min=MAX_KNOWN_LABEL_LOSS)
+        )
     return CorrectedGradient(gradient, loss_sum, masked_row_count)
 
 
 def select_unknown_phrases(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
     """Return the runs of consecutive `rows` whose `losses` sum to more than `MAX_KNOWN_PHRASE_LOSS`."""
+    return rows[_sum_phrase_losses(rows, losses) > MAX_KNOWN_PHRASE_LOSS]
+
+
+def _sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
+    """Return, for each row, the total loss of its run of consecutive `rows`."""
     phrase_indices = (rows.diff(prepend=rows[:1]) > 1).cumsum(0)
-    phrase_losses = torch.bincount(phrase_indices, losses)
-    return rows[phrase_losses[phrase_indices] > MAX_KNOWN_PHRASE_LOSS]
+    return torch.bincount(phrase_indices, losses)[phrase_indices]
 
 
 def _scale_bos_row(rows: torch.Tensor, layout: BatchLayout) -> torch.Tensor:
