@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import hashlib
 import json
 import logging
@@ -188,19 +189,38 @@ class KeyboardApp:
         # Full storage must not prevent the session's erasure.
         with contextlib.suppress(OSError):
             self._copy_erasure_files()
-        self._migrate_cutoff_files(messages)
-        used_times = self._read_times(USED_TIMES_FILE_NAME)
-        new_messages = [message for message in messages if message.unix_time not in used_times]
         with contextlib.suppress(OSError):
-            self._write_times(OFFERED_TIMES_FILE_NAME, {message.unix_time for message in messages})
-        result = splittune.train_phone(
+            self._migrate_cutoff_files(messages)
+        used_times = self._read_times(USED_TIMES_FILE_NAME) | self._read_cutoff_times("cutoff-time", messages)
+        new_messages = [message for message in messages if message.unix_time not in used_times]
+        train_phone = functools.partial(
+            splittune.train_phone,
             runtime,
             [message.text for message in new_messages],
             self.directory / "state",
             max_bytes=self.max_bytes,
-            stop_event=stop_event,
             enrolment_token=self.fetch_enrolment_token(),
         )
+        was_interrupted = (self.directory / OFFERED_TIMES_FILE_NAME).exists()
+        with contextlib.suppress(OSError):
+            self._write_times(OFFERED_TIMES_FILE_NAME, {message.unix_time for message in messages})
+        try:
+            result = train_phone(stop_event=stop_event)
+        except splittune.SplittuneError:
+            # A stopped session reports the local progress without a request. A kill leaves that outdated.
+            if not was_interrupted:
+                immediate_stop_event = threading.Event()
+                immediate_stop_event.set()
+                with contextlib.suppress(splittune.SplittuneError, OSError):
+                    self._record_result(train_phone(stop_event=immediate_stop_event), messages, new_messages)
+            raise
+        self._record_result(result, messages, new_messages)
+        return result
+
+    def _record_result(
+        self, result: splittune.PhoneResult, messages: Sequence[Message], new_messages: Sequence[Message]
+    ) -> None:
+        self._migrate_cutoff_files(messages)
         stored_times = self._read_times(NEXT_USED_TIMES_FILE_NAME)
         untrained_times = {new_messages[index].unix_time for index in result.untrained_message_indexes}
         trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
@@ -209,7 +229,6 @@ class KeyboardApp:
         (self.directory / OFFERED_TIMES_FILE_NAME).unlink(missing_ok=True)
         if result.is_run_closed:
             self._mark_times_as_used()
-        return result
 
     def _mark_times_as_used(self) -> None:
         """Exclude the messages that the phone has trained on from later sessions."""
@@ -218,15 +237,21 @@ class KeyboardApp:
 
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
         for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():
-            for cutoff_time in self._read_times(cutoff_file_name):
-                path = self.directory / cutoff_file_name
-                used_times = {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
-                if cutoff_time > (now := time.time()):
-                    # A future cutoff also covers the messages that were typed after it was written.
-                    write_time = path.stat().st_mtime
-                    used_times = {unix_time for unix_time in used_times if not write_time < unix_time <= now}
-                self._write_times(file_name, used_times)
+            if (path := self.directory / cutoff_file_name).exists():
+                used_times = self._read_cutoff_times(cutoff_file_name, messages)
+                self._write_times(file_name, used_times | self._read_times(file_name))
                 path.unlink()
+
+    def _read_cutoff_times(self, file_name: str, messages: Sequence[Message]) -> set[float]:
+        """Return the times of those `messages` that the cutoff in `file_name` covers."""
+        used_times: set[float] = set()
+        for cutoff_time in self._read_times(file_name):
+            used_times = {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
+            if cutoff_time > (now := time.time()):
+                # A future cutoff also covers the messages that were typed after it was written.
+                write_time = (self.directory / file_name).stat().st_mtime
+                used_times = {unix_time for unix_time in used_times if not write_time < unix_time <= now}
+        return used_times
 
     def _read_times(self, file_name: str) -> set[float]:
         path = self.directory / file_name
@@ -238,8 +263,11 @@ class KeyboardApp:
     def _write_file(self, file_name: str, content: bytes) -> None:
         partial_path = self.directory / f"{file_name}.partial"
         partial_path.touch(0o600)
-        with partial_path.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file)
-        partial_path.replace(self.directory / file_name)
+        try:
+            with partial_path.open("wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file)
+            partial_path.replace(self.directory / file_name)
+        finally:
+            partial_path.unlink(missing_ok=True)

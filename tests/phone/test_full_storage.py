@@ -1,6 +1,8 @@
 """Text is erased although no new file can be written."""
 
 import errno
+import os
+from types import SimpleNamespace
 
 import pytest
 
@@ -160,3 +162,36 @@ def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, l
         interrupt_erasure(phone, [KEPT], 0, 0)
     phone.train([KEPT], max_bytes=0)
     assert not phone.has_text_on_disk(DELETED)
+
+
+def test_failed_write_does_not_enlarge_the_redo_file(phone, monkeypatch):
+    phone.train([KEPT], max_bytes=0)
+    path = phone.directory / "splittune-snapshot-redo"
+    expected_size = path.stat().st_size
+    fill_storage(monkeypatch)
+    with pytest.raises(PhoneStorageError):
+        phone.train([KEPT, *create_messages(100)], max_bytes=0)
+    assert path.stat().st_size == expected_size
+
+
+def test_redo_file_of_an_interrupted_write_is_truncated(phone):
+    phone.train([KEPT], max_bytes=0)
+    path = phone.directory / "splittune-snapshot-redo"
+    expected_size = path.stat().st_size
+    path.write_bytes(bytes(2 * expected_size))
+    phone.train(None, max_bytes=0)
+    assert path.stat().st_size == expected_size
+
+
+def test_failed_allocation_after_an_upgrade_frees_its_blocks(phone, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    phone.train([KEPT], max_bytes=0)
+    path = phone.directory / "splittune-snapshot-redo"
+    path.unlink()
+    monkeypatch.setattr(
+        "splittune.phone.state.directory.os", SimpleNamespace(**vars(os) | {"fsync": fail_sync})
+    )
+    PhoneState(phone.directory, phone.harness.runtime)
+    assert path.stat().st_size == 0

@@ -242,3 +242,45 @@ def test_migrated_future_cutoff_skips_no_untrained_message(app, write_time):
         os.utime(app.directory / name, (write_time, write_time))
     messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead"), Message(300, "new")]
     assert list_offered_texts(app, messages) == ["new"]
+
+
+def test_upgraded_app_erases_on_full_storage(app, phone, monkeypatch):
+    fsync = os.fsync
+
+    def fail_for_app_file(file):
+        if not isinstance(file, int):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        fsync(file)
+
+    phone.directory = app.directory / "state"
+    messages = [Message(1, "previous run"), Message(2, "keep this"), Message(3, "delete that one")]
+    app.train_when_idle(messages[1:], threading.Event())
+    shutil.rmtree(app.directory / "files")
+    (app.directory / "cutoff-time").write_text("1\n")
+    monkeypatch.setattr(os, "fsync", fail_for_app_file)
+    app.train_when_idle(messages[:2], threading.Event())
+    assert [phone.has_text_on_disk(message.text) for message in messages] == [False, True, False]
+    assert not list(app.directory.rglob("*.partial"))
+
+
+@pytest.mark.parametrize(
+    "error_type",
+    [
+        splittune.SplittuneError,
+        pytest.param(
+            SimulatedCrashError,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no result after a kill"),
+        ),
+    ],
+)
+def test_withdrawal_after_a_failed_session_skips_no_untrained_message(app, monkeypatch, error_type):
+    def fail_session(*arguments):
+        raise error_type("the session failed before its first request")
+
+    messages = [Message(1, "trained"), Message(2, "untrained")]
+    app.train_when_idle(messages[:1], threading.Event())
+    with monkeypatch.context() as patch, contextlib.suppress(SimulatedCrashError):
+        patch.setattr("splittune.phone.session.trainer.run_event_loop", fail_session)
+        app.train_when_idle(messages, threading.Event())
+    assert app.withdraw_user()
+    assert list_offered_texts(app, messages) == ["untrained"]

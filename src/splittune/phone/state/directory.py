@@ -72,6 +72,7 @@ class PhoneState:
                 self._finish_migration()
         delete_partial_files(directory)
         self._clear_redo_file()
+        self._truncate_redo_file()
         # Release 0.3.0 and earlier allocated no redo file.
         with contextlib.suppress(OSError):
             _allocate_file(self._redo_path, path.stat().st_size)
@@ -147,7 +148,16 @@ class PhoneState:
             replace_file(self.directory / SNAPSHOT_FILE_NAME, data)
         except OSError:
             delete_partial_files(self.directory)
+            self._truncate_redo_file()
             raise
+
+    def _truncate_redo_file(self) -> None:
+        """Free the blocks that were allocated for a larger snapshot than the stored one."""
+        path = self.directory / SNAPSHOT_FILE_NAME
+        with contextlib.suppress(OSError):
+            byte_count = path.stat().st_size + _SECTOR_BYTES if path.exists() else 0
+            if self._redo_path.stat().st_size > byte_count and not _read_redo_record(self.directory):
+                os.truncate(self._redo_path, byte_count)
 
     def write_erasure(self) -> None:
         """Write a snapshot that has only lost text, also on full storage. Raises OSError."""
@@ -255,10 +265,15 @@ def _allocate_file(path: Path, byte_count: int) -> None:
     """Append zeros until `path` can hold a record of `byte_count` bytes and its padding. Raises OSError."""
     stored_count = path.stat().st_size if path.exists() else 0
     if stored_count < byte_count + _SECTOR_BYTES:
-        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as file:
-            file.write(bytes(byte_count + _SECTOR_BYTES - stored_count))
-            file.flush()
-            os.fsync(file.fileno())
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        try:
+            with os.fdopen(descriptor, "ab") as file:
+                file.write(bytes(byte_count + _SECTOR_BYTES - stored_count))
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError:
+            os.truncate(path, stored_count)
+            raise
         sync_directory(path.parent)
 
 
