@@ -66,6 +66,11 @@ class Fleet:
             return result
 
         def record_session(runtime, messages, directory, **options):
+            if "stop_event" in options and options["stop_event"].is_set():
+                # After an error, the app reads the local progress with a stopped session.
+                result = train(runtime, messages, directory, **options)
+                assert result.uplink_bytes == 0
+                return result
             user = directory.parent.name
             samples = []
             settings = PhoneSettings(role=self.roles.get(user, "auto"))
