@@ -17,8 +17,8 @@ compared only with its own clone.
 
 **Fix.** `replication/integrity.py`. When a member clones a primary that has not served yet, that primary takes a checkpoint
 and reads its files. Each block to which a B-tree refers must be initialized. `pg_xact` must have its full length, no invalid
-status and no zeroed 4 KiB block. The clone replaces no data until then. A primary that fails counts as damaged if both other
-members have data. Otherwise an election needs its vote, so it serves nobody, and resigns when a member with its WAL returns.
+status and no zeroed 4 KiB block. The clone replaces no data until then. A primary that fails
+serves nobody, and resigns when a member with its WAL returns.
 Resigning at once would repeat the election, with a new WAL segment each time.
 
 **Cost.** One read of the indexed tables and their indexes, during the clone. Other failovers are unchanged. If every remaining

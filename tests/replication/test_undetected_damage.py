@@ -34,6 +34,7 @@ def overwrite_last_block(path, content):
 
 
 DAMAGES = {
+    "none": lambda path: None,
     "zeroed_block": lambda path: overwrite_last_block(path, bytes(PAGE_BYTES)),
     "misdirected_block": lambda path: path.write_bytes(
         path.read_bytes()[-PAGE_BYTES:] + path.read_bytes()[PAGE_BYTES:]
@@ -188,6 +189,58 @@ def test_clones_do_not_copy_the_damage_of_a_new_primary(store, load, relation, d
     )
     assert f"{relative_path} lacks block" in read_own_state(store, damaged).last_error
     assert_repair(store, damaged, inode)
+
+
+@pytest.mark.replicated_store
+def test_two_old_disks_do_not_replace_a_primary_that_fails_its_check(store, load):
+    relative_path = insert_rows(store)
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        connection.execute("CREATE INDEX ON numbers (value)")
+    write_checkpoints(store)
+    content = (get_data_path(store, store.find_primary()) / relative_path).read_bytes()
+    for index in range(3):
+        store.snapshot_member(index)
+    store.restore_members()
+    *_, absent = find_roles(store)
+    damaged, _ = elect_damaged_sole_standby(store, load, relative_path, "zeroed_block", misses_election=True)
+    (restored,) = {0, 1, 2} - {damaged, absent}
+    store.roll_back_member(restored)
+    store.restart_member(restored)
+    assert load.count_new_commits(20) == 0
+    store.kill_member(damaged)
+    (get_data_path(store, damaged) / relative_path).write_bytes(content)
+    store.restore_members()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.replicated_store
+def test_database_without_an_encoding_is_checked(store, load):
+    run_query(store, store.find_primary(), "CREATE DATABASE other ENCODING 'SQL_ASCII' TEMPLATE template0")
+    elected, _ = elect_damaged_sole_standby(store, load, insert_rows(store), "none")
+    assert store.find_primary() == elected
+    run_query(store, elected, "DROP DATABASE other WITH (FORCE)")
+
+
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open transaction's status is zero")
+def test_transaction_with_many_savepoints_is_no_damage(store):
+    insert_rows(store)
+    primary = store.find_primary()
+    with psycopg.connect(store.url) as connection:
+        ((first_xid,),) = connection.execute("SELECT txid_current()")
+        connection.execute("""
+            DO $$ BEGIN FOR value IN 1..40000 LOOP
+                BEGIN INSERT INTO numbers VALUES (value); EXCEPTION WHEN OTHERS THEN RAISE; END;
+            END LOOP; END $$
+        """)
+        run_query(store, primary, "CHECKPOINT")
+        assert not any(find_commit_log_damage(get_data_path(store, primary), first_xid, first_xid + 40000))
+
+
+def test_commit_log_that_vacuum_truncated_after_the_checkpoint_is_no_damage(tmp_path):
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0001").write_bytes(b"\x55" * PAGE_BYTES)
+    assert not any(find_commit_log_damage(tmp_path, 700, 2**20 + 4 * PAGE_BYTES))
 
 
 @pytest.mark.replicated_store

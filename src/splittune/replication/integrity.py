@@ -140,7 +140,11 @@ def _parse_block_references(page: bytes) -> tuple[set[int], set[int]]:
 
 def find_commit_log_damage(data_path: Path, oldest_xid: int, end_xid: int) -> Iterator[str]:
     """Describe each `pg_xact` file that is short, zeroed or invalid between `oldest_xid` and `end_xid`."""
-    for path, (start_index, end_index) in list_commit_log_ranges(oldest_xid, end_xid):
+    # Vacuum deletes the oldest files, and a standby's `oldest_xid` follows only at a later checkpoint.
+    ranges = itertools.dropwhile(
+        lambda item: not (data_path / item[0]).exists(), list_commit_log_ranges(oldest_xid, end_xid)
+    )
+    for path, (start_index, end_index) in ranges:
         # A byte holds four transactions.
         start, end = start_index // 4 // _COMMIT_LOG_BLOCK_BYTES * _COMMIT_LOG_BLOCK_BYTES, end_index // 4
         statuses = (data_path / path).read_bytes()[start:end]

@@ -59,16 +59,13 @@ def run_member(settings: MemberSettings, stop: threading.Event) -> None:
 
 
 def _verify_primary(server: Server, state: MemberState, peer_states: list[MemberState]) -> MemberState:
-    """Check a new primary that a peer clones. Raises DamagedDataError if both peers have data instead."""
+    """Check a new primary that a peer clones. If it fails, it waits for a member with all its WAL."""
     if state.membership.is_established:
         return replace(state, is_unverified=False)
     peers = [peer for peer in peer_states if peer.term == state.term]
     damage = server.poll_integrity_check(may_start=any(peer.role is Role.CLONING for peer in peers))
     if not damage:
         return replace(state, is_unverified=damage is None)
-    # Beside an empty or absent member, an election needs this member's vote.
-    if sum(not peer.is_empty for peer in peers) >= rule.COPY_COUNT:
-        raise DamagedDataError(damage)
     return replace(state, is_unverified=True, primary_damage=damage, last_error=damage)
 
 
