@@ -11,7 +11,7 @@ import pytest
 
 from splittune.replication.comparison import find_missing_pages, parse_committed_xids
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
-from splittune.replication.integrity import find_commit_log_damage
+from splittune.replication.integrity import IntegrityCheck, find_commit_log_damage
 from splittune.replication.records import Membership, MemberState, Role, Term
 from splittune.replication.server_configuration import build_role_parameters
 from tests.polling import wait_until
@@ -214,8 +214,45 @@ def test_two_old_disks_do_not_replace_a_primary_that_fails_its_check(store, load
 
 
 @pytest.mark.replicated_store
-def test_database_without_an_encoding_is_checked(store, load):
-    run_query(store, store.find_primary(), "CREATE DATABASE other ENCODING 'SQL_ASCII' TEMPLATE template0")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the waiting primary's own WAL outranks others")
+def test_damaged_primary_is_replaced_after_its_second_election(store, load):
+    relative_path = insert_rows(store)
+    with psycopg.connect(store.url, autocommit=True) as connection:
+        connection.execute("CREATE INDEX ON numbers (value)")
+    *_, absent = find_roles(store)
+    damaged, _ = elect_damaged_sole_standby(store, load, relative_path, "zeroed_block", misses_election=True)
+    (primary,) = {0, 1, 2} - {damaged, absent}
+    term = read_own_state(store, damaged).term
+    store.kill_member(absent)
+    wait_until(lambda: read_own_state(store, damaged).role is Role.DETACHED)
+    store.restart_member(absent)
+    wait_until(lambda: (state := read_own_state(store, damaged)).primary_damage and state.term > term)
+    store.restart_member(primary)
+    commit_count = load.count_new_commits(20)
+    store.wipe_member(damaged)
+    assert commit_count
+
+
+@pytest.mark.replicated_store
+def test_clones_do_not_copy_a_missing_oldest_commit_log(store, tmp_path):
+    """The check sees an empty `pg_xact` beside the primary's other files."""
+    primary = store.find_primary()
+    for name in ("base", "global"):
+        (tmp_path / name).symlink_to(get_data_path(store, primary) / name)
+    options = build_superuser_options(store.members[primary])
+    check = IntegrityCheck(tmp_path, lambda **changes: psycopg.connect(**options | changes, autocommit=True))
+    wait_until(lambda: check.damage is not None)
+    assert check.damage == "pg_xact/0000 is missing"
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "MULE_INTERNAL"])
+def test_database_with_an_unusual_encoding_is_checked(store, load, encoding):
+    run_query(
+        store,
+        store.find_primary(),
+        f"CREATE DATABASE other ENCODING {encoding} LOCALE 'C' TEMPLATE template0",
+    )
     elected, _ = elect_damaged_sole_standby(store, load, insert_rows(store), "none")
     assert store.find_primary() == elected
     run_query(store, elected, "DROP DATABASE other WITH (FORCE)")

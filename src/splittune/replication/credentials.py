@@ -80,7 +80,6 @@ def build_superuser_options(settings: MemberSettings) -> dict[str, Any]:
         "password": derive_password(settings.secret, SUPERUSER_ROLE),
         "dbname": "postgres",
         "connect_timeout": 5,
-        "client_encoding": "UTF8",
         **TLS_OPTIONS,
     }
 

@@ -34,6 +34,9 @@ _FINAL_STATUS_BYTES = bytes(value for value in range(256) if not value & value >
 """The bytes without the status "sub-committed", which lasts only during a commit."""
 
 _DATABASES_QUERY = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"
+_FROZEN_XID_QUERY = (
+    "SELECT datfrozenxid::text::bigint FROM pg_database ORDER BY age(datfrozenxid) DESC LIMIT 1"
+)
 _XID_RANGE_QUERY = """
     SELECT oldest_xid::text::bigint, split_part(next_xid, ':', 2)::bigint FROM pg_control_checkpoint()
 """
@@ -77,14 +80,20 @@ class IntegrityCheck:
             # `pg_xact` comes first: with its damage, a read of the catalogs would mark their rows as aborted.
             ((oldest_xid, end_xid),) = connection.execute(_XID_RANGE_QUERY)
             yield from find_commit_log_damage(self._data_path, oldest_xid, end_xid)
+            ((frozen_xid,),) = connection.execute(_FROZEN_XID_QUERY)
+            for path, _ in list_commit_log_ranges(frozen_xid, end_xid):
+                if not (self._data_path / path).exists():
+                    yield f"{path} is missing"
             databases = connection.execute(_DATABASES_QUERY).fetchall()
         index_paths = collections.defaultdict(set)
         for (database,) in databases:
-            with self._open_connection(dbname=database) as connection:
+            # Only this encoding is valid with every database. It returns text as bytes.
+            with self._open_connection(dbname=database, client_encoding="SQL_ASCII") as connection:
                 for index_path, table_path in connection.execute(_INDEXES_QUERY):
                     if None in (index_path, table_path):
                         yield f"the catalogs of database {database} lack rows"
-                    index_paths[table_path].add(index_path)
+                    else:
+                        index_paths[table_path.decode()].add(index_path.decode())
         for table_path in index_paths:
             yield from self._find_missing_blocks(table_path, index_paths[table_path])
 

@@ -193,7 +193,9 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
         return _detach(state)
     # No member can catch up from a primary that it cannot reach, or clone one that has a corrupt page.
     is_unreachable = bool(peers) and all(peer.suspected_membership == membership for peer in peers)
-    has_successor = bool(state.primary_damage) and any(_can_replace_primary(peer, state) for peer in peers)
+    has_successor = bool(state.primary_damage) and any(
+        peer.origin.synced_term == state.term or _can_replace_primary(peer, state) for peer in peers
+    )
     if not membership.is_established and (is_unreachable or server.has_corrupt_pages or has_successor):
         return replace(_detach(state), resigned_position=state.branch.parent_position)
     start_lsn = state.branch.start_lsn or server.lsn
