@@ -85,6 +85,8 @@ class KeyboardApp:
                 finally:
                     # Full storage must not hide a confirmation.
                     with contextlib.suppress(OSError, ValueError):
+                        if (path := self.directory / "next-cutoff-time").exists():
+                            path.replace(self.directory / "cutoff-time")
                         if (path := self.directory / OFFERED_TIMES_FILE_NAME).exists():
                             path.replace(self.directory / NEXT_USED_TIMES_FILE_NAME)
                         self._mark_times_as_used()

@@ -15,6 +15,7 @@ import pytest
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
 from splittune.files import get_partial_path
+from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
@@ -61,6 +62,13 @@ def test_cutoff_files_are_migrated(app):
     messages = [Message(100, "previous run"), Message(200, "current run"), Message(300, "new")]
     assert list_offered_texts(app, messages, is_run_closed=True) == ["current run", "new"]
     assert list_offered_texts(app, messages) == ["new"]
+
+
+def test_withdrawal_before_the_migration_of_cutoff_files_keeps_the_trained_times(app):
+    app.train_when_idle([], threading.Event())
+    (app.directory / "next-cutoff-time").write_text("200\n")
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(200, "trained"), Message(300, "new")]) == ["new"]
 
 
 def test_user_who_opts_in_again_is_not_trained_on_twice(app):
@@ -284,3 +292,17 @@ def test_withdrawal_after_a_failed_session_skips_no_untrained_message(app, monke
         app.train_when_idle(messages, threading.Event())
     assert app.withdraw_user()
     assert list_offered_texts(app, messages) == ["untrained"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step without a receipt counts as untrained")
+def test_user_who_withdraws_after_a_lost_receipt_is_not_trained_on_twice(app, monkeypatch):
+    def fail_after_commit(stage):
+        if stage is StepStage.COMMITTED:
+            raise splittune.SplittuneError("the link failed before the receipt arrived")
+
+    train = functools.partial(splittune.train_phone, hooks=PhoneHooks(observe_stage=fail_after_commit))
+    with monkeypatch.context() as patch:
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello")]) == []
