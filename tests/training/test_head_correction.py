@@ -145,12 +145,26 @@ def test_known_label_of_an_earlier_run_is_trained_between_unknown_ones(
     )
 
     assert first.masked_row_count == masked_row_count
+    assert first.gradient[0].any()
     assert torch.equal(first.gradient, second.gradient), "the gradient depends on an unknown label"
     assert first.gradient[2].any() == first.gradient[1:].any() == (copy_count == EARLIER_RUN_COPY_COUNT)
 
 
-@pytest.mark.parametrize("next_label_count", [0, 1])
-def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, next_label_count):
+@pytest.mark.parametrize(
+    ("next_label_count", "copy_count"),
+    [
+        (0, EARLIER_RUN_COPY_COUNT),
+        (1, EARLIER_RUN_COPY_COUNT),
+        pytest.param(
+            0,
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="further copies are trained only if likely"
+            ),
+        ),
+    ],
+)
+def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, next_label_count, copy_count):
     """The mean gradient is 0 if labels follow the model's prediction, alone or before an unknown label."""
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     head = PhoneModel(spec, ComputeSettings(precision="float32")).head
@@ -161,7 +175,7 @@ def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, n
 
     for label, probability in enumerate(probabilities[1]):
         labels = [0, label, *next_labels]
-        result = compute_limited_gradient(head, hidden[: len(labels)], labels, EARLIER_RUN_COPY_COUNT)
+        result = compute_limited_gradient(head, hidden[: len(labels)], labels, copy_count)
         terms[result.masked_row_count > next_label_count] += probability * result.gradient[1]
 
     assert (terms[False] + terms[True]).norm() < 0.3 * terms[False].norm()
