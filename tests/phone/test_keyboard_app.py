@@ -306,3 +306,11 @@ def test_user_who_withdraws_after_a_lost_receipt_is_not_trained_on_twice(app, mo
         app.train_when_idle([Message(1, "hello")], threading.Event())
     assert app.withdraw_user()
     assert list_offered_texts(app, [Message(1, "hello")]) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0's withdrawal left `next-cutoff-time`")
+def test_user_who_withdrew_under_0_3_0_is_not_trained_on_twice(app, harness):
+    splittune.train_phone(harness.runtime, ["hello"], app.directory / "state")
+    (app.directory / "next-cutoff-time").write_text("1\n")
+    splittune.withdraw_phone(harness.runtime, app.directory / "state")
+    assert list_offered_texts(app, [Message(1, "hello"), Message(2, "new")]) == ["new"]

@@ -34,9 +34,10 @@ _FINAL_STATUS_BYTES = bytes(value for value in range(256) if not value & value >
 """The bytes without the status "sub-committed", which lasts only during a commit."""
 
 _DATABASES_QUERY = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"
-_FROZEN_XID_QUERY = (
-    "SELECT datfrozenxid::text::bigint FROM pg_database ORDER BY age(datfrozenxid) DESC LIMIT 1"
-)
+_FROZEN_XID_QUERY = """
+    SELECT datfrozenxid::text::bigint FROM pg_database WHERE datconnlimit <> -2
+    ORDER BY age(datfrozenxid) DESC LIMIT 1
+"""
 _XID_RANGE_QUERY = """
     SELECT oldest_xid::text::bigint, split_part(next_xid, ':', 2)::bigint FROM pg_control_checkpoint()
 """

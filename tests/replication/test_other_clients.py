@@ -1,0 +1,65 @@
+"""Databases and transactions of other clients must not make intact data count as damaged."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from splittune.errors import StoreUnavailableError
+from splittune.replication.credentials import build_superuser_options
+from splittune.replication.integrity import IntegrityCheck
+from splittune.simulation.replicated_store import ReplicatedStore
+from tests.replicated_store_fixture import run_query
+from tests.replication.member_faults import get_data_path
+from tests.replication.test_undetected_damage import insert_rows, write_checkpoints
+
+pytestmark = pytest.mark.replicated_store
+
+
+@pytest.fixture
+def list_damage(store, monkeypatch):
+    """Return a function that checks the primary on the calling thread."""
+    monkeypatch.setattr(IntegrityCheck, "_run_attempts", lambda self: None)
+    primary = store.find_primary()
+    options = build_superuser_options(store.members[primary]) | {"autocommit": True}
+    check = IntegrityCheck(get_data_path(store, primary), lambda **extra: psycopg.connect(**options | extra))
+    return lambda: list(check._find_damage())
+
+
+def test_database_whose_drop_was_interrupted_needs_no_commit_log(store, list_damage):
+    primary = store.find_primary()
+    run_query(store, primary, "CREATE DATABASE dropped")
+    changes = "datconnlimit = -2, datfrozenxid = '4294000000'"
+    run_query(store, primary, f"UPDATE pg_database SET {changes} WHERE datname = 'dropped'")
+    descriptions = list_damage()
+    run_query(store, primary, "DROP DATABASE dropped")
+    assert not [description for description in descriptions if "pg_xact" in description]
+
+
+@pytest.mark.xfail(strict=True, raises=UnicodeDecodeError, reason="psycopg needs UTF-8 database names")
+def test_database_whose_name_is_not_utf_8_is_checked(store, list_damage):
+    primary = store.find_primary()
+    run_query(store, primary, "CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+    options = build_superuser_options(store.members[primary]) | {"dbname": "latin"}
+    with psycopg.connect(**options, autocommit=True) as connection:
+        connection.execute('CREATE DATABASE "café"')
+        try:
+            assert not list_damage()
+        finally:
+            connection.execute('DROP DATABASE "café"')
+
+
+@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="recovery waits for a later snapshot")
+def test_store_restarts_after_a_crash_with_100_open_savepoints():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        insert_rows(store)
+        with contextlib.closing(psycopg.connect(store.url)) as connection:
+            for _ in range(100):
+                connection.execute("SAVEPOINT point; INSERT INTO numbers VALUES (1)")
+            write_checkpoints(store)
+            store.kill_member(0, 1, 2)
+        for index in range(3):
+            store.restart_member(index)
+        assert store.find_primary(timeout_seconds=20) in range(3)
