@@ -190,7 +190,9 @@ class _Supervisor:
         if state.role is not Role.STANDBY or state.origin.synced_term != state.term:
             if self._comparison and self._comparison.result != ComparisonResult():
                 self._select_comparison(None)
-            return replace(state, is_unverified=True, primary_damage="")
+            # The primary would drop an unverified member, and its new membership would cancel the election.
+            keeps_result = state.role is Role.DETACHED and state.origin.synced_term == state.term
+            return replace(state, is_unverified=state.is_unverified or not keeps_result, primary_damage="")
         assert primary is not None
         address = self._settings.members[primary.index]
         self._select_comparison(ComparisonTarget(address, get_slot_name(state.term, state.index)))
