@@ -170,7 +170,10 @@ def test_wait_for_the_proxy_ends_with_a_download_or_withdrawal(monkeypatch, list
     assert max(timeouts) <= 0.5
 
 
-def test_wait_for_the_proxy_leaves_time_for_other_servers(monkeypatch, listener, phone, tmp_path):
+@pytest.fixture
+def proxied_enrolment_path(monkeypatch, listener, phone, tmp_path):
+    """Lists two shards, behind a proxy whose tunnel raises SimulatedCrashError with its timeout."""
+
     def report_timeout(connected, *arguments):
         raise SimulatedCrashError(connected.gettimeout())
 
@@ -182,26 +185,19 @@ def test_wait_for_the_proxy_leaves_time_for_other_servers(monkeypatch, listener,
     monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{listener.getsockname()[1]}")
     monkeypatch.setattr("splittune.phone.client.dialing.LOCAL_HOSTS", ())
     monkeypatch.setattr("splittune.phone.client.dialing._open_tunnel", report_timeout)
+    return path
+
+
+def test_wait_for_the_proxy_leaves_time_for_other_servers(proxied_enrolment_path, phone, tmp_path):
     with pytest.raises(SimulatedCrashError) as withdrawal:
-        withdraw_phone(path, phone.directory)
+        withdraw_phone(proxied_enrolment_path, phone.directory)
     with pytest.raises(SimulatedCrashError) as download:
-        download_phone_package(path, tmp_path / "package", timeout_seconds=30)
+        download_phone_package(proxied_enrolment_path, tmp_path / "package", timeout_seconds=30)
     assert max(withdrawal.value.args[0], download.value.args[0]) <= 15
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sequential attempts share one deadline")
-def test_withdrawal_with_several_shards_waits_for_a_slow_proxy(monkeypatch, listener, phone, tmp_path):
-    def report_timeout(connected, *arguments):
-        raise SimulatedCrashError(connected.gettimeout())
-
-    enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
-    enrolment["shard_urls"].append(f"https://127.0.0.1:{listener.getsockname()[1]}")
-    path = tmp_path / "enrolment.json"
-    path.write_text(json.dumps(enrolment))
-    phone.train(["hello"], max_bytes=0)
-    monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{listener.getsockname()[1]}")
-    monkeypatch.setattr("splittune.phone.client.dialing.LOCAL_HOSTS", ())
-    monkeypatch.setattr("splittune.phone.client.dialing._open_tunnel", report_timeout)
+def test_withdrawal_with_several_shards_waits_for_a_slow_proxy(proxied_enrolment_path, phone):
     with pytest.raises(SimulatedCrashError) as withdrawal:
-        withdraw_phone(path, phone.directory)
+        withdraw_phone(proxied_enrolment_path, phone.directory)
     assert withdrawal.value.args[0] > 15.2
