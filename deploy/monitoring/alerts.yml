@@ -6,6 +6,12 @@ groups:
         expr: max(splittune_shard_run_halted) == 1
         labels: {severity: critical}
         annotations: {summary: "The store lost acknowledged data, and the run is halted."}
+      - alert: SplittunePhoneContradictsStore
+        expr: >-
+          sum(increase(splittune_shard_refusals_total{code="ledger_rollback"}[1h])) > 0
+          unless max(max_over_time(splittune_shard_run_halted[1h])) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The store lacks a record that a phone holds under a retired signing key."}
       - alert: SplittuneStoreUnreachable
         expr: splittune_shard_store_contact == 0 or splittune_aggregator_store_contact == 0
         for: 1m

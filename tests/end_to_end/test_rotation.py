@@ -101,13 +101,17 @@ def test_retired_signing_key_and_admin_secret_stop_working_on_every_shard(tmp_pa
             assert_refused(RefusalCode.UNAUTHORIZED, phone.join)
 
             phone.token = run.bundle.enrolment_secret
+            for name, record in {
+                "last_update_receipt": old_signer.sign_receipt(Stream.PHONE, phone.phone_id, 9, bytes(8)),
+                "highest_phone_version": old_signer.sign_version(Stream.PHONE, 9, b"unsaved"),
+            }.items():
+                with pytest.raises(RefusalError, match="ledger_rollback"):
+                    phone.join(enrolment_key=phone.enrolment_key, **{name: record})
             joined = phone.join(
                 enrolment_key=phone.enrolment_key,
                 preferred_shard_id="shard-0",
                 last_receipt=reply.receipt,
                 highest_shard_version=reply.shard_version,
-                last_update_receipt=old_signer.sign_receipt(Stream.PHONE, phone.phone_id, 9, bytes(8)),
-                highest_phone_version=old_signer.sign_version(Stream.PHONE, 9, b"unsaved"),
             )
             renewed = joined.renewed_records
             assert (renewed.last_update_receipt, renewed.highest_phone_version) == (None, None)

@@ -111,16 +111,33 @@ def test_restarted_shard_halts_an_old_store_before_any_phone_trains_on_it(tmp_pa
         assert "acknowledged tokens" in cluster.ledger.read_status().halt_reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trusted record contradicts the old store")
-@pytest.mark.parametrize("rotates_key", [False, True], ids=["new phone", "receipt of a retired key"])
-def test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost(tmp_path, rotates_key):
+@pytest.mark.parametrize("loses_rotation", [False, True])
+def test_phone_with_a_receipt_of_a_retired_key_does_not_train_on_an_old_store(tmp_path, loses_rotation):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        if loses_rotation:
+            cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"lost salt"))
+            cluster.start_phone(0, max_epochs=1)
+            cluster.wait_for_phones()
+        restore_store_and_shard(cluster, tmp_path / "backup")
+        cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"salt"))
+        cluster.start_servers()
+        for _ in range(2):
+            assert_phone_is_refused(cluster, 0)
+        assert (tmp_path / "logs" / "shard-0.log").read_text().count("under a retired key") == 1
+        assert cluster.ledger.read_status().state is RunState.OPEN
+        cluster.ledger.set_run_state(RunState.DRAINING)
+        cluster.start_phone(0)
+        cluster.wait_for_phones()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record contradicts the old store")
+def test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost(tmp_path):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
         restore_store_and_shard(cluster, tmp_path / "backup")
-        if rotates_key:
-            cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"salt"))
         cluster.start_servers()
-        phone = cluster.start_phone(0 if rotates_key else 1, max_epochs=1)
+        phone = cluster.start_phone(1, max_epochs=1)
         cluster.wait_until(
             lambda: phone.exit_code is not None, allowed_exit_codes=(None, 0, ROLLBACK_EXIT_CODE)
         )

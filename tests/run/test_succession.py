@@ -4,6 +4,7 @@ import pytest
 import torch
 
 from splittune.cli.init import _read_previous_run
+from splittune.cli.main import build_parser
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, RefusalError, SplittuneError
 from splittune.files import lock_directory
@@ -206,19 +207,32 @@ def test_signing_key_is_rotated_during_another_rotation(run):
         assert [rotation.kind for rotation in ledger.list_rotations()] == [SecretKind.SIGNING_KEY]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the store records these changes")
-@pytest.mark.parametrize("lost_change", ["revocation", "retirement"])
-def test_next_run_is_refused_after_a_restore_that_readmits_phones(run, lost_change):
-    rotate_secret(run, KIND)
+@pytest.mark.parametrize("lost_change", ["revocation", KIND, SecretKind.TOKEN_KEY])
+def test_next_run_is_refused_after_a_restore_that_readmits_phones(run, lost_change, monkeypatch):
+    def apply_request(urls, authority_pem, secret, request):
+        with run.open_ledger() as ledger:
+            ledger.revoke_phone(bytes.fromhex(request.target))
+
+    def apply_change():
+        if lost_change == "revocation":
+            command = ["admin", str(run.path), "revoke-phone", b"phone".hex().upper()]
+            arguments = build_parser().parse_args(command)
+            arguments.run_command(arguments)
+        else:
+            retire_previous_values(run, lost_change)
+
+    monkeypatch.setattr("splittune.cli.admin_client.send_admin_request", apply_request)
+    require_tokens(run)
+    for kind in (KIND, SecretKind.TOKEN_KEY):
+        rotate_secret(run, kind, keeps_previous=True)
     with run.open_ledger() as ledger:
         ledger.enrol_phone(b"phone")
     seal_run(run)
     copy_database(run.path / "store.sqlite", run.path / "backup")
-    with run.open_ledger() as ledger:
-        if lost_change == "revocation":
-            ledger.revoke_phone(b"phone")
-        else:
-            ledger.retire_previous_values(KIND)
+    apply_change()
+    expected_policy = _read_previous_run(run.path).policy
     copy_database(run.path / "backup", run.path / "store.sqlite")
     with pytest.raises(ConfigurationError, match="old copy"):
         _read_previous_run(run.path)
+    apply_change()
+    assert _read_previous_run(run.path).policy == expected_policy

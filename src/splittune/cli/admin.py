@@ -86,6 +86,7 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.cli.admin_client import send_admin_request
     from splittune.files import read_text_file
     from splittune.protocol.messages import AdminRequest
+    from splittune.run.revocation_records import PHONE_KIND, record_revoked_values
 
     send_admin_request(
         [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,
@@ -93,6 +94,8 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
         read_text_file(run.admin_secret_path).strip(),
         AdminRequest(arguments.action, getattr(arguments, "target", "")),
     )
+    if arguments.action == "revoke-phone":
+        record_revoked_values(run, PHONE_KIND, [bytes.fromhex(arguments.target)])
     print(f"{arguments.action}: done")
 
 

@@ -83,6 +83,10 @@ class RunDirectory:
         return self.path / "admin" / "removed_keys.pem"
 
     @property
+    def revocation_records_path(self) -> Path:
+        return self.path / "admin" / "revoked"
+
+    @property
     def token_key_path(self) -> Path:
         return self.path / "admin" / "token_key.pem"
 

@@ -22,6 +22,16 @@ def list_valid_values(rotations: Iterable[Rotation], kind: SecretKind) -> list[b
     return values
 
 
+def prepend_initial_secrets(
+    configuration: ServerConfiguration, rotations: Iterable[Rotation]
+) -> tuple[Rotation, ...]:
+    return (
+        Rotation(SecretKind.ADMIN_SECRET, bytes.fromhex(configuration.admin_secret_hash)),
+        Rotation(SecretKind.ENROLMENT_SECRET, bytes.fromhex(configuration.enrolment_secret_hash)),
+        *rotations,
+    )
+
+
 class Keyring:
     def __init__(self, configuration: ServerConfiguration, run_id: bytes) -> None:
         self.signer = Signer(configuration.signing_key, run_id)
@@ -32,11 +42,7 @@ class Keyring:
     def apply_rotations(self, rotations: Sequence[Rotation]) -> None:
         """`rotations` are all since the run was created."""
         configuration = self._configuration
-        self._rotations = (
-            Rotation(SecretKind.ADMIN_SECRET, bytes.fromhex(configuration.admin_secret_hash)),
-            Rotation(SecretKind.ENROLMENT_SECRET, bytes.fromhex(configuration.enrolment_secret_hash)),
-            *rotations,
-        )
+        self._rotations = prepend_initial_secrets(configuration, rotations)
         proofs = []
         self.signer.replace_key(configuration.signing_key)
         for salt in self._list_all_values(SecretKind.SIGNING_KEY):

@@ -19,9 +19,10 @@ from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import read_public_key
-from splittune.run.keyring import list_valid_values
-from splittune.store.rotations import Rotation, SecretKind
-from splittune.store.succession import EnrolmentPolicy
+from splittune.run.keyring import list_valid_values, prepend_initial_secrets
+from splittune.run.revocation_records import PHONE_KIND, read_revoked_values
+from splittune.store.rotations import SecretKind
+from splittune.store.succession import INHERITED_SECRET_KINDS, EnrolmentPolicy
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,8 +36,7 @@ class PreviousRun:
     def __post_init__(self) -> None:
         """The next run gets its secrets from the directory, and their validity from the store."""
         run = self.directory
-        first_hash = bytes.fromhex(run.server_configuration.enrolment_secret_hash)
-        rotations = (Rotation(SecretKind.ENROLMENT_SECRET, first_hash), *self.policy.rotations)
+        rotations = prepend_initial_secrets(run.server_configuration, self.policy.rotations)
         if hash_secret(run.bundle.enrolment_secret) not in list_valid_values(
             rotations, SecretKind.ENROLMENT_SECRET
         ):
@@ -46,6 +46,15 @@ class PreviousRun:
             raise _build_mismatch_error(
                 run, run.token_key_path, "rotate token-key" if token_keys else "require-tokens"
             )
+        for kind in INHERITED_SECRET_KINDS:
+            paths = read_revoked_values(run, kind)
+            for value in list_valid_values(rotations, kind):
+                if value.hex() in paths:
+                    raise _build_lost_revocation_error(run, paths[value.hex()], f"retire-previous {kind}")
+        revoked_ids = {phone.phone_id.hex() for phone in self.policy.revoked_phones}
+        for phone_id, path in read_revoked_values(run, PHONE_KIND).items():
+            if phone_id not in revoked_ids:
+                raise _build_lost_revocation_error(run, path, f"revoke-phone {phone_id}")
 
     @property
     def settings(self) -> Settings:
@@ -92,6 +101,13 @@ class PreviousRun:
         files = self.directory.bundle.files
         contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
         return ModelFiles(contents, read_repair(files, self.directory.repair_path))
+
+
+def _build_lost_revocation_error(run: RunDirectory, path: Path, action: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"the run's store lacks the revocation that {path} records, so it is an old copy. Use the current "
+        f"one, or run `splittune admin {run.path} {action}`. To discard the revocation, delete that file"
+    )
 
 
 def _build_mismatch_error(run: RunDirectory, path: Path, action: str) -> ConfigurationError:

@@ -8,8 +8,10 @@ from splittune.files import lock_directory, replace_file
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import create_token_key
-from splittune.run.keyring import list_valid_values
+from splittune.run.keyring import list_valid_values, prepend_initial_secrets
+from splittune.run.revocation_records import record_revoked_values
 from splittune.store.rotations import Rotation, SecretKind
+from splittune.store.succession import INHERITED_SECRET_KINDS
 
 SALT_BYTES = 32
 
@@ -19,6 +21,7 @@ def rotate_secret(run: RunDirectory, kind: SecretKind, *, keeps_previous: bool =
     if kind is SecretKind.TOKEN_KEY and not _read_valid_values(run, kind):
         raise ConfigurationError(f"the run has no token key; `admin {run.path} require-tokens` creates one")
     _add_value(run, kind, keeps_previous)
+    _record_retired_values(run, kind)
 
 
 def require_tokens(run: RunDirectory) -> None:
@@ -30,6 +33,16 @@ def require_tokens(run: RunDirectory) -> None:
 def retire_previous_values(run: RunDirectory, kind: SecretKind) -> None:
     with run.open_ledger() as ledger:
         ledger.retire_previous_values(kind)
+    _record_retired_values(run, kind)
+
+
+def _record_retired_values(run: RunDirectory, kind: SecretKind) -> None:
+    if kind not in INHERITED_SECRET_KINDS:
+        return
+    with run.open_ledger() as ledger:
+        rotations = prepend_initial_secrets(run.server_configuration, ledger.list_rotations())
+    values = {rotation.value for rotation in rotations if rotation.kind is kind}
+    record_revoked_values(run, kind, values.difference(list_valid_values(rotations, kind)))
 
 
 def _read_valid_values(run: RunDirectory, kind: SecretKind) -> list[bytes]:

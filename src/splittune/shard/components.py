@@ -246,7 +246,7 @@ class ShardComponents:
                 manifest_digest=self._run.bundle.manifest_digest,
                 evaluation=self._settings.evaluation,
                 keyring=self._keyring,
-                records=RecordChecker(self._signer, self._gate),
+                records=RecordChecker(self._keyring, self._gate),
                 store=self._store,
                 gate=self._gate,
                 router=self._router,

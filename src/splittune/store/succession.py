@@ -9,6 +9,7 @@ from splittune.store.rotations import Rotation, SecretKind, decode_rotations, en
 from splittune.store.schema import former_phones, phones, revocations, runs
 from splittune.store.transaction import RunTransaction
 
+INHERITED_SECRET_KINDS = (SecretKind.ENROLMENT_SECRET, SecretKind.TOKEN_KEY)
 MAX_WITHDRAWN_PHONE_COUNT = 100_000
 """Beyond it, only a phone of this or an earlier run may withdraw. Any `enrolment_key` yields a phone ID."""
 
@@ -29,13 +30,12 @@ class EnrolmentPolicy:
 
 
 def read_enrolment_policy(transaction: RunTransaction) -> EnrolmentPolicy:
-    kinds = (SecretKind.ENROLMENT_SECRET, SecretKind.TOKEN_KEY)
     rotations = decode_rotations(transaction.run_row.rotations)
     is_enrolled = sa.exists().where(
         phones.c.run_id == former_phones.c.run_id, phones.c.phone_id == former_phones.c.phone_id
     )
     return EnrolmentPolicy(
-        rotations=tuple(rotation for rotation in rotations if rotation.kind in kinds),
+        rotations=tuple(rotation for rotation in rotations if rotation.kind in INHERITED_SECRET_KINDS),
         revoked_phones=transaction.read_records(
             phones, RevokedPhone, phones.c.is_revoked, phones.c.is_withdrawn.is_not(True)
         ),

@@ -1,20 +1,26 @@
 """Checks the receipts and version stamps in a `join` against the ledger."""
 
+import logging
 from dataclasses import dataclass
 from typing import NoReturn
 
+from splittune.errors import RefusalCode, RefusalError
 from splittune.protocol.messages import MAX_LIST_LENGTH, JoinRequest, Receipt, RenewedRecords, VersionStamp
-from splittune.run.credentials import Signer, has_equal_signature
+from splittune.run.credentials import has_equal_signature
+from splittune.run.keyring import Keyring
 from splittune.shard.run_gate import RunGate
 from splittune.store.records import SavedStep, StoredReceipt, Stream
 
+logger = logging.getLogger(__name__)
 
-@dataclass(frozen=True)
+
+@dataclass
 class RecordChecker:
     """Halts the run if the ledger lacks a record that is signed with the current key."""
 
-    signer: Signer
+    keyring: Keyring
     gate: RunGate
+    _has_logged_refusal: bool = False
 
     async def resume_phone(self, phone_id: bytes, request: JoinRequest) -> list[SavedStep]:
         """Record an enrolled phone's plan, and return its saved steps from `request.first_step_index` on.
@@ -26,7 +32,7 @@ class RecordChecker:
         held_receipts = {}
         for stream, receipt in receipts.items():
             if receipt is not None:
-                self.signer.verify_receipt(stream, phone_id, receipt)
+                self.keyring.signer.verify_receipt(stream, phone_id, receipt)
                 held_receipts[stream] = _convert_receipt(receipt)
         store = self.gate.tracker.store
         resumption = await store.call_ledger(
@@ -48,8 +54,8 @@ class RecordChecker:
         return RenewedRecords(
             await self._renew_receipt(Stream.SHARD, phone_id, request.last_receipt),
             await self._renew_receipt(Stream.PHONE, phone_id, request.last_update_receipt),
-            await self._renew_stamp(Stream.PHONE, request.highest_phone_version),
-            await self._renew_stamp(Stream.SHARD, request.highest_shard_version),
+            await self._renew_stamp(Stream.PHONE, phone_id, request.highest_phone_version),
+            await self._renew_stamp(Stream.SHARD, phone_id, request.highest_shard_version),
         )
 
     async def _renew_receipt(
@@ -58,26 +64,43 @@ class RecordChecker:
         if receipt is None:
             return None
         store = self.gate.tracker.store
-        renewed = self.signer.sign_receipt(stream, phone_id, receipt.step_index, receipt.attempt_id)
+        renewed = self.keyring.signer.sign_receipt(stream, phone_id, receipt.step_index, receipt.attempt_id)
         if await store.call_ledger(store.ledger.has_receipt, stream, phone_id, _convert_receipt(receipt)):
             return renewed
         if has_equal_signature(receipt, renewed):
             await self._halt_for_missing_update(stream, receipt.step_index)
+        self._refuse_after_rotation(f"the {stream} update of step {receipt.step_index}", phone_id)
         return None
+
+    def _refuse_after_rotation(self, record_name: str, phone_id: bytes) -> None:
+        """Refuse a phone whose record is missing and may be signed with a retired key, which halts no run.
+
+        Without a rotation, the record is corrupt. In a closed run, the phone must learn to erase its text.
+        """
+        if not self.keyring.retirement_proofs or self.gate.is_run_closed:
+            return
+        reason = f"the store lacks {record_name}, which phone {phone_id.hex()} holds under a retired key"
+        if not self._has_logged_refusal:
+            logger.error("ledger_rollback: %s. If the store was restored, it has lost updates", reason)
+        self._has_logged_refusal = True
+        raise RefusalError(RefusalCode.LEDGER_ROLLBACK, reason)
 
     async def _halt_for_missing_update(self, stream: Stream, step_index: int) -> NoReturn:
         await self.gate.tracker.halt_run(
             f"the store lacks the acknowledged {stream} update of a phone's step {step_index}"
         )
 
-    async def _renew_stamp(self, stream: Stream, stamp: VersionStamp | None) -> VersionStamp | None:
+    async def _renew_stamp(
+        self, stream: Stream, phone_id: bytes, stamp: VersionStamp | None
+    ) -> VersionStamp | None:
         if stamp is None:
             return None
         tracker = self.gate.tracker
-        renewed = self.signer.sign_version(stream, stamp.number, stamp.digest)
+        renewed = self.keyring.signer.sign_version(stream, stamp.number, stamp.digest)
         if not has_equal_signature(stamp, renewed):
             read_digest = tracker.store.ledger.read_version_digest
             if await tracker.store.call_ledger(read_digest, stream, stamp.number) != stamp.digest:
+                self._refuse_after_rotation(f"{stream} version {stamp.number}", phone_id)
                 return None
         await tracker.confirm_version(stream, stamp.number, stamp.digest)
         return renewed
