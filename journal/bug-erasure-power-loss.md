@@ -7,4 +7,10 @@
 - **Rejected on paper:** Salvaging the identity from a torn file loses the batch IDs, so the text would be trained on twice. Renaming a spare file frees blocks that another process can take before the next erasure.
 - **Tests:** `tests/phone/test_full_storage.py` tears each of the three writes, also during the recovery. Five erasures in a row also passed on a full tmpfs.
 - **Cost:** Twice the snapshot's storage, and two more syncs when it grows.
-- **Open:** If the storage has been full since the upgrade, there is no redo file, and the overwrite is unprotected. Refusing it would keep deleted text. `test_erasure_on_storage_that_is_full_since_the_upgrade` is expected to fail with a power loss.
+
+## Storage that has been full since the upgrade
+
+- **Cause:** There is no redo file, so the overwrite was unprotected. Refusing it would keep deleted text.
+- **Fix:** Such an erasure moves no byte. It replaces each deleted token with -1 of the same encoded size, and syncs the changed sectors in ascending order. A constant replaces the checksum meanwhile, and the next session completes the erasure. Loading drops the segments that start with -1. It assumes that a sector's write is atomic.
+- **Tests:** The two tests `..._on_storage_that_is_full_since_the_upgrade` resume from every state that a sync or a single sector leaves, also with the fields of 0.3.0.
+- **Cost:** One sync for each changed sector. The number and encoded sizes of the deleted tokens, and their repetition marks, stay until the next normal write. Other damage during the erasure is not detected.

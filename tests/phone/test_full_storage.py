@@ -1,16 +1,20 @@
 """Text is erased although no new file can be written."""
 
 import errno
+import functools
 import os
+import threading
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from splittune.errors import ConfigurationError, DataError, PhoneStorageError
+from splittune.errors import DataError, PhoneStorageError
 from splittune.files import get_partial_path, replace_file
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session.withdrawal import withdraw_phone
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState, _overwrite_record
+from splittune.phone.state.records import encode_record
 from tests.cluster_harness import create_messages, list_files, start_harness
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError
 
@@ -141,27 +145,91 @@ def test_directory_of_an_earlier_release_gets_a_redo_file(phone):
     assert list_trained_messages(phone, None) == {KEPT}
 
 
-@pytest.mark.parametrize(
-    "loses_power",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="no block for a copy"),
-        ),
-    ],
-)
-def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, loses_power):
+def remove_redo_file(phone, monkeypatch):
     def fail_allocation(path, byte_count):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    phone.train([DELETED, KEPT], max_epochs=1)
     (phone.directory / "splittune-snapshot-redo").unlink()
     monkeypatch.setattr("splittune.phone.state.directory._allocate_file", fail_allocation)
-    if loses_power:
-        interrupt_erasure(phone, [KEPT], 0, 0)
-    phone.train([KEPT], max_bytes=0)
-    assert not phone.has_text_on_disk(DELETED)
+
+
+def convert_to_release_0_3_0(phone):
+    fields = msgspec.to_builtins(read_snapshot(phone), builtin_types=[bytes])
+    batch_names = ("batch_id", "reference_key", "cohort_index", "segments", "repetitions")
+    fields["batches"] = [{name: batch[name] for name in batch_names} for batch in fields["batches"]]
+    content = {name: fields[name] for name in ("run_id", "secret", "batches", "phrase_counts", "former_role")}
+    (phone.directory / "snapshot.msgpack").write_bytes(encode_record(content, b""))
+
+
+def read_snapshot(phone):
+    return PhoneState(phone.directory, phone.harness.runtime).snapshot
+
+
+def list_power_loss_contents(path, write_file):
+    """Return the contents of `path` after each sync in `write_file`, and with only one sector of each."""
+    contents = [path.read_bytes()]
+
+    def record_contents(descriptor):
+        old, new = contents[-1], path.read_bytes()
+        offsets = range(0, len(new), 512)
+        torn = {old[:offset] + new[offset : offset + 512] + old[offset + 512 :] for offset in offsets}
+        if old != new:
+            contents.extend([*(torn - {old, new}), new])
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "fsync", record_contents)
+        write_file()
+    return contents[1:]
+
+
+@pytest.mark.parametrize("is_release_0_3_0", [False, True])
+def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, is_release_0_3_0):
+    def read_without_keys():
+        snapshot = read_snapshot(phone)
+        batches = [msgspec.structs.replace(batch, reference_key=b"") for batch in snapshot.batches]
+        return msgspec.structs.replace(snapshot, batches=batches, phrase_filter=b"")
+
+    messages = [KEPT, DELETED, *create_messages(100)]
+    phone.train(messages, max_epochs=1)
+    path = phone.directory / "snapshot.msgpack"
+    if is_release_0_3_0:
+        convert_to_release_0_3_0(phone)
+    initial_content, initial_key = path.read_bytes(), read_snapshot(phone).batches[0].reference_key
+    stop_event = threading.Event()
+    stop_event.set()
+    erase_messages = functools.partial(phone.train, messages[::2], stop_event=stop_event)
+    erase_messages()
+    expected = read_without_keys()
+    path.write_bytes(initial_content)
+    remove_redo_file(phone, monkeypatch)
+    contents = list_power_loss_contents(path, erase_messages)
+    assert len(contents) > 3
+    for content in contents:
+        path.write_bytes(content)
+        erase_messages()
+        assert read_without_keys() == expected
+        assert not (phone.has_text_on_disk(DELETED) or initial_key in path.read_bytes())
+        assert b"erasure in progress" not in path.read_bytes()
+    phone.train([KEPT], stop_event=stop_event)
+    monkeypatch.undo()
+    assert list_trained_messages(phone, None) == {KEPT}
+
+
+def test_run_closes_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch):
+    def close_run():
+        PhoneState(phone.directory, phone.harness.runtime).close_run()
+
+    phone.train([*create_messages(30), KEPT], max_epochs=1)
+    convert_to_release_0_3_0(phone)
+    initial = read_snapshot(phone)
+    remove_redo_file(phone, monkeypatch)
+    path = phone.directory / "snapshot.msgpack"
+    for content in list_power_loss_contents(path, close_run):
+        path.write_bytes(content)
+        close_run()
+        assert read_snapshot(phone).secret == initial.secret
+        assert not (phone.has_text_on_disk(KEPT) or initial.phrase_counts[:64] in path.read_bytes())
+    assert read_snapshot(phone).is_run_closed
 
 
 def test_failed_write_does_not_enlarge_the_redo_file(phone, monkeypatch):

@@ -80,7 +80,7 @@ def apply_messages(
     for batch, kept_mask in zip(batches, kept_masks, strict=True):
         if not all(kept_mask):
             changed_batch_ids.append(batch.batch_id)
-            batch = _delete_segments(batch, kept_mask, spec, settings)
+            batch = delete_segments(batch, kept_mask, spec, settings)
         if batch.segments:
             kept_batches.append(batch)
     cohort_index = max((batch.cohort_index + 1 for batch in batches), default=0)
@@ -117,7 +117,7 @@ def mark_repetitions(
             )
 
 
-def _delete_segments(
+def delete_segments(
     batch: StoredBatch, is_kept: list[bool], spec: SequenceSpec, settings: SampleSettings
 ) -> StoredBatch:
     """The remaining tokens keep their marks, since the deleted copies of a phrase were trained on."""

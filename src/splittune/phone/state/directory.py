@@ -35,6 +35,7 @@ from splittune.phone.state.ownership import (
     require_supported_format,
 )
 from splittune.phone.state.records import (
+    PENDING_CHECKSUM,
     HeldAdapters,
     Progress,
     Snapshot,
@@ -43,9 +44,8 @@ from splittune.phone.state.records import (
     pad_record,
     read_format_version,
 )
+from splittune.phone.state.tombstones import SECTOR_BYTES, erase_in_place, remove_tombstones
 from splittune.phone.state.withdrawals import has_withdrawals
-
-_SECTOR_BYTES = 512
 
 
 class PhoneState:
@@ -70,6 +70,8 @@ class PhoneState:
                 self.write_erasure()
             elif read_format_version(data) == 1:
                 self._finish_migration()
+            elif PENDING_CHECKSUM in data[:SECTOR_BYTES]:
+                erase_in_place(path, self.snapshot)
         delete_partial_files(directory)
         self._clear_redo_file()
         self._truncate_redo_file()
@@ -155,7 +157,7 @@ class PhoneState:
         """Free the blocks that were allocated for a larger snapshot than the stored one."""
         path = self.directory / SNAPSHOT_FILE_NAME
         with contextlib.suppress(OSError):
-            byte_count = path.stat().st_size + _SECTOR_BYTES if path.exists() else 0
+            byte_count = path.stat().st_size + SECTOR_BYTES if path.exists() else 0
             if self._redo_path.stat().st_size > byte_count and not _read_redo_record(self.directory):
                 os.truncate(self._redo_path, byte_count)
 
@@ -179,10 +181,13 @@ class PhoneState:
     def _overwrite_snapshot(self) -> None:
         """Write only to allocated blocks. After a power loss, the redo file or the snapshot is intact."""
         data = encode_record(self.snapshot, b"")
-        # The redo file is too short only if the storage has been full since an upgrade.
+        path = self.directory / SNAPSHOT_FILE_NAME
         if len(_read_file(self._redo_path)) >= len(pad_record(data, 0)):
             _overwrite_record(self._redo_path, data)
-        _overwrite_record(self.directory / SNAPSHOT_FILE_NAME, data)
+            _overwrite_record(path, data)
+        else:
+            # The storage has been full since an upgrade.
+            erase_in_place(path, self.snapshot)
 
     def _clear_redo_file(self) -> None:
         if _read_file(self._redo_path).strip(b"\0"):
@@ -264,11 +269,11 @@ def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
 def _allocate_file(path: Path, byte_count: int) -> None:
     """Append zeros until `path` can hold a record of `byte_count` bytes and its padding. Raises OSError."""
     stored_count = path.stat().st_size if path.exists() else 0
-    if stored_count < byte_count + _SECTOR_BYTES:
+    if stored_count < byte_count + SECTOR_BYTES:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         try:
             with os.fdopen(descriptor, "ab") as file:
-                file.write(bytes(byte_count + _SECTOR_BYTES - stored_count))
+                file.write(bytes(byte_count + SECTOR_BYTES - stored_count))
                 file.flush()
                 os.fsync(file.fileno())
         except OSError:
@@ -282,7 +287,7 @@ def _overwrite_record(path: Path, data: bytes) -> None:
     with path.open("r+b") as file:
         byte_count = os.fstat(file.fileno()).st_size
         data = pad_record(data, byte_count) if data else bytes(byte_count)
-        if len(data) > byte_count + -byte_count % _SECTOR_BYTES:
+        if len(data) > byte_count + -byte_count % SECTOR_BYTES:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
         file.write(data)
         file.flush()
@@ -300,7 +305,9 @@ def _decode_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot 
     require_supported_format(data, path)
     if read_format_version(data) == 1:
         return convert_snapshot(data, runtime.spec, runtime.settings.samples)
-    return decode_record(data, Snapshot, b"")
+    if snapshot := decode_record(data, Snapshot, b""):
+        remove_tombstones(snapshot, runtime)
+    return snapshot
 
 
 def _require_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot:

@@ -12,6 +12,8 @@ from splittune.phone.data.dataset import StoredBatch
 from splittune.protocol.messages import Enrolment, Receipt, ShardAddress, VersionStamp
 
 STATE_FORMAT_VERSION = 2
+PENDING_CHECKSUM = b"erasure in progress".ljust(32)
+"""Replaces the checksum of a snapshot while `erase_in_place` changes its content."""
 _PADDING_HEADER = struct.Struct(">2sI")
 
 
@@ -121,17 +123,21 @@ class PendingWithdrawal(msgspec.Struct, frozen=True, kw_only=True):
 Record = TypeVar("Record", Snapshot, Progress, HeldAdapters, PendingWithdrawal)
 
 
-class _Envelope(msgspec.Struct, kw_only=True):
+class Envelope(msgspec.Struct, kw_only=True):
     format_version: int
     checksum: bytes = b""
     content: bytes = b""
 
 
+def compute_checksum(content: bytes, key: bytes) -> bytes:
+    return hmac.digest(key, content, "sha256")
+
+
 def encode_record(record: Record, key: bytes) -> bytes:
     content = msgspec.msgpack.encode(record)
-    checksum = hmac.digest(key, content, "sha256")
+    checksum = compute_checksum(content, key)
     return msgspec.msgpack.encode(
-        _Envelope(format_version=STATE_FORMAT_VERSION, checksum=checksum, content=content)
+        Envelope(format_version=STATE_FORMAT_VERSION, checksum=checksum, content=content)
     )
 
 
@@ -145,8 +151,8 @@ def pad_record(data: bytes, byte_count: int) -> bytes:
 def decode_record(data: bytes, record_type: type[Record], key: bytes) -> Record | None:
     """Return None if `data` is corrupt, or was encoded with another key or in another format."""
     try:
-        envelope = msgspec.msgpack.decode(data, type=_Envelope)
-        is_intact = envelope.checksum == hmac.digest(key, envelope.content, "sha256")
+        envelope = msgspec.msgpack.decode(data, type=Envelope)
+        is_intact = envelope.checksum in (compute_checksum(envelope.content, key), PENDING_CHECKSUM)
         if is_intact and envelope.format_version == STATE_FORMAT_VERSION:
             return msgspec.msgpack.decode(envelope.content, type=record_type)
     except DECODE_ERRORS:
@@ -156,6 +162,6 @@ def decode_record(data: bytes, record_type: type[Record], key: bytes) -> Record 
 
 def read_format_version(data: bytes) -> int | None:
     try:
-        return msgspec.msgpack.decode(data, type=_Envelope).format_version
+        return msgspec.msgpack.decode(data, type=Envelope).format_version
     except DECODE_ERRORS:
         return None
