@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import functools
 import hashlib
 import json
 import logging
@@ -25,8 +24,8 @@ USED_TIMES_FILE_NAME = "used-times"
 The times only identify messages. A wrong clock makes their order meaningless.
 """
 NEXT_USED_TIMES_FILE_NAME = "next-used-times"
-OFFERED_TIMES_FILE_NAME = "offered-times"
-"""Exists while a session has not reported which of these messages it has trained on."""
+SENT_TIMES_FILE_NAME = "sent-times"
+"""Written before a step can be saved, since a session may end without a result or a receipt."""
 CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NEXT_USED_TIMES_FILE_NAME}
 """Earlier versions of the app stored only the newest time of each list."""
 ENROLMENT_FILE_NAME = "current-enrolment.json"
@@ -51,7 +50,7 @@ class KeyboardApp:
     """For each download and each session."""
 
     def train_when_idle(self, messages: Sequence[Message], stop_event: threading.Event) -> float:
-        """Return the seconds after which the system's scheduler should call again."""
+        """Return the seconds after which the scheduler should call again. `messages` are in typing order."""
         try:
             with self._lock_directory():
                 result = self._run_session(messages, stop_event)
@@ -80,16 +79,7 @@ class KeyboardApp:
                 if not (state_directory.exists() and any(state_directory.iterdir())):
                     # No session has stored text or enrolled.
                     return True
-                try:
-                    return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
-                finally:
-                    # Full storage must not hide a confirmation.
-                    with contextlib.suppress(OSError, ValueError):
-                        if (path := self.directory / "next-cutoff-time").exists():
-                            path.replace(self.directory / "cutoff-time")
-                        if (path := self.directory / OFFERED_TIMES_FILE_NAME).exists():
-                            path.replace(self.directory / NEXT_USED_TIMES_FILE_NAME)
-                        self._mark_times_as_used()
+                return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
         except (splittune.SplittuneError, OSError) as error:
             logging.warning("no withdrawal yet: %s", error)
             return False
@@ -185,6 +175,8 @@ class KeyboardApp:
     def _run_session(
         self, messages: Sequence[Message], stop_event: threading.Event
     ) -> splittune.PhoneResult | None:
+        if (self.directory / "state").exists() and not (self.directory / "state/snapshot.msgpack").exists():
+            self._prepare_new_phone(messages)
         runtime = self._load_runtime(messages, stop_event)
         if runtime is None:
             return None
@@ -195,29 +187,30 @@ class KeyboardApp:
             self._migrate_cutoff_files(messages)
         used_times = self._read_times(USED_TIMES_FILE_NAME) | self._read_cutoff_times("cutoff-time", messages)
         new_messages = [message for message in messages if message.unix_time not in used_times]
-        train_phone = functools.partial(
-            splittune.train_phone,
+
+        def record_sent_messages(indexes: Sequence[int]) -> None:
+            sent_times = {new_messages[index].unix_time for index in indexes}
+            if sent_times - (stored_times := self._read_times(SENT_TIMES_FILE_NAME)):
+                self._write_times(SENT_TIMES_FILE_NAME, stored_times | sent_times)
+
+        result = splittune.train_phone(
             runtime,
             [message.text for message in new_messages],
             self.directory / "state",
             max_bytes=self.max_bytes,
+            stop_event=stop_event,
             enrolment_token=self.fetch_enrolment_token(),
+            record_sent_messages=record_sent_messages,
         )
-        was_interrupted = (self.directory / OFFERED_TIMES_FILE_NAME).exists()
-        with contextlib.suppress(OSError):
-            self._write_times(OFFERED_TIMES_FILE_NAME, {message.unix_time for message in messages})
-        try:
-            result = train_phone(stop_event=stop_event)
-        except splittune.SplittuneError:
-            # A stopped session reports the local progress without a request. A kill leaves that outdated.
-            if not was_interrupted:
-                immediate_stop_event = threading.Event()
-                immediate_stop_event.set()
-                with contextlib.suppress(splittune.SplittuneError, OSError):
-                    self._record_result(train_phone(stop_event=immediate_stop_event), messages, new_messages)
-            raise
         self._record_result(result, messages, new_messages)
         return result
+
+    def _prepare_new_phone(self, messages: Sequence[Message]) -> None:
+        """A withdrawal has erased the phone's progress, so all that it may have trained on counts as used."""
+        self._migrate_cutoff_files(messages)
+        names = (USED_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME, SENT_TIMES_FILE_NAME)
+        self._write_times(NEXT_USED_TIMES_FILE_NAME, set().union(*map(self._read_times, names)))
+        self._mark_times_as_used()
 
     def _record_result(
         self, result: splittune.PhoneResult, messages: Sequence[Message], new_messages: Sequence[Message]
@@ -228,7 +221,6 @@ class KeyboardApp:
         trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
         if trained_times - stored_times:
             self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)
-        (self.directory / OFFERED_TIMES_FILE_NAME).unlink(missing_ok=True)
         if result.is_run_closed:
             self._mark_times_as_used()
 
@@ -236,6 +228,7 @@ class KeyboardApp:
         """Exclude the messages that the phone has trained on from later sessions."""
         if trained_times := self._read_times(NEXT_USED_TIMES_FILE_NAME):
             self._write_times(USED_TIMES_FILE_NAME, trained_times)
+        (self.directory / SENT_TIMES_FILE_NAME).unlink(missing_ok=True)
 
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
         for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():
@@ -246,13 +239,18 @@ class KeyboardApp:
 
     def _read_cutoff_times(self, file_name: str, messages: Sequence[Message]) -> set[float]:
         """Return the times of those `messages` that the cutoff in `file_name` covers."""
+        times = [message.unix_time for message in messages]
         used_times: set[float] = set()
         for cutoff_time in self._read_times(file_name):
-            used_times = {unix_time for unix_time, _ in messages if unix_time <= cutoff_time}
+            used_times = {unix_time for unix_time in times if unix_time <= cutoff_time}
             if cutoff_time > (now := time.time()):
                 # A future cutoff also covers the messages that were typed after it was written.
                 write_time = (self.directory / file_name).stat().st_mtime
                 used_times = {unix_time for unix_time in used_times if not write_time < unix_time <= now}
+                # If the clock was still ahead then, they follow the last message from that clock.
+                indexes = [index for index, unix_time in enumerate(times) if now < unix_time <= cutoff_time]
+                if write_time > now and indexes:
+                    used_times.difference_update(times[indexes[-1] + 1 :])
         return used_times
 
     def _read_times(self, file_name: str) -> set[float]:

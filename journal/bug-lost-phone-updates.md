@@ -18,4 +18,15 @@ A gradient on disk was rejected: it would be days stale, would hold deleted text
 step still has no phone update if its whole batch is deleted, or the run closes, before the phone returns. Steps that earlier
 releases left uncovered are replayed only if the progress file is lost.
 
+**Why the two remaining cases stay open.** The phone computes its gradient from the reply that carries the receipt, so a kill or a lost
+link can always fall between the two updates.
+
+- *The batch is deleted.* A replay needs the erased text. A stored gradient would train on a message after its deletion, which is
+  promised never to happen, and so would a replay before the erasure. A batch that keeps any message is replayed with the rest.
+- *The run closes.* The phone may never return, so the run cannot wait for it, and a sealed run's export must not change. The next
+  run cannot replay the step, because closing erases the text.
+- Only one commit for both updates would cover these. With a sum over several steps, the shard would hold their updates unsaved, and
+  a kill would lose both halves instead of one. Without sums, every step would upload an adapter gradient. Neither trains on the
+  text in question; they only withhold its receipt. They were not built.
+
 **Tests.** `tests/phone/test_phone_updates.py`, and the promise check `gradients_delivered`.

@@ -6,4 +6,5 @@
 - **Fix:** If the cutoff is in the future, messages between the file's modification time and now stay unused. A past cutoff ignores that time, which a restore can change.
 - **Test:** `test_migrated_future_cutoff_skips_no_untrained_message`.
 - **Cost:** A used message whose timestamp was ahead, but has passed by the migration, is trained on once more.
-- **Open:** If the clock was also ahead when the file was written, nothing records which messages existed. That case of the test is expected to fail.
+- **If the clock was also ahead when the file was written,** its time is useless. The messages that follow the last one from that clock, in typing order, then stay unused.
+- **Open:** That needs such a message, and a cutoff that is still in the future. Otherwise a used and a new message leave the same files, so any rule skips one or repeats the other. `test_future_cutoff_of_a_deleted_message_skips_no_untrained_message` is expected to fail.

@@ -1,14 +1,16 @@
 import contextlib
 import json
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from splittune import download_phone_package, withdraw_phone
-from splittune.errors import ConfigurationError, DownloadError
+from splittune.errors import ConfigurationError, DownloadError, ShardUnreachableError
 from splittune.phone.client.dialing import open_socket
+from splittune.protocol.messages import Message, encode_message
 from tests.phone.harness_phone import SimulatedCrashError
 
 HOST = "shard.test"
@@ -188,15 +190,31 @@ def proxied_enrolment_path(monkeypatch, listener, phone, tmp_path):
     return path
 
 
-def test_wait_for_the_proxy_leaves_time_for_other_servers(proxied_enrolment_path, phone, tmp_path):
-    with pytest.raises(SimulatedCrashError) as withdrawal:
-        withdraw_phone(proxied_enrolment_path, phone.directory)
+def test_wait_for_the_proxy_leaves_time_for_other_servers(proxied_enrolment_path, tmp_path):
     with pytest.raises(SimulatedCrashError) as download:
         download_phone_package(proxied_enrolment_path, tmp_path / "package", timeout_seconds=30)
-    assert max(withdrawal.value.args[0], download.value.args[0]) <= 15
+    assert download.value.args[0] <= 15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sequential attempts share one deadline")
+def test_withdrawal_asks_the_next_shard_while_the_proxy_is_silent(proxied_enrolment_path, phone, monkeypatch):
+    first_request = threading.Lock()
+    has_returned = threading.Event()
+    expired_urls = []
+
+    def confirm_unless_first(connection, *arguments, **options):
+        if first_request.acquire(blocking=False):
+            has_returned.wait(connection.tunnel_timeout_seconds)
+            expired_urls.append(connection.url)
+            raise ShardUnreachableError
+        return 200, encode_message(Message())
+
+    monkeypatch.setattr("splittune.phone.client.transport.Connection.post", confirm_unless_first)
+    try:
+        assert withdraw_phone(proxied_enrolment_path, phone.directory) and not expired_urls
+    finally:
+        has_returned.set()
+
+
 def test_withdrawal_with_several_shards_waits_for_a_slow_proxy(proxied_enrolment_path, phone):
     with pytest.raises(SimulatedCrashError) as withdrawal:
         withdraw_phone(proxied_enrolment_path, phone.directory)

@@ -215,6 +215,18 @@ def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, i
     assert list_trained_messages(phone, None) == {KEPT}
 
 
+def test_erasure_needs_no_space_for_the_fields_that_an_upgrade_adds(phone, monkeypatch):
+    messages = ["ok", *create_messages(100)]
+    phone.train(messages, max_bytes=0)
+    convert_to_release_0_3_0(phone)
+    path = phone.directory / "snapshot.msgpack"
+    fields = msgspec.msgpack.decode(msgspec.msgpack.decode(path.read_bytes())["content"])
+    contents = (encode_record(fields | {"phrase_counts": bytes(count)}, b"") for count in range(1024))
+    path.write_bytes(next(content for content in contents if not len(content) % 512))
+    fill_storage(monkeypatch)
+    assert [phone.train(messages[1:], max_bytes=0).deleted_message_count for _ in range(2)] == [1, 0]
+
+
 def test_run_closes_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch):
     def close_run():
         PhoneState(phone.directory, phone.harness.runtime).close_run()

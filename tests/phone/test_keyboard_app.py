@@ -232,24 +232,20 @@ def test_package_is_downloaded_although_the_copies_for_an_erasure_are_lost(app):
     assert len(list_files(app.directory / "files")) == 2
 
 
-@pytest.mark.parametrize(
-    "write_time",
-    [
-        200,
-        pytest.param(
-            4e9,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the file's time is wrong too"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("write_time", [200, 4e9])
 def test_migrated_future_cutoff_skips_no_untrained_message(app, write_time):
     for name in ("cutoff-time", "next-cutoff-time"):
         (app.directory / name).write_text("4e9\n")
         os.utime(app.directory / name, (write_time, write_time))
     messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead"), Message(300, "new")]
     assert list_offered_texts(app, messages) == ["new"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records which messages existed")
+def test_future_cutoff_of_a_deleted_message_skips_no_untrained_message(app):
+    (app.directory / "cutoff-time").write_text("4e9\n")
+    os.utime(app.directory / "cutoff-time", (4e9, 4e9))
+    assert list_offered_texts(app, [Message(100, "old"), Message(300, "new")]) == ["new"]
 
 
 def test_upgraded_app_erases_on_full_storage(app, phone, monkeypatch):
@@ -271,16 +267,7 @@ def test_upgraded_app_erases_on_full_storage(app, phone, monkeypatch):
     assert not list(app.directory.rglob("*.partial"))
 
 
-@pytest.mark.parametrize(
-    "error_type",
-    [
-        splittune.SplittuneError,
-        pytest.param(
-            SimulatedCrashError,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no result after a kill"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("error_type", [splittune.SplittuneError, SimulatedCrashError, OSError])
 def test_withdrawal_after_a_failed_session_skips_no_untrained_message(app, monkeypatch, error_type):
     def fail_session(*arguments):
         raise error_type("the session failed before its first request")
@@ -294,7 +281,25 @@ def test_withdrawal_after_a_failed_session_skips_no_untrained_message(app, monke
     assert list_offered_texts(app, messages) == ["untrained"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step without a receipt counts as untrained")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost request looks like a lost receipt")
+def test_withdrawal_after_a_lost_request_skips_no_untrained_message(app, monkeypatch):
+    train = functools.partial(splittune.train_phone, hooks=create_crash_hooks(StepStage.BEFORE_COMMIT))
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle([Message(1, "hello")], threading.Event())
+    app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
+def test_step_is_not_sent_if_the_app_cannot_record_it(app, phone):
+    phone.directory = app.directory / "state"
+    (app.directory / "sent-times.partial").mkdir()
+    assert app.train_when_idle([Message(1, "hello")], threading.Event()) == RETRY_DELAY_SECONDS
+    assert not phone.list_saved_steps()
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
 def test_user_who_withdraws_after_a_lost_receipt_is_not_trained_on_twice(app, monkeypatch):
     def fail_after_commit(stage):
         if stage is StepStage.COMMITTED:
@@ -308,7 +313,6 @@ def test_user_who_withdraws_after_a_lost_receipt_is_not_trained_on_twice(app, mo
     assert list_offered_texts(app, [Message(1, "hello")]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0's withdrawal left `next-cutoff-time`")
 def test_user_who_withdrew_under_0_3_0_is_not_trained_on_twice(app, harness):
     splittune.train_phone(harness.runtime, ["hello"], app.directory / "state")
     (app.directory / "next-cutoff-time").write_text("1\n")

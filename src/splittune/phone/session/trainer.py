@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -72,6 +72,7 @@ def train_phone(
     stop_event: StopEvent | None = None,
     observer: ProgressObserver | None = None,
     enrolment_token: str | None = None,
+    record_sent_messages: Callable[[Sequence[int]], None] | None = None,
     link: Link | None = None,
     hooks: PhoneHooks | None = None,
 ) -> PhoneResult:
@@ -80,10 +81,12 @@ def train_phone(
     Messages that are no longer listed are erased before any request is sent. The call blocks until all
     epochs, or `max_epochs` more, are acknowledged. It ends earlier to stay within `max_bytes`, within 1 s of
     `stop_event`, or with `retry_after_seconds`. `enrolment_token` is ignored once the phone is enrolled.
+    `record_sent_messages` gets indexes into `messages` before a request that can complete their first epoch.
     """
     _require_message_list(messages)
     require_methods("stop_event", stop_event, "is_set")
     require_methods("observer", observer, "report_task")
+    require_methods("record_sent_messages", record_sent_messages, "__call__")
     require_limit("max_epochs", max_epochs)
     require_limit("max_bytes", max_bytes)
     settings = settings.phone if isinstance(settings, Settings) else settings
@@ -127,6 +130,8 @@ def train_phone(
         if messages == [] and change.deleted_message_count:
             logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
         message_batch_ids = _find_message_batches(context, messages or ())
+        if record_sent_messages is not None:
+            context = _add_commit_hook(context, message_batch_ids, record_sent_messages)
         plan = _plan_steps(context, change)
         session = TrainingSession(context, plan, max_epochs, report_progress)
         is_stopped = stop_event is not None and stop_event.is_set()
@@ -214,6 +219,28 @@ def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> S
     )
     with context.hooks.enter_compute():
         return find_message_batches(snapshot.batches, encoded_messages, runtime.spec, settings)
+
+
+def _add_commit_hook(
+    context: SessionContext,
+    message_batch_ids: Sequence[set[bytes] | None],
+    record_sent_messages: Callable[[Sequence[int]], None],
+) -> SessionContext:
+    unsent_indexes: dict[bytes, list[int]] = {}
+    for index, batch_ids in enumerate(message_batch_ids):
+        for batch_id in batch_ids or ():
+            unsent_indexes.setdefault(batch_id, []).append(index)
+
+    def is_sent(batch_id: bytes) -> bool:
+        return batch_id not in unsent_indexes or batch_id in context.state.progress.saved_epoch_counts
+
+    def observe_commit(batch_id: bytes) -> None:
+        context.hooks.observe_commit(batch_id)
+        indexes = unsent_indexes.pop(batch_id, [])
+        if indexes := [index for index in indexes if all(map(is_sent, message_batch_ids[index] or ()))]:
+            record_sent_messages(indexes)
+
+    return replace(context, hooks=replace(context.hooks, observe_commit=observe_commit))
 
 
 def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) -> DatasetChange:

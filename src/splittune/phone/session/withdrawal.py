@@ -1,16 +1,17 @@
 """`withdraw_phone`: a user's opt-out."""
 
 import contextlib
-import itertools
 import logging
+import queue
 import random
+import threading
 import time
+from collections import deque
 from pathlib import Path
 
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError, ShardUnreachableError
 from splittune.files import sync_directory
 from splittune.phone.arguments import parse_path
-from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link, create_client_context
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.state.ownership import (
@@ -47,6 +48,8 @@ from splittune.protocol.replies import decode_reply
 WITHDRAWAL_TIMEOUT_SECONDS = 30.0
 REQUEST_TIMEOUT_SECONDS = 8.0
 MAX_RETRY_DELAY_SECONDS = 2.0
+HEDGE_DELAY_SECONDS = 1.0
+"""Time without a reply after which the next shard is asked concurrently."""
 
 logger = logging.getLogger(__name__)
 
@@ -115,30 +118,73 @@ def _persist_withdrawal(directory: Path, withdrawal: PendingWithdrawal) -> None:
 
 
 def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: Link, deadline: float) -> None:
-    """Ask the shards in turn until one confirms. Raises the last error at `deadline`."""
+    """Ask the shards until one confirms. Raises the last error after `deadline`.
+
+    The requests overlap, because a slow proxy cannot be distinguished from an unreachable shard.
+    """
     if not withdrawal.enrolment_key:
         raise ConfigurationError("the phone's snapshot was corrupt or missing, so its identity is unknown")
     ssl_context = create_client_context(bundle.authority_pem)
     seed_urls = random.sample(bundle.shard_urls, len(bundle.shard_urls))
-    urls = dict.fromkeys([*withdrawal.shard_urls, *seed_urls])
-    for attempt_index, url in enumerate(itertools.cycle(urls)):
+    idle_urls = deque(dict.fromkeys([*withdrawal.shard_urls, *seed_urls]))
+    if not idle_urls:
+        raise ConfigurationError(f"{bundle.directory / 'shards.txt'} lists no shard")
+    connections: dict[str, Connection] = {}
+    outcomes: queue.SimpleQueue[tuple[str, BaseException | None]] = queue.SimpleQueue()
+
+    def send_request(url: str, connection: Connection) -> None:
         try:
-            connection = Connection(url, ssl_context, link, CONNECT_TIMEOUT_SECONDS)
-            connection.tunnel_timeout_seconds = compute_tunnel_timeout(deadline, len(urls))
-            with contextlib.closing(connection):
-                status, reply = connection.post(
-                    f"{PATH_PREFIX}/withdraw",
-                    encode_message(WithdrawRequest(withdrawal.enrolment_key, withdrawal.run_id)),
-                    authorization=f"Bearer {bundle.enrolment_secret}",
-                    timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
-                    max_reply_bytes=MAX_SMALL_MESSAGE_BYTES,
-                )
-            decode_reply(status, reply, Message)
-            return
-        except (RefusalError, ShardUnreachableError) as error:
-            delay_seconds = random.uniform(0.5, 1) * min(0.2 * attempt_index, MAX_RETRY_DELAY_SECONDS)
-            is_final = isinstance(error, RefusalError) and error.code is RefusalCode.UNAUTHORIZED
-            if is_final or time.monotonic() + delay_seconds >= deadline:
-                raise
-        time.sleep(delay_seconds)
-    raise ConfigurationError(f"{bundle.directory / 'shards.txt'} lists no shard")
+            _post_withdrawal(connection, bundle, withdrawal, deadline)
+            outcomes.put((url, None))
+        except BaseException as error:
+            outcomes.put((url, error))
+
+    failure_count = 0
+    may_retry = True
+    try:
+        while True:
+            if idle_urls and may_retry:
+                url = idle_urls.popleft()
+                connections[url] = Connection(url, ssl_context, link, CONNECT_TIMEOUT_SECONDS)
+                # `abort` does not interrupt a name lookup or a proxy, which must not delay an exit.
+                threading.Thread(target=send_request, args=(url, connections[url]), daemon=True).start()
+            try:
+                url, error = outcomes.get(timeout=HEDGE_DELAY_SECONDS)
+            except queue.Empty:
+                may_retry = time.monotonic() < deadline
+                continue
+            del connections[url]
+            if error is None:
+                return
+            delay_seconds = random.uniform(0.5, 1) * min(0.2 * failure_count, MAX_RETRY_DELAY_SECONDS)
+            may_retry = time.monotonic() + delay_seconds < deadline
+            if not (_is_transient_error(error) and (may_retry or connections)):
+                raise error
+            failure_count += 1
+            idle_urls.append(url)
+            if may_retry:
+                time.sleep(delay_seconds)
+    finally:
+        for connection in connections.values():
+            connection.abort()
+
+
+def _is_transient_error(error: BaseException) -> bool:
+    if isinstance(error, RefusalError):
+        return error.code is not RefusalCode.UNAUTHORIZED
+    return isinstance(error, ShardUnreachableError)
+
+
+def _post_withdrawal(
+    connection: Connection, bundle: PhoneBundle, withdrawal: PendingWithdrawal, deadline: float
+) -> None:
+    connection.tunnel_timeout_seconds = deadline - time.monotonic()
+    with contextlib.closing(connection):
+        status, reply = connection.post(
+            f"{PATH_PREFIX}/withdraw",
+            encode_message(WithdrawRequest(withdrawal.enrolment_key, withdrawal.run_id)),
+            authorization=f"Bearer {bundle.enrolment_secret}",
+            timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
+            max_reply_bytes=MAX_SMALL_MESSAGE_BYTES,
+        )
+    decode_reply(status, reply, Message)

@@ -182,11 +182,13 @@ class PhoneState:
         """Write only to allocated blocks. After a power loss, the redo file or the snapshot is intact."""
         data = encode_record(self.snapshot, b"")
         path = self.directory / SNAPSHOT_FILE_NAME
-        if len(_read_file(self._redo_path)) >= len(pad_record(data, 0)):
+        byte_count = path.stat().st_size
+        capacity = min(len(_read_file(self._redo_path)), byte_count + -byte_count % SECTOR_BYTES)
+        if capacity >= len(pad_record(data, 0)):
             _overwrite_record(self._redo_path, data)
             _overwrite_record(path, data)
         else:
-            # The storage has been full since an upgrade.
+            # After an upgrade, the redo file may be missing, or the new fields may not fit.
             erase_in_place(path, self.snapshot)
 
     def _clear_redo_file(self) -> None:

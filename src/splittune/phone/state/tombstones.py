@@ -24,7 +24,7 @@ from splittune.phone.state.records import (
 )
 
 SECTOR_BYTES = 512
-_TOMBSTONES = {len(data): Raw(data) for data in (b"\xff", b"\xd0\xff", b"\xd1\xff\xff", b"\xd2" + 4 * b"\xff")}
+_TOMBSTONES = {len(data): Raw(data) for data in map(bytes.fromhex, ("ff", "d0ff", "d1ffff", "d2ffffffff"))}
 """The encodings of -1, by size."""
 
 

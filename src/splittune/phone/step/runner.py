@@ -120,6 +120,7 @@ def _record_commit(
         compute_seconds=round(computation.compute_seconds, 4),
         codec_seconds=round(computation.codec_seconds, 4),
     )
+    context.hooks.observe_commit(attempt.step.batch_id)
     context.history.record_event(event)
     context.hooks.observe_stage(StepStage.BEFORE_COMMIT)
     return event
