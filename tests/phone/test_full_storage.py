@@ -197,7 +197,8 @@ def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, i
     initial_content, initial_key = path.read_bytes(), read_snapshot(phone).batches[0].reference_key
     stop_event = threading.Event()
     stop_event.set()
-    erase_messages = functools.partial(phone.train, messages[::2], stop_event=stop_event)
+    del messages[1::30]
+    erase_messages = functools.partial(phone.train, messages, stop_event=stop_event)
     erase_messages()
     expected = read_without_keys()
     path.write_bytes(initial_content)
