@@ -8,8 +8,12 @@ aggregator answers. And an aggregator whose health check passed counted as avail
 **Fix.** A shard spaces its direct commits so that all shards together stay within `write_budget_bytes_per_second` and 500 commits a
 second. After a submission has timed out, the store is the last hedge, until an aggregator answers one.
 
-**Cost.** 256 shards at the 1B size commit directly every 2.3 s each, by arithmetic. Aggregators and shards each have the whole budget, so
-the store can get twice that while both write. The overload of 256 shards was not measured again.
+At first, aggregators and shards each had the whole budget, so the store got twice that while both wrote. Each role now has half. Shares
+that follow the demand would need claims in the leases, and a shard's first direct commit would wait for them during an outage.
 
-**Tests.** `test_direct_commits_keep_all_shards_within_the_write_budget`, `test_first_direct_commit_does_not_wait_for_the_write_budget` and
+**Cost.** A commit that the budget limits waits twice as long. By arithmetic, 256 shards at the 1B size commit directly every 4.6 s each, which
+is near the default `timeout_seconds`, so a fleet of that size needs a larger budget. The overload of 256 shards was not measured again.
+
+**Tests.** `test_aggregators_and_direct_commits_share_the_write_budget`,
+`test_direct_commits_keep_all_shards_within_the_write_budget`, `test_first_direct_commit_does_not_wait_for_the_write_budget` and
 `test_shard_commits_directly_while_a_healthy_aggregator_cannot`.

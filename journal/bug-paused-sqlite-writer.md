@@ -5,6 +5,11 @@ resumes or dies. A paused reader likewise keeps the log from being reset.
 
 **Cause.** SQLite's locks are the kernel's, and no other process can revoke them.
 
+**Why the lock cannot be bypassed.** A paused writer cannot be told from a slow one. It may stop between any check of ours and SQLite's next
+write, at an offset of the log that it has already computed. If another process had committed there meanwhile, that write would destroy an
+acknowledged commit. So others may continue only once the writer can never write again, which means that it is dead, or that they use
+another file. With a copy of the file, the process that makes the copy needs exclusive access in turn, and can itself be paused.
+
 **Considered, not built.**
 
 - Killing the holder works, but a server would then kill an operator's suspended command or debugged process.

@@ -33,7 +33,11 @@ a step beyond the limit is granted only together with the refusal of an earlier 
 ## Still open
 
 - A reservation is an estimate. Keyframes that are larger than all recent ones exceed it, and only delay later steps
-  (`test_keyframes_that_exceed_their_estimate_stay_within_the_budget`). The true bound is the 16-bit size, which would leave
-  most of the budget unused.
+  (`test_keyframes_that_exceed_their_estimate_stay_within_the_budget`). A phone encodes after its grant, with the
+  adapters of that grant, so nobody knows the size earlier, and a shard learns it once the bytes are on the link.
+  Reserving the 16-bit size was tried on the budget alone, with simulated keyframes of a tenth of that size. With steps of 2, 10 and 30 s,
+  they used 32%, 9% and 3% of the budget, instead of 79%, 45% and 22%. A first epoch that the budget limits would take 2.5 to 7 times as long,
+  so it was not kept. With estimates, doubling all keyframes at once filled at most 100%, 81% and 46% of a window in those runs.
+  The remaining option is a byte limit in the grant, and a second offer by a phone that exceeds it. That changes the protocol, and was not built.
 - The store does not check leases in a commit. A step whose gradient pass ended before the pause is still saved after it
   (`test_update_that_was_computed_before_the_lease_expired_is_refused`). Its update is only staler.

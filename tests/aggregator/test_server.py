@@ -281,7 +281,6 @@ def test_shard_commits_directly_while_a_healthy_aggregator_cannot(sqlite_ledger,
     assert asyncio.run(commit_step()) == [build_receipt()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="aggregators and shards each have a budget")
 def test_aggregators_and_direct_commits_share_the_write_budget(sqlite_ledger, monkeypatch):
     """With a frozen clock, each writer's delay after a commit is the interval between its commits."""
     ledger = Ledger(dataclasses.replace(sqlite_ledger.settings, write_budget_bytes_per_second=1000), RUN_ID)

@@ -12,7 +12,7 @@ from splittune.errors import LedgerRollbackError, StoreUnavailableError
 from splittune.monitoring import create_counters
 from splittune.store.groups import GroupCommit
 from splittune.store.ledger import Ledger
-from splittune.store.submissions import Submission
+from splittune.store.submissions import Submission, compute_commit_interval
 from splittune.store.update_rules import Outcome
 
 
@@ -67,8 +67,8 @@ class CommitCombiner:
             shard_ids = {submission.shard_id for submission in submissions}
             self._reply_times |= dict.fromkeys(shard_ids, time.monotonic())
             self.counters.update(group_commits_total=1, submissions_total=len(batch))
-            fleet_bytes = self.aggregator_count * sum(len(total) for _, total in commit.groups.values())
-            budget_seconds = fleet_bytes / self._ledger.settings.write_budget_bytes_per_second
+            byte_count = sum(len(total) for _, total in commit.groups.values())
+            budget_seconds = compute_commit_interval(self._ledger.settings, byte_count, self.aggregator_count)
             await asyncio.sleep(start_time + budget_seconds - loop.time())
             # A busy shard submits again at once. If it missed the next transaction, it would wait for two.
             busy_ids = {key for key in shard_ids if self._turnaround_seconds[key] < self._commit_seconds}

@@ -23,7 +23,7 @@ class StoreSettings:
     lease_seconds: float = 5.0
     """A shard that has not renewed its lease for this long gets no phones, and no share of the limits."""
     write_budget_bytes_per_second: float = 200e6
-    """Limit on the rate at which all aggregators together write gradient sums, or all shards without one."""
+    """Limit on the rate at which gradient sums are written. Aggregators get half, and shards half."""
 
     def __post_init__(self) -> None:
         if not self.url.startswith((SQLITE_PREFIX, *POSTGRESQL_PREFIXES)) or self.url == SQLITE_PREFIX:

@@ -21,7 +21,7 @@ from splittune.protocol import aggregation
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import AdapterVersion, AggregatorLease, RunView, Stream
-from splittune.store.submissions import Submission
+from splittune.store.submissions import Submission, compute_commit_interval
 from splittune.store.update_rules import Outcome
 
 SHARDS_PER_AGGREGATOR = 4
@@ -176,8 +176,8 @@ class AggregatorClient:
         """Keep the direct commits of all shards within the budget. Later updates meanwhile form one sum."""
         await asyncio.sleep(max(self._next_direct_time - time.monotonic(), 0))
         byte_count = sum(len(total.gradient_sum) for total in submission.sums.values())
-        budget_seconds = byte_count / self._ledger.settings.write_budget_bytes_per_second
-        interval_seconds = self._shard_count * max(budget_seconds, 1 / MAX_FLEET_DIRECT_COMMITS_PER_SECOND)
+        budget_seconds = compute_commit_interval(self._ledger.settings, byte_count, self._shard_count)
+        interval_seconds = max(budget_seconds, self._shard_count / MAX_FLEET_DIRECT_COMMITS_PER_SECOND)
         self._next_direct_time = time.monotonic() + interval_seconds
 
     def _record_answer(self, targets: list[_Peer | None], winner: _Peer | None, start_time: float) -> None:

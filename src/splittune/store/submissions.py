@@ -7,6 +7,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
+from splittune.config.store import StoreSettings
 from splittune.errors import FrameError, RefusalCode
 from splittune.store import schema
 from splittune.store.column_types import decode_compact_vector, encode_compact_vector
@@ -118,6 +119,14 @@ def submit_updates(
         indices = pending if new_outcomes else indices[: len(indices) // 2]
         group = UpdateGroup(run, [updates[index] for index in indices])
     return [outcomes.get(index, RefusalCode.MALFORMED) for index in range(len(updates))]
+
+
+def compute_commit_interval(settings: StoreSettings, byte_count: int, writer_count: int) -> float:
+    """Return the seconds after a commit of `byte_count` by one of `writer_count` aggregators, or shards.
+
+    Each role has half of the budget, since neither knows whether the other commits.
+    """
+    return 2 * writer_count * byte_count / settings.write_budget_bytes_per_second
 
 
 def require_valid_submission(run: RunConstants, submission: Submission) -> None:
