@@ -11,8 +11,8 @@ from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.simulation.replicated_store import ReplicatedStore
-from tests.replicated_store_fixture import run_query
-from tests.replication.member_faults import get_data_path
+from tests.replicated_store_fixture import find_roles, run_query
+from tests.replication.member_faults import get_data_path, read_own_state
 from tests.replication.test_undetected_damage import insert_rows, write_checkpoints
 
 pytestmark = pytest.mark.replicated_store
@@ -38,7 +38,6 @@ def test_database_whose_drop_was_interrupted_needs_no_commit_log(store, list_dam
     assert not [description for description in descriptions if "pg_xact" in description]
 
 
-@pytest.mark.xfail(strict=True, raises=UnicodeDecodeError, reason="psycopg needs UTF-8 database names")
 def test_database_whose_name_is_not_utf_8_is_checked(store, list_damage):
     primary = store.find_primary()
     run_query(store, primary, "CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
@@ -49,6 +48,22 @@ def test_database_whose_name_is_not_utf_8_is_checked(store, list_damage):
             assert not list_damage()
         finally:
             connection.execute('DROP DATABASE "café"')
+
+
+def test_file_of_a_dropped_table_is_ignored_in_a_database_whose_name_is_not_utf_8(store):
+    primary, standby, _ = find_roles(store)
+    run_query(store, primary, "CREATE DATABASE western ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+    options = build_superuser_options(store.members[primary]) | {"dbname": "western"}
+    with psycopg.connect(**options, autocommit=True) as connection:
+        connection.execute('CREATE DATABASE "thé & co" OID 999998')
+        write_checkpoints(store)
+        incarnation = read_own_state(store, primary).incarnation
+        store.kill_member(standby)
+        path = get_data_path(store, standby) / "base/999998/999999"
+        path.write_bytes(path.with_name("1259").read_bytes())
+        store.restore_members()
+        assert read_own_state(store, primary).incarnation == incarnation
+        connection.execute('DROP DATABASE "thé & co"')
 
 
 @pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="recovery waits for a later snapshot")

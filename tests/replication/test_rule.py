@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from splittune.errors import ConfigurationError
 from splittune.replication import rule, wal
 from splittune.replication.records import (
+    Branch,
     Divergence,
     LogOrigin,
     Membership,
@@ -522,3 +523,23 @@ def test_incomplete_record_of_an_earlier_term_is_not_taken_for_the_parents_wal(s
     primary = advance_member(candidate, ServerStatus(origin=origin, lsn=900, end_lsn=950), [peer], {})
     assert primary.role is Role.PRIMARY
     assert rule.can_stream(peer, primary) == expected
+
+
+@pytest.mark.parametrize(
+    ("synced_term", "expected"), [(Term(1), Role.PRIMARY), (Term(2, "a"), Role.DETACHED)]
+)
+def test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up(synced_term, expected):
+    term = Term(2, "a")
+    origin = LogOrigin(source_term=term, synced_term=Term(1))
+    membership = Membership(term=term, voter_sets=(VoterSet(term=Term(1), standbys=frozenset("ab")),))
+    common = {"term": term, "origin": origin, "membership": membership, "visible_peers": frozenset("ab")}
+    branch = Branch(parent_term=Term(1), parent_end_lsn=900, parent_position=(Term(1), 900), start_lsn=950)
+    primary = MemberState(index=0, incarnation="a", role=Role.PRIMARY, branch=branch, **common)
+    standby = MemberState(index=1, incarnation="b", role=Role.STANDBY, is_unverified=True, **common)
+    state = advance_member(
+        replace(primary, primary_damage="a block is missing"),
+        ServerStatus(origin=origin, lsn=1000, is_primary=True),
+        [replace(standby, origin=replace(origin, synced_term=synced_term))],
+        {},
+    )
+    assert state.role is expected

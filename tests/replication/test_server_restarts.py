@@ -63,7 +63,8 @@ def test_standby_that_cannot_replay_the_wal_that_it_confirmed_has_no_vote(store,
     with pause_processes(find_processes(store, corrupt, "startup")):
         # The startup process has read up to one page ahead.
         load.wait_for_commits(50)
-        position = "pg_walfile_name_offset(pg_logical_emit_message(true, 'test', repeat('x', 100)) - 50)"
+        # A multiple of 8 is never in the padding of a page header, which PostgreSQL does not read.
+        position = "pg_walfile_name_offset(pg_logical_emit_message(true, 'test', repeat('x', 100)) - 56)"
         query = f"SELECT ARRAY[file_name, file_offset::text] FROM {position}"
         segment, offset = run_query(store, primary, query)
         load.wait_for_commits(50)

@@ -214,7 +214,6 @@ def test_two_old_disks_do_not_replace_a_primary_that_fails_its_check(store, load
 
 
 @pytest.mark.replicated_store
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the waiting primary's own WAL outranks others")
 def test_damaged_primary_is_replaced_after_its_second_election(store, load):
     relative_path = insert_rows(store)
     with psycopg.connect(store.url, autocommit=True) as connection:

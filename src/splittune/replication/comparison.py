@@ -7,14 +7,16 @@ See journal/bug-zeroed-block-spreads.md.
 
 import contextlib
 import itertools
+import select
 import struct
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
+from urllib.parse import quote, urlencode
 
 import psycopg
-from psycopg import errors
+from psycopg import errors, pq
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import build_superuser_options
@@ -54,6 +56,8 @@ _CHECKPOINT_QUERY = """
     SELECT (redo_lsn - '0/0')::bigint, oldest_xid::text::bigint, oldest_active_xid::text::bigint
     FROM pg_control_checkpoint()
 """
+# An interrupted CREATE DATABASE leaves no row, and an interrupted DROP leaves this limit.
+DATABASES_QUERY = "SELECT namesend(datname) FROM pg_database WHERE datconnlimit <> -2"
 
 
 class ComparisonTarget(NamedTuple):
@@ -146,8 +150,8 @@ class CopyComparison:
                 self._stop.wait(RETRY_SECONDS)
         self._on_result()
 
-    def _connect(self, *, is_primary: bool, **overrides: str) -> psycopg.Connection[Any]:
-        options: dict[str, Any] = build_superuser_options(self._settings) | KEEPALIVE_OPTIONS | overrides
+    def _connect(self, *, is_primary: bool) -> psycopg.Connection[Any]:
+        options: dict[str, Any] = build_superuser_options(self._settings) | KEEPALIVE_OPTIONS
         if is_primary:
             options |= {"host": self.target.address.host, "port": self.target.address.port}
         return psycopg.connect(**options, autocommit=True, options="-c jit=off -c statement_timeout=0")
@@ -216,14 +220,28 @@ class CopyComparison:
         directory, *database_oid, name = path.split("/")
         if directory == "base":
             with contextlib.suppress(psycopg.Error):
-                # An interrupted CREATE DATABASE leaves no row, and an interrupted DROP leaves this limit.
-                query = "SELECT datname FROM pg_database WHERE oid = %s::oid AND datconnlimit <> -2"
-                for (database,) in standby.execute(query, database_oid):
-                    with self._connect(is_primary=False, dbname=database) as connection:
+                for (database,) in standby.execute(f"{DATABASES_QUERY} AND oid = %s::oid", database_oid):
+                    with connect_to_database(standby, database) as connection:
                         query = "SELECT WHERE pg_filenode_relation(0, %s::oid) IS NULL"
                         return bool(connection.execute(query, [name.partition(".")[0]]).rowcount)
                 return True
         return False
+
+
+def connect_to_database(server: psycopg.Connection[Any], database: bytes) -> psycopg.Connection[Any]:
+    """Connect with the options of `server`. Unlike `psycopg.connect`, accept a name that is not UTF-8."""
+    options = {option.keyword: option.val for option in server.pgconn.info if option.val}
+    # Only this encoding is valid with every database. It returns text as bytes.
+    options |= {b"dbname": database, b"client_encoding": b"SQL_ASCII"}
+    pgconn = pq.PGconn.connect_start(f"postgresql://?{urlencode(options, quote_via=quote)}".encode())
+    status: int = pq.PollingStatus.WRITING
+    while status != pq.PollingStatus.OK:
+        if pgconn.status == pq.ConnStatus.BAD:
+            raise psycopg.OperationalError(pgconn.error_message.decode(errors="replace"))
+        select.select([pgconn.socket], [pgconn.socket] if status == pq.PollingStatus.WRITING else [], [])
+        status = pgconn.connect_poll()
+    pgconn.nonblocking = 1
+    return psycopg.Connection(pgconn)
 
 
 def _read_files(connection: psycopg.Connection[Any], query: str, parameters: Any) -> list[Any]:

@@ -14,7 +14,13 @@ from typing import Any
 
 import psycopg
 
-from splittune.replication.comparison import MAX_FAILURE_COUNT, RETRY_SECONDS, list_commit_log_ranges
+from splittune.replication.comparison import (
+    DATABASES_QUERY,
+    MAX_FAILURE_COUNT,
+    RETRY_SECONDS,
+    connect_to_database,
+    list_commit_log_ranges,
+)
 from splittune.replication.page_checksum import PAGE_BYTES
 
 # The layouts and flags are those of PostgreSQL's `bufpage.h`, `itup.h` and `nbtree.h`.
@@ -33,7 +39,6 @@ _COMMIT_LOG_BLOCK_BYTES = 4096
 _FINAL_STATUS_BYTES = bytes(value for value in range(256) if not value & value >> 1 & 0x55)
 """The bytes without the status "sub-committed", which lasts only during a commit."""
 
-_DATABASES_QUERY = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"
 _FROZEN_XID_QUERY = """
     SELECT datfrozenxid::text::bigint FROM pg_database WHERE datconnlimit <> -2
     ORDER BY age(datfrozenxid) DESC LIMIT 1
@@ -85,14 +90,13 @@ class IntegrityCheck:
             for path, _ in list_commit_log_ranges(frozen_xid, end_xid):
                 if not (self._data_path / path).exists():
                     yield f"{path} is missing"
-            databases = connection.execute(_DATABASES_QUERY).fetchall()
+            databases = connection.execute(f"{DATABASES_QUERY} AND datallowconn").fetchall()
         index_paths = collections.defaultdict(set)
         for (database,) in databases:
-            # Only this encoding is valid with every database. It returns text as bytes.
-            with self._open_connection(dbname=database, client_encoding="SQL_ASCII") as connection:
+            with self._open_connection() as server, connect_to_database(server, database) as connection:
                 for index_path, table_path in connection.execute(_INDEXES_QUERY):
                     if None in (index_path, table_path):
-                        yield f"the catalogs of database {database} lack rows"
+                        yield f"the catalogs of database {database.decode(errors='replace')} lack rows"
                     else:
                         index_paths[table_path.decode()].add(index_path.decode())
         for table_path in index_paths:

@@ -42,12 +42,16 @@ class LogOrigin(msgspec.Struct, frozen=True, kw_only=True):
     confirmed_position: tuple[Term, int] = (NO_TERM, 0)
     """A term and an LSN up to which this WAL is known to be confirmed. It lags by a second or two."""
 
+    def clamp_lsn(self, term: Term, lsn: int) -> int:
+        """Return `lsn`, or the LSN at which this WAL left `term` if that is known and lower."""
+        end_lsns = dict(zip(reversed(self.ancestor_terms), reversed(self.ancestor_end_lsns), strict=False))
+        return min(lsn, end_lsns.get(term, lsn))
+
     def continues_term(self, term: Term, lsn: int = 0) -> bool:
         """Return False if this WAL left `term` before `lsn`, unless a forced recovery gave that up."""
         if self.source_term.number // FORCED_TERM_INCREMENT > term.number // FORCED_TERM_INCREMENT:
             return True
-        end_lsns = dict(zip(reversed(self.ancestor_terms), reversed(self.ancestor_end_lsns), strict=False))
-        if end_lsns.get(term, lsn) < lsn:
+        if self.clamp_lsn(term, lsn) < lsn:
             return False
         is_truncated = len(self.ancestor_terms) == MAX_ANCESTOR_COUNT and term < self.ancestor_terms[0]
         return is_truncated or term in (NO_TERM, self.source_term, *self.ancestor_terms)
@@ -187,7 +191,11 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def vote_position(self) -> tuple[Term, int]:
         """The `log_position` up to which this member may hold confirmed commits."""
-        return self.resigned_position or self.log_position
+        if self.resigned_position:
+            return self.resigned_position
+        term, end_lsn = self.log_position
+        # The member was no copy of any commit in a term after `synced_term`, even as that term's primary.
+        return term, self.origin.clamp_lsn(term, end_lsn)
 
     def has_other_store(self, peer: "MemberState") -> bool:
         """Return whether the two disks hold commits of different stores, whose terms are not comparable."""
