@@ -70,10 +70,12 @@ def load_samples(arguments: argparse.Namespace, spec: ModelSpec) -> tuple[list[S
     else:
         messages, held_out = hold_out_users(messages, arguments.seed)
     tokenizer = load_tokenizer(spec)
-    settings = SampleSettings(pack=arguments.pack)
     training_samples, held_out_samples = (
         [sample for texts in users for sample in tokenize_messages(texts, tokenizer, spec, settings)]
-        for users in (itertools.islice(messages.values(), arguments.phones), held_out.values())
+        for users, settings in (
+            (itertools.islice(messages.values(), arguments.phones), SampleSettings(pack=arguments.pack)),
+            (held_out.values(), SampleSettings()),
+        )
     )
     return training_samples, held_out_samples
 

@@ -18,7 +18,11 @@ from splittune.model.export import check_export_directory, export_adapter, expor
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.protocol.manifest import PhoneBundle
 from splittune.run.initialization import initialize_run
-from splittune.run.privacy_guarantee import GUARANTEE_FILE_NAME, export_privacy_guarantee
+from splittune.run.privacy_guarantee import (
+    GUARANTEE_FILE_NAME,
+    export_privacy_guarantee,
+    read_privacy_guarantee,
+)
 from tests.cluster_harness import run_command
 from tests.model.reference import create_random_adapters
 from tests.model.test_export import create_spec
@@ -107,7 +111,7 @@ def test_export_does_not_claim_zero_epsilon_for_a_non_private_adapter(tmp_path):
         shard_urls=["https://localhost:1"],
         initial_adapter=tmp_path / "initial",
     )
-    export_privacy_guarantee(run, tmp_path)
+    export_privacy_guarantee(read_privacy_guarantee(run), tmp_path)
     path = tmp_path / GUARANTEE_FILE_NAME
     assert not path.exists() or json.loads(path.read_text())["epsilon"] != 0
 
@@ -143,3 +147,16 @@ def test_export_from_a_local_copy_names_the_pinned_commit(tmp_path, monkeypatch)
     config = json.loads((tmp_path / "adapter" / "adapter_config.json").read_text())
     assert (config["base_model_name_or_path"], config["revision"]) == ("owner/model", "abc123")
     assert 'base_model: "owner/model"' in (tmp_path / "adapter" / "README.md").read_text()
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_export_that_fails_at_its_privacy_guarantee_does_not_load(tmp_path, is_merged):
+    create_tiny_model("gpt2", tmp_path / "model")
+    output_directory = tmp_path / "export"
+    values = {"version": "best", "merged": is_merged, "llama_cpp": False, "model": None}
+    arguments = Namespace(run_directory=create_run(tmp_path).path, output_dir=output_directory, **values)
+    export.run_command(arguments)
+    (output_directory / GUARANTEE_FILE_NAME).mkdir()
+    with pytest.raises(IsADirectoryError):
+        export.run_command(arguments)
+    assert not (output_directory / ("config.json" if is_merged else "adapter_config.json")).exists()

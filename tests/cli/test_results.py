@@ -1,6 +1,7 @@
 """`status`, `export`, `evaluate` and `report`, on one simulation that started from an adapter."""
 
 import base64
+import dataclasses
 import html.parser
 import json
 import shutil
@@ -15,10 +16,14 @@ from transformers import AutoModelForCausalLM
 import splittune
 from splittune.aggregator.process import create_run_optimizers
 from splittune.cli.main import main
+from splittune.cli.progress import describe_summary
+from splittune.config.data import SampleSettings
 from splittune.config.model import ModelSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
 from splittune.model.spec import inspect_model
+from splittune.report.held_out import build_evaluation_batches
+from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
 from splittune.store.records import RunProgress, Stream
 from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
@@ -252,6 +257,46 @@ def test_report_counts_each_history_of_this_run_once(simulation, operator_direct
     assert summary["uplink_bytes"] == pytest.approx(simulation.summary.uplink_bytes, rel=0.02)
     assert summary["uncompressed_bytes"] < 0.8 * simulation.summary.uncompressed_bytes
     assert "cover the 1 of" in ReportPage(operator_directory / "report.html").text
+
+
+def test_report_with_some_histories_prints_no_saving(simulation, operator_directory, run_cli):
+    output = run_cli("report", operator_directory, "--histories", simulation.path / "phones" / "000000")
+    assert ("counted at the shards" in output, "16-bit" in output) == (True, False)
+
+
+def test_saving_leaves_out_the_evaluating_phones(simulation):
+    summary = simulation.summary
+    evaluated = dataclasses.replace(
+        summary, evaluation_bytes=10**9, uplink_bytes=summary.uplink_bytes + 10**9
+    )
+    assert describe_summary(evaluated) == describe_summary(summary)
+
+
+@pytest.mark.parametrize("copied_share", [0.5, 1])
+def test_copied_records_count_once(simulation, operator_directory, run_cli, tmp_path, copied_share):
+    for index, path in enumerate(find_record_files([simulation.path])):
+        (tmp_path / str(index)).mkdir()
+        content = path.read_bytes()
+        (tmp_path / str(index) / path.name).write_bytes(content[: int(copied_share * len(content))])
+    for command, status in (("verify", 0), ("report", None)):
+        arguments = (command, operator_directory, "--histories", simulation.path)
+        expected = run_cli(*arguments, expected_status=status)
+        assert run_cli(*arguments, tmp_path, expected_status=status) == expected
+    summary = json.loads((operator_directory / "summary.json").read_text())
+    assert (summary["recorded_phone_count"], summary["uplink_bytes"]) == (3, simulation.summary.uplink_bytes)
+
+
+def test_phone_that_never_enrolled_is_not_reported(simulation, operator_directory, run_cli, tmp_path):
+    (tmp_path / "history.jsonl").write_text('{"event":"start","format_version":3}\n')
+    run_cli("report", operator_directory, "--histories", simulation.path, tmp_path)
+    summary = json.loads((operator_directory / "summary.json").read_text())
+    assert summary["bytes_per_phone_mean"] == simulation.summary.bytes_per_phone_mean
+
+
+def test_held_out_messages_are_not_packed(simulation):
+    messages = {"a": create_messages(30)}
+    batches = build_evaluation_batches(messages, simulation.spec, SampleSettings(pack=True))
+    assert sum(len(batch.layout.sample_row_counts) for batch in batches) == 30
 
 
 def test_errors_name_their_cause(simulation, run_cli, tmp_path):

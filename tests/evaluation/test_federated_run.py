@@ -31,6 +31,7 @@ from splittune.protocol.evaluation import (
 )
 from splittune.protocol.messages import PATH_PREFIX, Message, encode_message
 from splittune.protocol.replies import decode_reply
+from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.shard.evaluation.service import MAX_GRANT_COUNT
 from splittune.simulation.local_cluster import LocalCluster
@@ -39,6 +40,7 @@ from tests.cluster_harness import (
     create_messages,
     run_command,
     start_harness,
+    wait_until,
     write_config_file,
     write_data_file,
 )
@@ -197,6 +199,43 @@ def test_unevaluated_adapters_get_no_federated_figures_and_no_default_export(har
         evaluate_phone(harness, index, PhoneSettings(max_wait_seconds=math.inf))
     result = run_command(*export)
     assert (result.returncode, "not evaluated" in result.stderr) == (0, False)
+
+
+def seal_after_intermediate_evaluation(harness):
+    """Phones 1 to 3 evaluate candidates 0 and 1. The final one will be candidate 2."""
+    evaluate_phone(harness, 1)
+    harness.train_phone(0, create_messages(40))
+    wait_until(lambda: evaluate_phone(harness, 1) and len(harness.ledger.list_candidates()) == 2)
+    for index in (2, 3):
+        evaluate_phone(harness, index)
+    harness.train_phone(4, create_messages(40, 4))
+    harness.seal_run()
+
+
+def test_earlier_candidate_is_not_exported_before_the_last_evaluation(harness, monkeypatch):
+    seal_after_intermediate_evaluation(harness)
+    monkeypatch.setattr("splittune.evaluation.results.is_regression", lambda pairs: True)
+
+    selection = select_version(harness.ledger, harness.settings.evaluation)
+
+    assert (selection.is_earlier_candidate, selection.awaits_evaluation) == (True, True)
+
+
+def test_late_phone_compares_the_last_version_with_the_best_one_before_it(harness):
+    seal_after_intermediate_evaluation(harness)
+    settings = PhoneSettings(max_wait_seconds=math.inf)
+    for index in (1, 2):
+        evaluate_phone(harness, index, settings)
+    final = harness.ledger.list_candidates()[-1]
+    wait_until(lambda: harness.read_metrics(0)[-1]["evaluation_version"] == final.shard_version_number)
+    old_reports = harness.ledger.list_evaluation_reports()
+
+    splittune.train_phone(
+        harness.runtime, create_messages(5, 3)[1:], harness.phones_directory / "3", settings
+    )
+
+    new_reports = [report for report in harness.ledger.list_evaluation_reports() if report not in old_reports]
+    assert sorted(report.candidate_index for report in new_reports) == [0, 1, 2]
 
 
 def test_resumed_simulation_completes_the_final_evaluation(tmp_path, monkeypatch):

@@ -102,3 +102,9 @@ def test_role_follows_the_share_except_in_a_small_fleet():
 def test_loss_that_is_not_a_number_counts_as_the_largest():
     assert EvaluationSums(token_count=2).replace_loss_sum(np.nan).compute_evaluation().loss == MAX_MEAN_LOSS
     assert not EvaluationSums(token_count=2, loss_sum=np.nan).is_consistent
+
+
+def test_first_reports_of_the_newest_candidate_do_not_change_its_baseline():
+    results = combine_losses([[4.0] * 9, [3.0] * 9, [3.0] * 5 + [np.nan] * 4])
+    assert results.best_candidate_index == 2
+    assert [results.get_baseline_index(newest_index) for newest_index in (2, 3)] == [1, 2]

@@ -13,6 +13,7 @@ from splittune.phone.data.batches import (
     encode_messages,
     group_samples,
     tokenize_messages,
+    unpack_samples,
 )
 from splittune.phone.data.dataset import apply_messages
 
@@ -104,3 +105,11 @@ def test_truncated_stored_message_keeps_its_batch_and_gains_its_remainder(text):
     assert apply_messages(change.batches, parts, SPEC, sample_settings).batches == change.batches
     deletion = apply_messages(change.batches, [], SPEC, sample_settings)
     assert (deletion.batches, deletion.deleted_message_count) == ([], 1)
+
+
+@pytest.mark.parametrize("max_sample_tokens", [4, 7, 128])
+def test_unpacked_samples_equal_those_without_pack(max_sample_tokens):
+    texts = ["a" * length for length in range(1, 30)]
+    plain, packed = (SampleSettings(pack=pack, max_sample_tokens=max_sample_tokens) for pack in (False, True))
+    samples = unpack_samples(tokenize_messages(texts, TOKENIZER, SPEC, packed), SPEC, packed)
+    assert list(samples) == tokenize_messages(texts, TOKENIZER, SPEC, plain)

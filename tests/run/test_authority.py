@@ -135,6 +135,19 @@ def test_comments_in_the_authority_file_are_ignored(run, newline):
     assert created.bundle.authority_pem == run.bundle.authority_pem
 
 
+@pytest.mark.parametrize("prefix", ["# ", "#", "// ", "-"])
+def test_certificate_with_a_commented_begin_line_is_not_trusted(run, prefix):
+    (run.phone_path / "authority.pem").write_text(run.bundle.authority_pem + prefix + create_authority()[0])
+    assert RunDirectory(run.path).bundle.authority_pem == run.bundle.authority_pem
+
+
+@pytest.mark.parametrize("separator", ["", "\r\n", "\n\ufeff"])
+def test_concatenated_authority_files_keep_both_certificates(run, separator):
+    first, second = run.bundle.authority_pem, create_authority()[0]
+    (run.phone_path / "authority.pem").write_bytes((first.rstrip() + separator + second).encode())
+    assert RunDirectory(run.path).bundle.authority_pem == first + second
+
+
 def test_existing_run_ignores_a_certificate_in_a_comment(run):
     comment = "".join(f"# {line}\n" for line in create_authority()[0].splitlines())
     (run.phone_path / "authority.pem").write_text(comment + run.bundle.authority_pem)

@@ -27,7 +27,7 @@ from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS
 from splittune.monitoring import compute_run_tag
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
-from splittune.report.records import find_record_files, is_foreign_history, read_history_run_id
+from splittune.report.records import is_foreign_history, list_distinct_records, read_history_run_id
 from splittune.store.evaluations import EvaluationLedger
 from splittune.store.reader import LedgerReader
 from splittune.store.records import RunState, Stream
@@ -63,7 +63,7 @@ def verify_run(
     histories: defaultdict[bytes, list[Path]] = defaultdict(list)
     # The state comes first: if the run is sealed, no history can appear after the files are listed.
     status = ledger.read_status()
-    for path in sorted(set(find_record_files(directories))):
+    for path in list_distinct_records(directories):
         if path.name != HISTORY_FILE_NAME:
             _check_audits(path, ledger.run_id, settings.codec.error_bound, findings)
         elif _is_skipped(path, ledger, has_previous_run):

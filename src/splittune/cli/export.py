@@ -37,7 +37,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.report.comparison import read_reported_warnings
     from splittune.report.version_selection import PENDING_EVALUATION_WARNING, select_version
     from splittune.run.directory import RunDirectory
-    from splittune.run.privacy_guarantee import export_privacy_guarantee
+    from splittune.run.privacy_guarantee import export_privacy_guarantee, read_privacy_guarantee
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
@@ -54,11 +54,16 @@ def run_command(arguments: argparse.Namespace) -> None:
     origin = (
         HubModel(manifest.settings.model.name, manifest.model_revision) if manifest.model_revision else None
     )
-    export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir, origin)
-    if arguments.llama_cpp:
-        restore_base_tokenizer(spec, arguments.output_dir)
+    guarantee = read_privacy_guarantee(run)
+
+    def write_other_files() -> None:
+        export_privacy_guarantee(guarantee, arguments.output_dir)
+        if arguments.llama_cpp:
+            restore_base_tokenizer(spec, arguments.output_dir)
+
+    export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir, origin, write_other_files)
     print(f"Exported {selection.describe_version()} to {arguments.output_dir}")
-    if guarantee := export_privacy_guarantee(run, arguments.output_dir):
+    if guarantee:
         print(f"Differential privacy: {guarantee}")
     reported = read_reported_warnings(run.path, selection.adapters.shard_version_number)
     print_warnings(

@@ -1,11 +1,13 @@
 """Create a run for separate machines: its store entry, phone package, secrets and certificates."""
 
 import argparse
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
+from splittune.config.loading import Settings
 from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -49,6 +51,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     previous = _read_previous_run(arguments.after, arguments.initial_adapter) if arguments.after else None
     settings = options.read_settings(arguments, previous.settings if previous else None)
     if previous is not None:
+        _require_explicit_planned_tokens(arguments, previous.settings)
         arguments.shard_url = arguments.shard_url or previous.directory.bundle.shard_urls
         arguments.package_url = arguments.package_url or previous.list_package_urls()
     elif not arguments.shard_url:
@@ -76,6 +79,19 @@ def run_command(arguments: argparse.Namespace) -> None:
     print("Shards and aggregators need phone/ and server/. Keep admin/ to yourself.")
     if previous is not None and settings.training.differential_privacy.is_enabled:
         print_warnings(["Epsilon covers this run alone. The earlier runs' privacy loss adds to it."])
+
+
+def _require_explicit_planned_tokens(arguments: argparse.Namespace, inherited: Settings) -> None:
+    """A private run's rounds are sized from `planned_token_count`, which describes the previous text."""
+    token_count = inherited.training.planned_token_count
+    base = replace(inherited, training=replace(inherited.training, planned_token_count=None))
+    training = options.read_settings(arguments, base).training
+    has_round_size = training.planned_token_count or training.round_token_count
+    if token_count and training.differential_privacy.is_enabled and not has_round_size:
+        raise ConfigurationError(
+            f"--after {arguments.after} has a planned_token_count of {token_count}, which would size this "
+            "private run's rounds; pass this run's own count as --planned-tokens"
+        )
 
 
 def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "PreviousRun":

@@ -136,7 +136,7 @@ def describe_summary(summary: Summary) -> dict[str, str]:
                 f"{getattr(summary, f'initial_{name}'):.1%} before, {getattr(summary, name):.1%} after"
             )
     if summary.uncompressed_bytes:
-        saving = format_saving(summary.uplink_bytes + summary.downlink_bytes, summary.uncompressed_bytes)
+        saving = format_saving(summary.training_bytes, summary.uncompressed_bytes)
         download_bytes = summary.one_time_download_bytes
         rows |= {
             "Traffic": f"{format_bytes(download_bytes + summary.bytes_per_phone_mean)} a phone, "
@@ -148,6 +148,8 @@ def describe_summary(summary: Summary) -> dict[str, str]:
             "Training time": format_duration(summary.training_seconds),
         }
     if summary.traffic_source == "shards":
+        # `uncompressed_bytes` covers only the phones that have a history.
+        rows.pop("Training traffic", None)
         rows["Traffic"] = (
             f"{format_bytes(summary.bytes_per_phone_mean)} a phone, counted at the shards, "
             f"and a download of {format_bytes(summary.one_time_download_bytes)}"

@@ -36,6 +36,8 @@ class FederatedResults:
     results: tuple[CandidateResult, ...] = ()
     """Of the candidates that enough phones have evaluated, oldest first."""
     best_candidate_index: int = START_INDEX
+    previous_best_index: int = START_INDEX
+    """Of the candidates before the latest."""
 
     @property
     def latest(self) -> CandidateResult | None:
@@ -61,6 +63,18 @@ class FederatedResults:
     @property
     def is_worse_than_start(self) -> bool:
         return self.latest is not None and self.latest.is_worse_than_start
+
+    def find_result(self, shard_version_number: int, phone_version_number: int) -> CandidateResult | None:
+        numbers = (shard_version_number, phone_version_number)
+        for result in reversed(self.results):
+            if (result.candidate.shard_version_number, result.candidate.phone_version_number) == numbers:
+                return result
+        return None
+
+    def get_baseline_index(self, newest_index: int) -> int:
+        """Return the candidate that the newest is compared with, whatever its first reports say."""
+        is_evaluated = self.latest is not None and self.latest.candidate.candidate_index == newest_index
+        return self.previous_best_index if is_evaluated else self.best_candidate_index
 
     def list_warnings(self) -> list[str]:
         latest = self.latest
@@ -110,7 +124,7 @@ def combine_reports(
         sums = msgspec.msgpack.decode(report.sums, type=EvaluationSums)
         sums_by_candidate[report.candidate_index][report.phone_id, report.batch_id] = sums
     results = []
-    best_index = START_INDEX
+    best_index = previous_best_index = START_INDEX
     for candidate in candidates:
         candidate_sums = sums_by_candidate[candidate.candidate_index]
         start_pairs = _pair_reports(sums_by_candidate[START_INDEX], candidate_sums)
@@ -125,12 +139,15 @@ def combine_reports(
             is_worse_than_start=is_regression(start_pairs),
         )
         results.append(result)
+        previous_best_index = best_index
         best_pairs = _pair_reports(sums_by_candidate[best_index], candidate_sums)
         if not (
             result.is_worse_than_start or (len(best_pairs) >= min_group_size and is_regression(best_pairs))
         ):
             best_index = candidate.candidate_index
-    return FederatedResults(results=tuple(results), best_candidate_index=best_index)
+    return FederatedResults(
+        results=tuple(results), best_candidate_index=best_index, previous_best_index=previous_best_index
+    )
 
 
 def _pair_reports(earlier: _Reports, later: _Reports) -> list[tuple[EvaluationSums, EvaluationSums]]:

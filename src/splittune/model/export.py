@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -62,11 +63,16 @@ def check_export_directory(directory: Path) -> None:
 
 
 def export_adapter(
-    spec: ModelSpec, weights: torch.Tensor, directory: Path, origin: HubModel | None = None
+    spec: ModelSpec,
+    weights: torch.Tensor,
+    directory: Path,
+    origin: HubModel | None = None,
+    write_other_files: Callable[[], object] = lambda: None,
 ) -> None:
     """Write `weights` (the phone's values, then the shard's) for `PeftModel.from_pretrained`.
 
-    `origin` is the Hub model of which `spec` is a local copy.
+    `origin` is the Hub model of which `spec` is a local copy. The export does not load before
+    `write_other_files` has returned.
     """
     origin = _get_hub_model(spec) or origin
     matrices = spec.full_layout.split_matrices(weights)
@@ -88,11 +94,16 @@ def export_adapter(
     _replace_export(spec, tensors, directory / _WEIGHT_FILE, _CONFIG_FILE)
     write_tokenizer(spec, directory)
     write_model_card(spec, directory, origin, is_merged=False)
+    write_other_files()
     write_json_object(directory / _CONFIG_FILE, config)
 
 
 def export_merged_model(
-    spec: ModelSpec, weights: torch.Tensor, directory: Path, origin: HubModel | None = None
+    spec: ModelSpec,
+    weights: torch.Tensor,
+    directory: Path,
+    origin: HubModel | None = None,
+    write_other_files: Callable[[], object] = lambda: None,
 ) -> None:
     """Write a float32 transformers checkpoint. A 16-bit type would round away much of a small update."""
     if directory.resolve() == spec.directory.resolve():
@@ -126,6 +137,7 @@ def export_merged_model(
         )
     write_tokenizer(spec, directory)
     write_model_card(spec, directory, _get_hub_model(spec) or origin, is_merged=True)
+    write_other_files()
     write_json_object(directory / "config.json", config)
 
 

@@ -24,7 +24,11 @@ if TYPE_CHECKING:
 MANIFEST_FORMAT_VERSION = 2
 """Format 1 has no package: its phones read the checkpoint, and `profile.bin` beside the manifest."""
 FILES_DIRECTORY_NAME = "files"
-_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----")
+_CERTIFICATE_PATTERN = re.compile(
+    r"(?:^|(?<=\ufeff)|(?<=CERTIFICATE-----))-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----",
+    re.MULTILINE,
+)
+"""OpenSSL ignores a certificate with text before BEGIN. Concatenated files can put a BOM or an END there."""
 
 
 class _FormatHeader(msgspec.Struct):

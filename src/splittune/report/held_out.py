@@ -5,7 +5,7 @@ import itertools
 import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -87,7 +87,9 @@ def read_held_out(run: RunDirectory, path: Path | None, settings: DataFileSettin
 def build_evaluation_batches(
     messages: Messages, spec: ModelSpec, settings: SampleSettings
 ) -> list[TokenBatch]:
+    """Each message is evaluated alone, so that the figures do not depend on the run's `pack`."""
     tokenizer = load_tokenizer(spec)
+    settings = replace(settings, pack=False)
     samples = [
         sample
         for texts in messages.values()

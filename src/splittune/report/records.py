@@ -1,7 +1,8 @@
 """The records that phones and shards leave in their state directories."""
 
+import contextlib
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,6 +37,34 @@ def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
             yield from (Path(parent, name) for name in record_names)
             if record_names and REFERENCES_DIRECTORY_NAME in child_names:
                 child_names.remove(REFERENCES_DIRECTORY_NAME)
+
+
+def list_distinct_records(directories: Iterable[Path]) -> list[Path]:
+    """Return the sorted result of `find_record_files`, without copies and earlier copies of a file."""
+    paths_by_key = defaultdict[bytes | Path, list[Path]](list)
+    for path in sorted(set(find_record_files(directories))):
+        paths_by_key[_read_identifying_line(path) or path].append(path)
+    distinct_paths = []
+    for paths in paths_by_key.values():
+        for path in list(paths):
+            if any(other != path and _is_prefix(path, other) for other in paths):
+                paths.remove(path)
+        distinct_paths += paths
+    return sorted(distinct_paths)
+
+
+def _read_identifying_line(path: Path) -> bytes:
+    """Return a history's first `join` or a metrics log's first sample. Later reads report an error."""
+    key = b'"phone_id"' if path.name == HISTORY_FILE_NAME else b'"time"'
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        return next((line for line in file if key in line), b"")
+    return b""
+
+
+def _is_prefix(path: Path, other: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return other.read_bytes().startswith(path.read_bytes())
+    return False
 
 
 def read_history_run_id(path: Path) -> bytes | None:

@@ -106,6 +106,10 @@ class Summary:
     max_activation_error: float
     differential_privacy: PrivacyGuarantee | None
 
+    @property
+    def training_bytes(self) -> int:
+        return self.uplink_bytes + self.downlink_bytes - self.evaluation_bytes
+
 
 def build_summary(
     bundle: PhoneBundle,

@@ -75,6 +75,9 @@ class TrafficTotals:
 
     def add_history(self, path: Path) -> None:
         events = list(read_history(path))
+        if not any(isinstance(event, JoinEvent | GrantEvent) for event in events):
+            # The phone never enrolled, so it is not one of the run's phones.
+            return
         traffic = PhoneTraffic(
             is_evaluating=any(isinstance(event, JoinEvent) and event.is_evaluating for event in events),
             uplink_bytes=sum(event.uplink_bytes for event in events),

@@ -1,6 +1,6 @@
 """Which adapters `export`, `evaluate`, `suggest` and the report use."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Literal
 
 from splittune.config.evaluation import EvaluationSettings
@@ -15,7 +15,7 @@ from splittune.store.ledger import Ledger
 from splittune.store.records import FullAdapters, RunState
 
 VersionRequest = int | Literal["best", "latest"]
-_PENDING_EVALUATION = "the evaluating phones have not evaluated the last version, which they may still reject"
+_PENDING_EVALUATION = "the evaluating phones have not evaluated the last version, which decides the export"
 PENDING_EVALUATION_WARNING = f"Not final: {_PENDING_EVALUATION}."
 
 
@@ -26,7 +26,7 @@ class VersionSelection:
     is_earlier_candidate: bool = False
     """The best candidate was selected in place of the latest adapters."""
     awaits_evaluation: bool = False
-    """The run is sealed, and the evaluating phones have yet to judge the selected adapters."""
+    """The run is sealed, and the evaluating phones have yet to judge its last version."""
     is_halted: bool = False
 
     @property
@@ -39,10 +39,7 @@ class VersionSelection:
         numbers = (adapters.shard_version_number, adapters.phone_version_number)
         if not adapters.is_average and any(numbers):
             return None
-        for result in reversed(self.federated.results):
-            if (result.candidate.shard_version_number, result.candidate.phone_version_number) == numbers:
-                return result
-        return None
+        return self.federated.find_result(*numbers)
 
     def require_final_evaluation(self, alternative: str) -> None:
         if self.awaits_evaluation:
@@ -73,19 +70,23 @@ class VersionSelection:
 def select_version(
     ledger: Ledger, settings: EvaluationSettings, request: VersionRequest = "best"
 ) -> VersionSelection:
-    state = ledger.read_status().state
+    status = ledger.read_status()
     federated = read_federated_results(ledger, settings)
     is_earlier_candidate = request == "best" and federated.has_regressed
     if is_earlier_candidate:
         adapters = ledger.read_candidate_adapters(federated.best_candidate_index)
     else:
         adapters = ledger.read_adapters(request if isinstance(request, int) else None)
-    selection = VersionSelection(
+    awaits_evaluation = (
+        request == "best"
+        and status.state is RunState.SEALED
+        and federated.lacks_final_result
+        and federated.find_result(status.version_number, status.phone_stream.version_number) is None
+    )
+    return VersionSelection(
         adapters=adapters,
         federated=federated,
         is_earlier_candidate=is_earlier_candidate,
-        is_halted=state is RunState.HALTED,
+        awaits_evaluation=awaits_evaluation,
+        is_halted=status.state is RunState.HALTED,
     )
-    if request == "best" and state is RunState.SEALED and federated.lacks_final_result:
-        return replace(selection, awaits_evaluation=selection.find_federated_result() is None)
-    return selection

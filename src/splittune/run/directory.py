@@ -34,6 +34,8 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     enrolment_url: str = ""
     """Where the phones of earlier runs find this run's enrolment file, if not on a shard."""
     inherited_filter_seed: bytes = b""
+    prior_digest: str = ""
+    """Of the `package.prior_file` that the package was built with. Absent up to release 0.3.0."""
 
     def get_filter_seed(self) -> bytes:
         """Return the secret behind the keys of the phones' phrase filters. `init --after` keeps it."""

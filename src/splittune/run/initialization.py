@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -110,6 +110,7 @@ def initialize_run(
         require_http_url(url)
         require_no_credentials(url)
     start_weights: np.ndarray | None
+    model_revision, prior_digest = None, settings.package.compute_prior_digest()
     if previous is None:
         spec = inspect_model(settings.model)
         start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
@@ -118,6 +119,11 @@ def initialize_run(
         spec = previous.inspect_model(settings.model)
         start_weights = previous.weights
         profile, model_files = previous.read_profile(settings), previous.read_model_files(settings)
+        if model_files:
+            prior_digest = previous.directory.server_configuration.prior_digest
+        if model_revision := previous.directory.bundle.manifest.model_revision:
+            # Another `model.name` is only this machine's copy of the Hub model.
+            settings = replace(settings, model=previous.settings.model)
     weights = torch.tensor(start_weights) if initial_adapter is None else load_adapter(spec, initial_adapter)
     run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates, previous)
@@ -133,7 +139,7 @@ def initialize_run(
     manifest = RunManifest(
         run_id=secrets.token_hex(16),
         model_digest=spec.digest.hex(),
-        model_revision=spec.revision,
+        model_revision=model_revision or spec.revision,
         eos_token_id=spec.eos_token_id,
         profile_digest=files.entries[PROFILE_FILE].digest,
         files=dict(files.entries),
@@ -178,6 +184,7 @@ def initialize_run(
         package_urls=tuple(package_urls),
         enrolment_url=previous.next_run_url if previous else "",
         inherited_filter_seed=previous.directory.server_configuration.get_filter_seed() if previous else b"",
+        prior_digest=prior_digest,
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)

@@ -96,6 +96,8 @@ class PreviousRun:
         """Return the package's other files, or None if `settings` need others."""
         own = self.settings
         is_unchanged = (settings.package, settings.quantizes_weights) == (own.package, own.quantizes_weights)
+        prior_digest = self.directory.server_configuration.prior_digest
+        is_unchanged &= settings.package.compute_prior_digest() in ("", prior_digest)
         if not (is_unchanged and self.directory.bundle.has_package):
             return None
         files = self.directory.bundle.files

@@ -49,12 +49,10 @@ def read_privacy_guarantee(run: RunDirectory) -> PrivacyGuarantee | None:
     )
 
 
-def export_privacy_guarantee(run: RunDirectory, output_directory: Path) -> PrivacyGuarantee | None:
+def export_privacy_guarantee(guarantee: PrivacyGuarantee | None, output_directory: Path) -> None:
     """Write the guarantee beside exported weights, or remove that of an earlier export."""
-    guarantee = read_privacy_guarantee(run)
     path = output_directory / GUARANTEE_FILE_NAME
     if guarantee is None:
         path.unlink(missing_ok=True)
     else:
         path.write_text(json.dumps(dataclasses.asdict(guarantee), indent=2) + "\n")
-    return guarantee

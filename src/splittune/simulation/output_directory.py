@@ -1,6 +1,5 @@
 """A simulation's output directory: its entries, and the run that it creates or resumes there."""
 
-import hashlib
 import json
 import logging
 from collections.abc import Callable, Iterable, Sequence
@@ -94,9 +93,8 @@ def open_run(
         "fleet.mean_messages_per_phone": settings.fleet.mean_messages_per_phone,
         "the initial adapter": initial_adapter and str(initial_adapter.resolve()),
     }
-    prior_path = Path(settings.package.prior_file or "")
-    if prior_path.is_file():
-        identity[_PRIOR_DIGEST_KEY] = hashlib.sha256(prior_path.read_bytes()).hexdigest()
+    if prior_digest := settings.package.compute_prior_digest():
+        identity[_PRIOR_DIGEST_KEY] = prior_digest
     if not run.is_initialized:
         content = json.dumps({"format_version": SIMULATION_FORMAT_VERSION} | identity, indent=2)
         replace_file(directory / IDENTITY_FILE_NAME, content.encode())

@@ -25,7 +25,7 @@ from splittune.report.results import write_report
 from splittune.report.summary import Summary
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
-from splittune.run.privacy_guarantee import export_privacy_guarantee
+from splittune.run.privacy_guarantee import export_privacy_guarantee, read_privacy_guarantee
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.corpus import Corpus, ObservedCorpus, read_corpus
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
@@ -168,8 +168,13 @@ def run_simulation(
             cluster.stop_processes()
         with run.open_ledger() as ledger:
             weights = torch.tensor(select_version(ledger, settings.evaluation).adapters.weights)
-        export_adapter(spec, weights, directory / ADAPTER_DIRECTORY_NAME)
-        export_privacy_guarantee(run, directory / ADAPTER_DIRECTORY_NAME)
+        guarantee, adapter_path = read_privacy_guarantee(run), directory / ADAPTER_DIRECTORY_NAME
+        export_adapter(
+            spec,
+            weights,
+            adapter_path,
+            write_other_files=lambda: export_privacy_guarantee(guarantee, adapter_path),
+        )
         return write_report(
             run,
             spec,

@@ -72,6 +72,22 @@ def build_samples(
     return [[spec.bos_token_id, *token_ids] for token_ids in messages]
 
 
+def unpack_samples(
+    samples: Iterable[Sample], spec: SequenceSpec, settings: SampleSettings
+) -> Iterator[Sample]:
+    """Yield the samples that the same messages have without `pack`."""
+    if not settings.pack:
+        yield from samples
+        return
+    message: list[int] = []
+    for token_id in itertools.chain.from_iterable(sample[1:] for sample in samples):
+        message.append(token_id)
+        if token_id == spec.eos_token_id and len(message) > 1:
+            for part in _split_message(message, settings.max_sample_tokens):
+                yield [spec.bos_token_id, *part]
+            message = []
+
+
 def _encode_text(text: str, tokenizer: "Tokenizer") -> list[int]:
     token_ids: list[int] = []
     for chunk in _split_text(text):

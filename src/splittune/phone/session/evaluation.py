@@ -11,7 +11,7 @@ from splittune.evaluation.keyboard import Keyboard
 from splittune.evaluation.scoring import score_batch
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.context import SessionContext
-from splittune.phone.data.batches import Sample
+from splittune.phone.data.batches import Sample, unpack_samples
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.protocol.evaluation import (
@@ -48,6 +48,7 @@ async def evaluate_candidates(
 ) -> float | None:
     """Return the seconds until the next candidate is expected, or None if nothing is left to evaluate."""
     runtime = context.runtime
+    all_samples = unpack_samples(all_samples, runtime.spec, runtime.settings.samples)
     samples = select_evaluated_samples(all_samples, runtime.settings.evaluation_token_count)
     if not samples:
         return None

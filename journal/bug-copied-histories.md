@@ -1,0 +1,8 @@
+# A history that was collected twice failed `verify`
+
+- **Found by** an independent tester (a model).
+- **Symptom:** `verify` failed a correct run, and `report` gave 1.5 times its bytes. Phones that never enrolled lowered the mean bytes per phone to 0.41 times.
+- **Cause:** Every file counted as a phone, and `verify` read one phone's files as one sequence.
+- **Fix:** A history or metrics log that is a prefix of another is skipped. `report` skips a history without a `join` or a grant.
+- **Test:** `test_copied_records_count_once`, `test_phone_that_never_enrolled_is_not_reported`.
+- **Cost:** The start of each file is read once more.
