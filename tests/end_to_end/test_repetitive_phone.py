@@ -1,8 +1,12 @@
 """A phone that repeats one message neither takes full steps nor lowers the weights of other phones."""
 
 import statistics
+from unittest.mock import patch
+
+import pytest
 
 from splittune.config.training import TrainingSettings
+from splittune.phone.session.training import TrainingSession
 from splittune.training.round_plan import plan_rounds
 from tests.cluster_harness import create_messages, start_harness
 
@@ -29,3 +33,15 @@ def test_repetitive_phone_does_not_inflate_the_rounds_of_a_small_run(tmp_path):
             plan = plan_rounds(TrainingSettings(), harness.ledger.read_status().progress)
             round_token_counts.append(plan.shard_round_token_count)
     assert round_token_counts[1] <= 2 * round_token_counts[0]
+
+
+@pytest.mark.parametrize("is_repetitive", [True, False])
+def test_repetitive_plan_is_discounted_before_its_first_step(tmp_path, is_repetitive):
+    with start_harness(tmp_path) as harness:
+        messages = [" ".join(create_messages(12))] * 100 if is_repetitive else create_messages(30)
+        with patch.object(TrainingSession, "_run_steps"):
+            harness.train_phone(0, messages)
+        progress = harness.ledger.read_status().progress
+    assert progress.acknowledged_token_count == 0
+    effective_fraction = progress.effective_token_count / progress.reported_token_count
+    assert effective_fraction < 0.25 if is_repetitive else effective_fraction == 1

@@ -62,11 +62,12 @@ def test_discounted_tokens_change_no_plan_or_schedule(value_count, completed_per
     assert compute_plans(50_000) == compute_plans(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan counts in full until its first step")
 def test_rounds_before_the_first_step_of_a_repetitive_phone_keep_their_rate(sqlite_ledger):
     for phone_id in PHONE_IDS[1:]:
         sqlite_ledger.report_plan(phone_id, 0)
-    sqlite_ledger.report_plan(PHONE_IDS[1], 5 * PLANNED_TOKEN_COUNT)
+    sqlite_ledger.report_plan(
+        PHONE_IDS[1], 5 * PLANNED_TOKEN_COUNT, 5 * PLANNED_TOKEN_COUNT * (TOKEN_COUNT - 1) // TOKEN_COUNT
+    )
     sqlite_ledger.commit_group("s", [build_update(0)])
     early = propose_round(sqlite_ledger)
     sqlite_ledger.commit_group("s", [build_update(1, discounted_token_count=TOKEN_COUNT - 1)])
@@ -88,6 +89,22 @@ def test_ledger_extrapolates_saved_discounts_to_the_plan_of_their_phone(ledger):
     assert read_discounts() == (discount, discount)
     malformed = build_update(2, discounted_token_count=TOKEN_COUNT)
     assert ledger.commit_group("s", [malformed]) == [RefusalCode.MALFORMED]
+
+
+def test_estimated_discount_counts_until_the_first_step_and_up_to_the_plan(ledger):
+    def report_estimate(token_count):
+        ledger.resume_phone(PHONE_IDS[0], PLANNED_TOKEN_COUNT, {}, 0, 1, token_count)
+        return ledger.peek_backlog().progress.planned_discounted_token_count
+
+    assert list(map(report_estimate, [2**31 - 1, 0, 7])) == [PLANNED_TOKEN_COUNT, 0, 7]
+    ledger.commit_group("s", [build_update(0)])
+    assert report_estimate(7) == 0
+
+
+def test_private_run_ignores_an_estimated_discount(store_settings):
+    with open_new_run(store_settings, DifferentialPrivacySettings(epsilon=8)) as ledger:
+        ledger.report_plan(PHONE_IDS[0], PLANNED_TOKEN_COUNT, 7)
+        assert ledger.peek_backlog().progress.planned_discounted_token_count == 0
 
 
 def test_private_run_discounts_no_tokens(store_settings):

@@ -106,6 +106,8 @@ class JoinRequest(Message, frozen=True):
     role: Literal["auto", "train", "evaluate"] = "auto"
     """Read at the phone's first enrolment only, as is `enrolment_token`."""
     enrolment_token: str | None = None
+    estimated_discounted_token_count: Count = 0
+    """Of `planned_token_count`, the part that repetition weights will remove. Read until a step is saved."""
 
 
 class RenewedRecords(Message, frozen=True):

@@ -63,12 +63,18 @@ def write_phones(
 def _count_tokens(record: PhoneRecord) -> dict[str, int]:
     """Return the phone's contribution to `phone_totals`, by column name."""
     discounted_token_count = record.discounted_token_count or 0
+    if record.acknowledged_token_count:
+        planned_discounted_token_count = extrapolate_discounted_tokens(
+            discounted_token_count, record.acknowledged_token_count, record.planned_token_count
+        )
+    else:
+        planned_discounted_token_count = min(
+            record.estimated_discounted_token_count or 0, record.planned_token_count
+        )
     return {
         "reported_token_count": record.planned_token_count,
         "discounted_token_count": discounted_token_count,
-        "planned_discounted_token_count": extrapolate_discounted_tokens(
-            discounted_token_count, record.acknowledged_token_count, record.planned_token_count
-        ),
+        "planned_discounted_token_count": planned_discounted_token_count,
     }
 
 
@@ -107,12 +113,17 @@ def insert_phone(
         _add_to_total(transaction, _get_partition_index(phone_id), Counter(phone_count=1))
 
 
-def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
+def write_plan(
+    transaction: RunTransaction,
+    phone_id: bytes,
+    planned_token_count: int,
+    estimated_discounted_token_count: int = 0,
+) -> PhoneRecord | None:
     """Return the phone's updated record, or None if it is not enrolled."""
     stored = request_phones(transaction, [phone_id], locks_rows=True)()
     if not stored:
         return None
-    record = apply_plan(transaction, stored[phone_id], planned_token_count)
+    record = apply_plan(transaction, stored[phone_id], planned_token_count, estimated_discounted_token_count)
     if record != stored[phone_id]:
         write_phones(transaction, stored, [record])
         if record.planned_token_count == record.acknowledged_token_count:
@@ -121,12 +132,21 @@ def write_plan(transaction: RunTransaction, phone_id: bytes, planned_token_count
     return record
 
 
-def apply_plan(transaction: RunTransaction, record: PhoneRecord, planned_token_count: int) -> PhoneRecord:
+def apply_plan(
+    transaction: RunTransaction,
+    record: PhoneRecord,
+    planned_token_count: int,
+    estimated_discounted_token_count: int = 0,
+) -> PhoneRecord:
     """Return `record` with as much of the plan as the phone may train. Nothing is written."""
     if record.is_revoked or record.is_evaluating:
         planned_token_count = 0
     elif transaction.run_row.max_phone_token_count is not None:
         planned_token_count = min(planned_token_count, transaction.run_row.max_phone_token_count)
+    elif not record.acknowledged_token_count:
+        record = dataclasses.replace(
+            record, estimated_discounted_token_count=estimated_discounted_token_count or None
+        )
     return dataclasses.replace(
         record, planned_token_count=max(planned_token_count, record.acknowledged_token_count)
     )

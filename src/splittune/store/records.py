@@ -114,6 +114,8 @@ class PhoneRecord:
     """Number of saved steps."""
     discounted_token_count: int | None = None
     """Sum over the saved steps. None stands for 0."""
+    estimated_discounted_token_count: int | None = None
+    """The phone's estimate for its whole plan, which counts until its first step is saved."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -70,7 +70,13 @@ runs = _define_table(
 phones = _define_table(
     "phones",
     {"phone_id": sa.LargeBinary},
-    nullable=["token_id", "is_withdrawn", "finished_step_index", "discounted_token_count"],
+    nullable=[
+        "token_id",
+        "is_withdrawn",
+        "finished_step_index",
+        "discounted_token_count",
+        "estimated_discounted_token_count",
+    ],
     token_id=sa.LargeBinary,
     is_revoked=sa.Boolean,
     # True if the phone revoked itself, which does not exclude its user from later runs.
@@ -82,6 +88,7 @@ phones = _define_table(
     # The highest saved step when the phone last had none left. The references up to it are obsolete.
     finished_step_index=sa.Integer,
     discounted_token_count=sa.BigInteger,
+    estimated_discounted_token_count=sa.BigInteger,
 )
 phones.append_constraint(sa.UniqueConstraint("run_id", "token_id"))
 # The phones of earlier runs, which the operator may revoke before they return.

@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 
 from splittune.errors import FrameError
+from splittune.model.batch import build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.dataset import StoredBatch, mark_repetitions
 from splittune.phone.data.phrase_counts import PhraseCounts
@@ -14,6 +15,36 @@ from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.history import RepetitionEvent
 from splittune.phone.session.lifecycle import report_storage_errors
 from splittune.phone.step.plan import StepPlan
+from splittune.training.update_weight import compute_repetition_weight, count_discounted_tokens
+
+
+async def estimate_discounted_tokens(context: SessionContext, plan: StepPlan) -> int:
+    """Return the planned tokens that repetition weights will remove, or 0 once a step is saved.
+
+    The phone has no key before its first `join`, so it counts unmarked batches in a temporary table.
+    """
+    runtime, progress = context.runtime, context.state.progress
+    settings = runtime.settings.samples
+    if progress.saved_token_count or progress.is_evaluating or not plan.batches:
+        return 0
+
+    def count_tokens() -> int:
+        batches = [batch.stored for batch in plan.batches.values()]
+        if any(batch.repetitions is None for batch in batches):
+            counter = RepetitionCounter(
+                runtime.tokenizer, settings.max_phrase_repetitions, eos_token_id=runtime.spec.eos_token_id
+            )
+            batches = list(mark_repetitions(batches, counter, runtime.spec, settings))
+        token_count = 0
+        for batch in batches:
+            samples = plan.batches[batch.batch_id].samples
+            layout = build_token_batch(samples, batch.repetitions or (), batch.omitted_label_indices).layout
+            layout = layout.allow_copies(settings.max_phrase_repetitions)
+            weight = compute_repetition_weight(layout, len(layout.repetitions))
+            token_count += count_discounted_tokens(layout.token_count, weight)
+        return token_count * runtime.settings.training.epochs
+
+    return await context.workers.run_computation(count_tokens)
 
 
 async def mark_new_batches(
