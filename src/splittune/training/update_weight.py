@@ -10,7 +10,7 @@ import numpy as np
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import FrameError
-from splittune.model.batch import BatchLayout
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.training.progress import RunProgress
 
 MAX_RATIO_TO_MEDIAN = 2.5
@@ -50,8 +50,22 @@ class _PhoneNorm(NamedTuple):
 
 def compute_repetition_weight(layout: BatchLayout, masked_row_count: int) -> float:
     """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
-    trained_fraction = 1 - (masked_row_count + layout.omitted_label_count) / layout.token_count
+    repeated_count = max(masked_row_count, _count_old_labels(layout))
+    trained_fraction = max(1 - (repeated_count + layout.omitted_label_count) / layout.token_count, 0)
     return min(max((trained_fraction / FULL_WEIGHT_TRAINED_FRACTION) ** 2, MIN_REPETITION_WEIGHT), 1.0)
+
+
+def _count_old_labels(layout: BatchLayout) -> int:
+    """Return the repeated labels, masked or not, of a step with phrases of an earlier run; otherwise 0.
+
+    Training again on the known labels of old text only overfits (journal/bug-same-text-chain.md).
+    """
+    if all(count != EARLIER_RUN_COPY_COUNT for _, count in layout.repetitions):
+        return 0
+    rows = np.array([row for row, _ in layout.repetitions])
+    label_indices = rows + np.cumsum(layout.sample_row_counts).searchsorted(rows)
+    # A message's first label has no mark, so a single label between two repeated ones counts too.
+    return len(rows) + int(np.count_nonzero(np.diff(label_indices) == 2))
 
 
 def count_discounted_tokens(token_count: int, repetition_weight: float) -> int:
