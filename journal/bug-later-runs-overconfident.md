@@ -6,7 +6,7 @@
 - **Failed attempt:** Masking all such labels was worse than the bias in an emulated chain (60.5 for 55.4).
 - **Tests:** `test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged`, `test_known_label_of_an_earlier_run_is_trained_between_unknown_ones`.
 - **Cost:** The shard computes the logits of those rows again, which was not timed. A first run is unchanged.
-- **Open:** Further copies within one run are still set to zero, and so biased. Another tester measured 105 to 162 over six runs on the same text, against 117 with 0.3.0, and did not isolate the cause. With 6 phones, such chains decoded up to 2 of 24 secrets. Three chains of 12 runs on new text improved, and decoded none of 88.
+- **Open:** Further copies within one run are still set to zero, and so biased. Another tester measured 105 to 162 over six runs on the same text, against 117 with 0.3.0, which had [another cause](bug-same-text-chain.md). Three chains of 12 runs on new text improved, and decoded none of 88.
 
 Held-out perplexity at the start and the end of a second run on the same text:
 

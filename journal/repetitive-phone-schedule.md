@@ -60,11 +60,15 @@ Keeping the decay from falling when a discount appears should have made up for t
 - A run whose text is mostly masked, such as a second run on the same text, gets the lower limits on tokens in flight of a short run.
 - A step that keeps at least a quarter of its labels counts in full.
 
-## Still open
+## Before the phone's first step
 
-A plan counts in full until its first step is saved. In the bundled example, the others train about half of their tokens before that.
-Emulated distilgpt2 gives 43 without the phone, 48 with its steps spread evenly, and 63 if 9 other steps precede its first. A weight of 0.001 does
-not help then (64). The phone would have to estimate its discount before it enrols, and send it with `join`.
+A plan still counted in full until its first step was saved, and the bundled example's other phones train about half of their tokens before that.
+So a phone now counts its repetitions before `join`, and sends the discount that it expects. The ledger uses it until the phone's first step.
+
+With `simulate`, pythia-14m gave 88.3, 87.9 and 88.8, where the ledger's discount alone gave 124 in one more run. distilgpt2 gave 47.6.
+
+That costs a field of `join`, a nullable column, and a second count of a new phone's text. The estimate is too high for phrases that the model
+knows. It lacks the phrases of earlier runs, since the filter's key arrives with the reply.
 
 ## Tests
 
