@@ -12,4 +12,8 @@ privacy limit in its own hint.
 **Still open.** Without a hint, nothing tells the run how many phones will come. And a phone trains one step in each round, so waves of
 phones that do not overlap each need as many rounds as their largest phone has steps.
 
+**Failed attempt.** The aggregator divided the remaining tokens by the remaining rounds, up to twice the planned size. Five waves of phones with
+about 24 steps, at epsilon 1000, then took 126 rounds for 100, instead of 143 and 151. Perplexity was 116.1 instead of 114.4 (one pair), so the rule was dropped.
+The first four waves take 97 to 99 rounds under both rules. Their rounds do not fill, and the learning rate already falls with a round's missing tokens.
+
 **Tests.** `test_private_run_with_gradual_arrivals_has_round_count_rounds`, and an expected failure without the hint.

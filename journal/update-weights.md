@@ -29,6 +29,18 @@ since each language has only about six phones there. On small chat it cost 0.6%,
 built, because each catches only this one fault: the skewness of the rows' estimated losses, and the correlation of the corrected head
 gradient with the hidden state's coding error.
 
+A third test was measured, on 24 emulated steps of the bundled example for each row. A flipped head gradient turns a row's estimated loss into
+twice its entropy less its loss, which can be negative.
+
+| Model and codec | Rows below -1 nat: honest | The same rows, flipped | Flipped steps detected at 4 standard deviations |
+| --- | --- | --- | --- |
+| pythia-14m, `calibrated` | 0% | 4.1% | 38% |
+| distilgpt2, `calibrated` as in a data-rich run | 0.02% | 7.2% | 46% |
+| distilgpt2, `svd` | 13.1% | 13.1% | 17% |
+
+Honest `svd` steps reached 3.1 deviations, so a lower threshold would discard their training. A threshold for `calibrated` alone may work, but its
+false positives in large models were not measured. No such test covers a phone's adapter gradient, so it was not built.
+
 ## One phone's share
 
 Unsteered runs on languages:
@@ -44,3 +56,7 @@ Unsteered runs on languages:
 The limit matters, but once versions are averaged its value hardly does. Steered, 8% and 16% gave 67.94 and 67.87 (full languages). The
 choice is 10%, since a tighter one slows every run with few active phones. The share is of the whole run's tokens, or a phone that
 is alone on one of many shards would be weighted down.
+
+An independent tester (a model) saw a weight below 0.5 in 183 of 597 steps of a run on forum. That was this limit: the four phones had 59% of the
+tokens, and the lowest weight was 0.17. Emulated steered runs of pythia-14m on that text gave 101.9 and 103.3 with the limit, and 101.3 and 102.7
+without it. It stays, because an unsteered run gains more than that 0.6%.
