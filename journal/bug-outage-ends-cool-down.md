@@ -7,6 +7,10 @@
 
 **Fix.** A store error restarts the idle timer, and so does a pause during the cool-down. The same timer closes short private rounds.
 
+**A second case,** found by another independent tester (a model): a primary without its synchronous standby still answers the
+aggregator's unconfirmed reads. With `lease_seconds = 15`, no error restarted the timer, and 4 and 5 steps never got their phone
+update. During the cool-down, each poll now also needs a confirmed commit, which is its cost.
+
 **Not changed.** With a working store and no shard, the run still drains after the timeout: an operator may have stopped them for good.
 
-**Tests.** `test_store_outage_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.
+**Tests.** `test_store_outage_does_not_end_the_cool_down`, `test_readable_store_that_confirms_no_commit_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.
