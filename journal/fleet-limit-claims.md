@@ -7,6 +7,7 @@ real shard processes, that failed before the fix.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A shard that was paused past its lease saved a step while another held the whole limit | Its claim ended with the lease, but its attempts did not | The store counts the renewals that find a lease expired. When the count changes, the shard expires its attempts and confirms its claims again. A pass needs a current view at its start and end. |
+| It still saved a step whose pass had ended before the pause | Only the shard checked its lease | The update carries that count. The commit refuses it if the count has changed, or the lease has expired, when its transaction starts. A duplicate still gets its receipt. |
 | Two shards admitted more than `active_phone_limit` phones | Each took twice its equal share | Phones are claimed in the lease, like tokens. Shares are max-min fair in the shards' demands, so one shard can have the whole limit. |
 | A new shard admitted keyframes while another had reserved the whole budget | Its share applied at once | The bytes of a window are claimed too. |
 | A restarted or replaced shard admitted a second window's bytes after 3 s | A window was lost with its process | A keyframe claim counts for 10 s after its lease. A restarted shard inherits its own. |
@@ -24,7 +25,7 @@ a step beyond the limit is granted only together with the refusal of an earlier 
 
 ## Cost
 
-- Four nullable columns in `shard_leases`, and one more statement in each renewal's round trip.
+- Four nullable columns in `shard_leases`, and one more statement in a round trip of each renewal and each commit.
 - Steps of a shard whose lease expired are uploaded again.
 - A share of phones moves within about four renewals, which is 0.4 to 4 s. A lost shard's share moves after its lease.
 - While the keyframe budget is exhausted, steps with references wait too. A shard that restarts then admits nothing for 10 s.
@@ -39,5 +40,3 @@ a step beyond the limit is granted only together with the refusal of an earlier 
   they used 32%, 9% and 3% of the budget, instead of 79%, 45% and 22%. A first epoch that the budget limits would take 2.5 to 7 times as long,
   so it was not kept. With estimates, doubling all keyframes at once filled at most 100%, 81% and 46% of a window in those runs.
   The remaining option is a byte limit in the grant, and a second offer by a phone that exceeds it. That changes the protocol, and was not built.
-- The store does not check leases in a commit. A step whose gradient pass ended before the pause is still saved after it
-  (`test_update_that_was_computed_before_the_lease_expired_is_refused`). Its update is only staler.

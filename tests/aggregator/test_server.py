@@ -104,6 +104,9 @@ def test_versions_of_both_streams_are_adopted_between_lease_renewals(sqlite_ledg
             tracker = run_tracker.RunTracker(StoreClient(sqlite_ledger), client, lambda phone_id: None)
             task = asyncio.create_task(tracker.follow_ledger(lambda: LEASE))
             await wait_for_condition(lambda: tracker.has_view)
+            async with asyncio.timeout(60):
+                while not client.has_aggregator:
+                    await tracker.refresh_view()
             updates = [*(build_update(0, index) for index in range(6)), build_phone_update(0, range(6))]
             await client.commit_submission(build_submission(sqlite_ledger.run_constants, "a", updates))
             await wait_for_condition(lambda: tracker.shard_version.number and tracker.phone_version.number)

@@ -224,7 +224,6 @@ def test_step_of_a_shard_that_was_paused_past_its_lease_is_refused(tmp_path, wai
         assert not phone.list_saved_steps()
 
 
-@pytest.mark.xfail(strict=False, reason="a commit does not check the shard's lease")
 def test_update_that_was_computed_before_the_lease_expired_is_refused(tmp_path):
     with (
         start_limited_harness(tmp_path, 4) as harness,

@@ -98,6 +98,30 @@ def test_version_that_does_not_extend_the_held_one_halts_the_run(sqlite_ledger, 
     run_scenario(sqlite_ledger, scenario)
 
 
+def test_lease_that_appears_during_an_outage_is_used_only_after_its_renewal(sqlite_ledger):
+    renew_lease = sqlite_ledger.renew_lease
+    known, restored = (ShardLease(shard_id=name, url=f"https://{name}", load=0) for name in "bc")
+
+    def fail_renewal(lease):
+        sqlite_ledger.renew_lease = renew_lease
+        renew_lease(restored)
+        raise StoreUnavailableError("no reply")
+
+    async def scenario(tracker):
+        renew_lease(known)
+        await tracker.refresh_view()
+        sqlite_ledger.renew_lease = fail_renewal
+        for _ in range(2):
+            await tracker.refresh_view()
+            assert tracker.verified_shards[1:] == [known]
+        renew_lease(restored)
+        await tracker.refresh_view()
+        assert tracker.verified_shards[1:] == [known, restored]
+
+    with mock.patch("splittune.store.leases.MAX_OBSERVATION_GAP_SECONDS", 0):
+        run_scenario(sqlite_ledger, scenario)
+
+
 def test_refresh_is_refused_when_the_view_expires(sqlite_ledger, monkeypatch):
     may_return = threading.Event()
     renew_lease = sqlite_ledger.renew_lease

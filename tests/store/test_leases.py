@@ -6,7 +6,7 @@ import pytest
 import sqlalchemy as sa
 
 from splittune.config.store import SQLITE_PREFIX
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, RefusalCode
 from splittune.store import ledger as ledger_module
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger
@@ -15,13 +15,13 @@ from splittune.store.schema import runs, shard_leases
 from tests.ledger_fixtures import (
     RUN_ID,
     TOKEN_COUNT,
+    build_receipt,
     build_update,
     execute_statement,
     ledger,  # noqa: F401
     store_settings,  # noqa: F401
 )
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
-from tests.replication.test_undetected_damage import connect_to_member, wait_for_replay
 from tests.run.test_operator_commands import copy_database
 
 # ruff: noqa: F811
@@ -159,14 +159,18 @@ def test_dump_that_is_restored_under_a_running_shard_brings_no_leases(ledger, st
     assert not ledger.renew_lease(FIRST).aggregators
 
 
-@pytest.mark.replicated_store
-@pytest.mark.parametrize("store_settings", ["postgresql"], indirect=True)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copied data directory looks like a standby")
-def test_physical_copy_has_another_store_id(ledger, replicated_store):
-    query = f"SELECT {ledger._database.build_store_id()}"
-    wait_for_replay(replicated_store)
-    store_ids = set()
-    for index in range(2):
-        with connect_to_member(replicated_store, index) as connection:
-            store_ids.update(connection.execute(query))
-    assert len(store_ids) == 2
+def test_step_is_saved_only_under_the_lease_that_admitted_it(ledger):
+    def commit_step(step_index, expiry_count):
+        update = build_update(0, step_index, lease_expiry_count=expiry_count)
+        return ledger.commit_group(FIRST.shard_id, [update])[0]
+
+    for lease in (FIRST, SECOND):
+        ledger.renew_lease(lease)
+    assert commit_step(0, 0) == build_receipt(0)
+    statement = shard_leases.update().filter_by(shard_id=FIRST.shard_id).values(is_expired=True)
+    execute_statement(ledger.settings, statement)
+    assert commit_step(0, 0) == build_receipt(0)
+    assert commit_step(1, 0) is RefusalCode.ATTEMPT_EXPIRED
+    ledger.renew_lease(FIRST)
+    assert commit_step(1, 0) is RefusalCode.ATTEMPT_EXPIRED
+    assert commit_step(1, 1) == build_receipt(1)

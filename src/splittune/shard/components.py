@@ -220,6 +220,7 @@ class ShardComponents:
             updates=UpdateService(
                 signer=self._signer,
                 tracker=self.tracker,
+                claims=self._claims,
                 committer=GroupCommitter(
                     self._store.ledger, options.resolved_shard_id, self._aggregators.commit_submission
                 ),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import math
 import time
@@ -69,6 +70,8 @@ class RunTracker:
         self._canonicals: OrderedDict[int, bytes] = OrderedDict()
         """Of the phone stream, by version number, least recently used first."""
         self._revocation_count = 0
+        self._unverified_urls: dict[bytes, str] = {}
+        """The part of `RunView.lease_urls` that may have been written in another store."""
         self._view_time = -math.inf
         """When the last successful renewal began."""
         self._refresh_time = -math.inf
@@ -111,6 +114,12 @@ class RunTracker:
     @property
     def shard_count(self) -> int:
         return max(1, len(self.view.shards)) if self.has_view else 1
+
+    @property
+    def verified_shards(self) -> list[ShardLease]:
+        """The shards to which phones may be sent, because they are known to use this store."""
+        unverified_urls = set(self._unverified_urls.values())
+        return [lease for lease in self.view.shards if lease.url not in unverified_urls]
 
     @property
     def round_seconds(self) -> float:
@@ -205,7 +214,9 @@ class RunTracker:
             raise _MissingRunError(str(error)) from None
         if view.run_state is not RunState.HALTED:
             await self._check_watermark(view)
-        self._aggregators.follow_view(view, lease.shard_id)
+        unverified_urls = self._find_unverified_urls(view, lease.url)
+        aggregators = tuple(item for item in view.aggregators if item.url not in unverified_urls.values())
+        self._aggregators.follow_view(dataclasses.replace(view, aggregators=aggregators), lease.shard_id)
         self._adopt_rotations(view.rotations)
         for stream, number in view.version_numbers.items():
             await self._reconcile_version(stream, number, earlier_numbers.get(stream, 0), is_refresh)
@@ -215,7 +226,23 @@ class RunTracker:
             stamps = {stream: (version.number, version.digest) for stream, version in self._versions.items()}
             self._watermark.record_view(view, stamps)
         self.view = view
+        self._unverified_urls = unverified_urls
         self._view_time = start_time
+
+    def _find_unverified_urls(self, view: RunView, own_url: str) -> dict[bytes, str]:
+        """Return the leases that appeared while this shard had no contact, and have not been renewed since.
+
+        A physical backup has the original's store ID and leases. Their servers never renew them in the copy.
+        """
+        has_kept_contact = self.has_view and not self._has_failed
+        known_urls = set(self.view.lease_urls.values()) if self.has_view else set()
+        known_urls.difference_update(self._unverified_urls.values())
+        return {
+            renewal_id: url
+            for renewal_id, url in view.lease_urls.items()
+            if url != own_url
+            and (renewal_id in self._unverified_urls if has_kept_contact else url not in known_urls)
+        }
 
     async def _apply_revocations(self, shard_id: str) -> None:
         entries = await self._call_ledger(self._ledger.list_revocations, self._revocation_count)

@@ -7,6 +7,7 @@ from typing import Any
 
 from splittune.store import schema
 from splittune.store.column_types import GROUP_ID_BYTES
+from splittune.store.leases import request_expiry_counts
 from splittune.store.optimistic_locking import start_optimistic_reads
 from splittune.store.phones import request_phones, write_phones
 from splittune.store.records import PhoneUpdate, RunState, ShardUpdate, Stream
@@ -43,7 +44,10 @@ class GroupCommit:
         """Store the new updates and their sums. A pessimistic commit needs the run's shared lock."""
         phone_ids = {update.phone_id for update in self._candidates}
         defer_validation = start_optimistic_reads(transaction, phone_ids) if self.is_optimistic else None
+        submitter_ids = {submission.shard_id for submission in self._submissions}
+        fetch_expiry_counts = request_expiry_counts(transaction, submitter_ids)
         excerpt = self._read_excerpt(transaction, phone_ids)
+        expiry_counts = fetch_expiry_counts()
         stored_phones = dict(excerpt.phones)
         halt_reason = None
         for update in self._candidates:
@@ -53,6 +57,7 @@ class GroupCommit:
                 excerpt.run_state = RunState.HALTED
         accepted = []
         for submission in self._submissions:
+            excerpt.lease_expiry_count = expiry_counts.get(submission.shard_id)
             outcomes, is_accepted = excerpt.decide_together(submission.updates)
             self.outcomes.append(outcomes)
             if is_accepted:

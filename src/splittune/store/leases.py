@@ -1,4 +1,4 @@
-"""Leases of shards and aggregators. They guide routing, limits and round sizes, but no commit.
+"""Leases of shards and aggregators. They guide routing, limits and round sizes, but not durability.
 
 Every renewal writes a new random ID. A lease expires when another process has seen the same ID for
 `lease_seconds` on its own monotonic clock, so the clocks of two machines are never compared.
@@ -26,6 +26,11 @@ _SELECT_LEASES = (
     .order_by(shard_leases.c.shard_id)
 )
 _SELECT_CLAIMS = select_records(shard_leases, ShardClaim)
+_SELECT_EXPIRY_COUNTS = sa.select(shard_leases.c.shard_id, shard_leases.c.expiry_count).where(
+    shard_leases.c.run_id == RUN_ID,
+    shard_leases.c.shard_id.in_(sa.bindparam("shard_ids", expanding=True)),
+    ~shard_leases.c.is_expired,
+)
 _SELECT_AGGREGATOR_LEASES = (
     select_records(aggregator_leases, AggregatorLease)
     .add_columns(aggregator_leases.c.renewal_id)
@@ -85,6 +90,14 @@ def request_claims(transaction: RunTransaction) -> Callable[[], tuple[ShardClaim
         ShardClaim(shard_id, is_expired, *(int(count or 0) for count in counts))
         for shard_id, is_expired, *counts in fetch_rows()
     )
+
+
+def request_expiry_counts(
+    transaction: RunTransaction, shard_ids: Collection[str]
+) -> Callable[[], dict[str, int]]:
+    """Defer a read. Return the function that fetches `ShardClaim.expiry_count` of the unexpired leases."""
+    fetch_rows = transaction.defer_statement(_SELECT_EXPIRY_COUNTS, shard_ids=list(shard_ids))
+    return lambda: {shard_id: count or 0 for shard_id, count in fetch_rows()}
 
 
 def expire_lease(transaction: RunTransaction, table: sa.Table, renewal_id: bytes) -> None:

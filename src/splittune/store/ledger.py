@@ -300,14 +300,16 @@ class Ledger(EvaluationLedger):
             fetch_aggregators = request_aggregator_leases(transaction)
             fetch_leases = request_leases(transaction)
         self._database.terminate_expired_transactions()
+        shards, aggregators = fetch_leases(), fetch_aggregators()
         return RunView(
             run_state=transaction.run_state,
             progress=transaction.progress,
             version_numbers=transaction.version_numbers,
             unclaimed_token_counts=transaction.unclaimed_token_counts,
-            shards=self._expire_leases(shard_leases, fetch_leases()),
+            shards=self._expire_leases(shard_leases, shards),
             claims=fetch_claims(),
-            aggregators=tuple(fetch_aggregators().values()),
+            aggregators=tuple(aggregators.values()),
+            lease_urls={key: lease.url for leases in (shards, aggregators) for key, lease in leases.items()},
             revocation_count=fetch_revocation_count()[0][0],
             next_run_url=transaction.run_row.next_run_url,
             rotations=decode_rotations(transaction.run_row.rotations),

@@ -66,6 +66,8 @@ class ShardUpdate(Update):
     """A receipt of the phone whose signature the shard verified. If the store lacks it, the run halts."""
     discounted_token_count: int = 0
     """The part of `token_count` that the repetition weight removes."""
+    lease_expiry_count: int | None = None
+    """If set, the step is saved only while its shard has a lease with this `ShardClaim.expiry_count`."""
 
     @property
     def step_indices(self) -> tuple[int, ...]:
@@ -217,6 +219,8 @@ class RunView:
     claims: tuple[ShardClaim, ...] = ()
     """Of all shards that have ever had a lease."""
     aggregators: tuple[AggregatorLease, ...] = ()
+    lease_urls: Mapping[bytes, str] = field(default_factory=dict, compare=False)
+    """The URLs of `shards` and `aggregators`, by the ID of their latest renewal."""
     revocation_count: int
     """Number of entries in the run's list of phones that were revoked or had their references deleted."""
     next_run_url: str

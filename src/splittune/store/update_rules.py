@@ -69,6 +69,8 @@ class LedgerExcerpt:
     """The participation limit. It also lets a round hold only one update of a phone."""
     unclaimed_phones: set[tuple[Stream, bytes]] = field(default_factory=set)
     """Needed only with a participation limit."""
+    lease_expiry_count: int | None = None
+    """Of the shard whose updates are being decided, or None if its lease has expired."""
     accepted_count: int = 0
     _visits: set[tuple[bytes, bytes, int]] = field(default_factory=set)
 
@@ -131,6 +133,8 @@ class LedgerExcerpt:
             return RefusalCode.MALFORMED
         if refusal := self._find_participation_refusal(update):
             return refusal
+        if update.lease_expiry_count not in (None, self.lease_expiry_count):
+            return RefusalCode.ATTEMPT_EXPIRED
         step = SavedStep(
             step_index=update.step_index,
             attempt_id=update.attempt_id,

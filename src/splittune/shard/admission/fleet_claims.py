@@ -49,7 +49,7 @@ class FleetClaims:
             TokenReservation(min_count=0),
         )
         self._keyframe_budget_bytes = 0
-        self._expiry_count = 0
+        self.expiry_count = 0
         self._expiry_times: dict[ShardClaim, float] = {}
         """When this shard first saw each claim as expired."""
 
@@ -72,12 +72,12 @@ class FleetClaims:
         self._expiry_times = {
             claim: self._expiry_times.get(claim, now) for claim in claims if claim.is_expired
         }
-        previous_expiry_count = self._expiry_count
+        previous_expiry_count = self.expiry_count
         token_count, phone_count, keyframe_bytes = limits
         self._keyframe_budget_bytes = limits.keyframe_bytes
         for claim in claims:
             if claim.shard_id == self._shard_id:
-                self._expiry_count = claim.expiry_count
+                self.expiry_count = claim.expiry_count
                 continue
             if not claim.is_expired:
                 token_count -= claim.claimed_token_count
@@ -86,7 +86,7 @@ class FleetClaims:
                 # A claim on a larger budget counts as the same share of this shard's.
                 budget_bytes = max(claim.keyframe_budget_bytes, limits.keyframe_bytes)
                 keyframe_bytes -= claim.claimed_keyframe_bytes * limits.keyframe_bytes // budget_bytes
-        has_kept_lease = self._expiry_count == previous_expiry_count
+        has_kept_lease = self.expiry_count == previous_expiry_count
         unclaimed_counts = (token_count, phone_count, keyframe_bytes)
         for reservation, unclaimed_count in zip(self._reservations, unclaimed_counts, strict=True):
             reservation.confirm_claim(unclaimed_count if has_kept_lease else 0)

@@ -102,14 +102,14 @@ class MembershipService:
 
     def _requires_fresh_view(self, request: JoinRequest) -> bool:
         """Whether a shard that has just started could be the phone's own, or fill its list of fallbacks."""
-        shard_ids = {lease.shard_id for lease in self.gate.tracker.view.shards if not lease.is_draining}
+        shard_ids = {lease.shard_id for lease in self.gate.tracker.verified_shards if not lease.is_draining}
         return request.preferred_shard_id not in shard_ids or len(shard_ids) <= FALLBACK_SHARD_COUNT
 
     def _choose_shards(self, request: JoinRequest) -> list[ShardAddress]:
         tracker = self.gate.tracker
-        if all(lease.shard_id != request.preferred_shard_id for lease in tracker.view.shards):
+        if all(lease.shard_id != request.preferred_shard_id for lease in tracker.verified_shards):
             tracker.require_complete_shard_list()
-        shards = self.router.choose_shards(request, tracker.view.shards, time.monotonic())
+        shards = self.router.choose_shards(request, tracker.verified_shards, time.monotonic())
         if not shards:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING, "every shard is draining")
         return shards

@@ -151,7 +151,10 @@ class GrantService:
             request.offers[0].epoch_index, self.settings.training.epochs
         )
         target = self.router.choose_rebalancing_target(
-            request.remaining_token_count, keyframe_fraction, self.gate.tracker.view.shards, time.monotonic()
+            request.remaining_token_count,
+            keyframe_fraction,
+            self.gate.tracker.verified_shards,
+            time.monotonic(),
         )
         if target is not None:
             self.admission.remove_phone(phone_id)

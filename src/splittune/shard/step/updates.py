@@ -8,10 +8,11 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from splittune.codec.interface import AdapterCodec
-from splittune.errors import FrameError, RefusalError
+from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
 from splittune.run.credentials import Signer
+from splittune.shard.admission.fleet_claims import FleetClaims
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.attempts import Attempt
@@ -30,6 +31,7 @@ COUNTER_NAMES = ("duplicate_commits_total", "phone_updates_total", "phone_update
 class UpdateService:
     signer: Signer
     tracker: RunTracker
+    claims: FleetClaims
     committer: GroupCommitter
     adapter_codec: AdapterCodec
     weighers: Mapping[Stream, UpdateWeigher]
@@ -53,6 +55,9 @@ class UpdateService:
         self, attempt: Attempt, result: GradientResult
     ) -> tuple[Receipt, VersionStamp]:
         """Return the step's receipt, which may name an earlier attempt, and the version of the pass."""
+        if attempt.is_lease_expired:
+            raise RefusalError(RefusalCode.ATTEMPT_EXPIRED, "the shard's lease has expired")
+        lease_expiry_count = self.claims.expiry_count
         start_time = time.monotonic()
         offer = attempt.offer
         layout = attempt.context.layout
@@ -78,6 +83,7 @@ class UpdateService:
             gradient=gradient,
             weight=await asyncio.to_thread(weigher.compute_weight, *arguments),
             held_receipt=held_receipt,
+            lease_expiry_count=lease_expiry_count,
             discounted_token_count=count_discounted_tokens(layout.token_count, repetition_weight),
         )
         self.observe_stage(StepStage.BEFORE_COMMIT)
