@@ -218,6 +218,11 @@ class KeyboardApp:
         self._migrate_cutoff_files(messages)
         stored_times = self._read_times(NEXT_USED_TIMES_FILE_NAME)
         untrained_times = {new_messages[index].unix_time for index in result.untrained_message_indexes}
+        sent_times = self._read_times(SENT_TIMES_FILE_NAME)
+        is_erased = result.is_run_closed and len(result.untrained_message_indexes) == len(new_messages)
+        if sent_times and is_erased and result.acknowledged_step_count:
+            # Only the session that erased the text knew its trained messages, and its result was lost.
+            untrained_times -= sent_times
         trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
         if trained_times - stored_times:
             self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)

@@ -213,6 +213,21 @@ def test_text_that_a_paused_run_never_trained_on_goes_to_the_next_run(tmp_path):
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
 
 
+def test_lost_result_of_the_closing_session_repeats_no_message(tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    messages = [Message(1, "trained"), Message(2, "untrained")]
+    with start_app(tmp_path) as (app, phone):
+        with monkeypatch.context() as patch:
+            patch.setattr(KeyboardApp, "_record_result", fail_write)
+            app.train_when_idle(messages[:1], threading.Event())
+            phone.harness.seal_run()
+            app.train_when_idle(messages, threading.Event())
+        app.train_when_idle(messages, threading.Event())
+        assert list_offered_texts(app, messages) == ["untrained"]
+
+
 def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
     phone.directory = app.directory / "state"
     app.train_when_idle([Message(1, "keep this"), Message(2, "delete that one")], threading.Event())
