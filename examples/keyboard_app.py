@@ -30,6 +30,8 @@ CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NE
 """Earlier versions of the app stored only the newest time of each list."""
 ENROLMENT_FILE_NAME = "current-enrolment.json"
 """Describes the installed run, so that a lost package can be downloaded again."""
+SHIPPED_DIGEST_FILE_NAME = "shipped-enrolment-digest"
+"""Of the shipped enrolment file that was last applied. An update of the app may replace that file."""
 ERASURE_FILE_NAMES = ("model.json", "tokenizer.json.xz")
 """The app keeps copies of these files of the package, so that it can erase messages while that is lost."""
 
@@ -79,6 +81,7 @@ class KeyboardApp:
                 if not (state_directory.exists() and any(state_directory.iterdir())):
                     # No session has stored text or enrolled.
                     return True
+                self._apply_shipped_enrolment()
                 return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
         except (splittune.SplittuneError, OSError) as error:
             logging.warning("no withdrawal yet: %s", error)
@@ -103,7 +106,28 @@ class KeyboardApp:
                 text = json.dumps(json.loads(self.first_enrolment_path.read_bytes()) | fields)
                 if not (path.exists() and path.read_bytes() == text.encode()):
                     self._write_file(ENROLMENT_FILE_NAME, text.encode())
-        return path if path.exists() else self.first_enrolment_path
+        try:
+            json.loads(path.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return self.first_enrolment_path
+        return path
+
+    def _apply_shipped_enrolment(self, on_next_run: Callable[[], None] = lambda: None) -> None:
+        """Install a changed shipped file, unless it is from an earlier run than the installed one."""
+        with contextlib.suppress(OSError, ValueError):
+            content = self.first_enrolment_path.read_bytes()
+            digest, path = hashlib.sha256(content).digest(), self.directory / SHIPPED_DIGEST_FILE_NAME
+            if path.exists() and path.read_bytes() == digest:
+                return
+            shipped, installed = json.loads(content), json.loads(self._find_enrolment_path().read_bytes())
+            manifest, run_id = json.loads(shipped["manifest"]), json.loads(installed["manifest"])["run_id"]
+            if is_next_run := run_id in manifest.get("previous_runs", ()):
+                on_next_run()
+            if shipped != installed and (is_next_run or run_id == manifest["run_id"]):
+                self._write_file(ENROLMENT_FILE_NAME, content)
+                # The next download completes the package from the new file.
+                (self.directory / "package" / "shards.txt").unlink(missing_ok=True)
+            self._write_file(SHIPPED_DIGEST_FILE_NAME, digest)
 
     def _read_run_files(self) -> dict[str, Sequence[str]] | None:
         """Return the package's fields of an enrolment file, or None if a file is missing or damaged."""
@@ -176,7 +200,9 @@ class KeyboardApp:
         self, messages: Sequence[Message], stop_event: threading.Event
     ) -> splittune.PhoneResult | None:
         if (self.directory / "state").exists() and not (self.directory / "state/snapshot.msgpack").exists():
-            self._prepare_new_phone(messages)
+            # The user has withdrawn.
+            self._mark_sent_times_as_used(messages)
+        self._apply_shipped_enrolment(on_next_run=lambda: self._mark_sent_times_as_used(messages))
         runtime = self._load_runtime(messages, stop_event)
         if runtime is None:
             return None
@@ -199,14 +225,22 @@ class KeyboardApp:
             self.directory / "state",
             max_bytes=self.max_bytes,
             stop_event=stop_event,
-            enrolment_token=self.fetch_enrolment_token(),
+            enrolment_token=self._fetch_optional_token(),
             record_sent_messages=record_sent_messages,
         )
         self._record_result(result, messages, new_messages)
         return result
 
-    def _prepare_new_phone(self, messages: Sequence[Message]) -> None:
-        """A withdrawal has erased the phone's progress, so all that it may have trained on counts as used."""
+    def _fetch_optional_token(self) -> str | None:
+        """Erasure and an enrolled phone's training need no token."""
+        try:
+            return self.fetch_enrolment_token()
+        except Exception as error:
+            logging.warning("no enrolment token: %s", error)
+            return None
+
+    def _mark_sent_times_as_used(self, messages: Sequence[Message]) -> None:
+        """Call if no result will report the phone's progress. All that it may have trained on is used."""
         self._migrate_cutoff_files(messages)
         names = (USED_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME, SENT_TIMES_FILE_NAME)
         self._write_times(NEXT_USED_TIMES_FILE_NAME, set().union(*map(self._read_times, names)))

@@ -11,6 +11,7 @@ import pytest
 
 from splittune.errors import DataError, PhoneStorageError
 from splittune.files import get_partial_path, replace_file
+from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session.withdrawal import withdraw_phone
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState, _overwrite_record
@@ -276,3 +277,12 @@ def test_failed_allocation_after_an_upgrade_frees_its_blocks(phone, monkeypatch)
     )
     PhoneState(phone.directory, phone.harness.runtime)
     assert path.stat().st_size == 0
+
+
+def test_download_of_an_installed_package_needs_no_space(harness, tmp_path, monkeypatch):
+    def fail_write(path):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    download_phone_package(harness.run.enrolment_path, tmp_path)
+    monkeypatch.setattr("splittune.files.get_partial_path", fail_write)
+    assert download_phone_package(harness.run.enrolment_path, tmp_path).is_complete

@@ -228,6 +228,42 @@ def test_lost_result_of_the_closing_session_repeats_no_message(tmp_path, monkeyp
         assert list_offered_texts(app, messages) == ["untrained"]
 
 
+def test_unreachable_token_service_stops_no_session(app):
+    def fetch_token():
+        raise ConnectionRefusedError
+
+    app = dataclasses.replace(app, fetch_enrolment_token=fetch_token)
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
+def test_shipped_file_replaces_a_damaged_copy(app):
+    list_offered_texts(app, [])
+    shutil.rmtree(app.directory / "package")
+    (app.directory / "current-enrolment.json").write_bytes(b"")
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
+def test_shipped_file_with_another_authority_is_installed(app):
+    list_offered_texts(app, [])
+    enrolment = json.loads(app.first_enrolment_path.read_text())
+    enrolment["authority_pem"] += create_authority()[0]
+    (path := app.directory / "updated.json").write_text(json.dumps(enrolment))
+    list_offered_texts(dataclasses.replace(app, first_enrolment_path=path), [])
+    assert (app.directory / "package" / "authority.pem").read_text() == enrolment["authority_pem"]
+
+
+def test_shipped_file_of_a_later_run_is_installed_and_that_of_an_earlier_run_is_not(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        run = phone.harness.run
+        for version in (dataclasses.replace(app, first_enrolment_path=run.enrolment_path), app):
+            assert list_offered_texts(version, messages) == ["new"]
+            assert (app.directory / "package" / "manifest.json").read_bytes() == run.bundle.manifest_json
+
+
 def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
     phone.directory = app.directory / "state"
     app.train_when_idle([Message(1, "keep this"), Message(2, "delete that one")], threading.Event())

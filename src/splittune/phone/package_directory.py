@@ -101,26 +101,34 @@ class PackageDirectory:
 
     def finish_download(self) -> None:
         """Write the run's files, and delete what earlier downloads left of other packages."""
-        self._write_state()
         # The manifest marks a complete directory, so the names of its files must be durable first.
         sync_directory(self._bundle.files.directory)
-        write_phone_bundle(self._bundle)
+        # An unchanged package needs no free space, so that a session can follow and erase text.
+        if _read_run_files(self._bundle) != self._bundle.encode_run_files():
+            self._write_state()
+            write_phone_bundle(self._bundle)
+        sync_directory(self._bundle.directory)
         listed_entries = set(self._bundle.manifest.files.values())
         for entry in self._state.entries | listed_entries:
             for path in self._bundle.files.directory.glob(f"{entry.digest}*.partial"):
                 path.unlink()
             if entry not in listed_entries:
                 self.get_path(entry).unlink(missing_ok=True)
-        self._state_path.unlink()
+        self._state_path.unlink(missing_ok=True)
 
     def _write_state(self) -> None:
         replace_file(self._state_path, msgspec.json.encode(self._state), is_durable=False)
 
 
+def _read_run_files(bundle: PhoneBundle) -> dict[str, bytes]:
+    names = bundle.encode_run_files()
+    return {name: path.read_bytes() for name in names if (path := bundle.directory / name).exists()}
+
+
 def _read_previous_entries(bundle: PhoneBundle) -> set[FileEntry]:
     """Return the files of the package in the directory. Raises ConfigurationError for an app's own files."""
     expected = bundle.encode_run_files()
-    stored = {name: path.read_bytes() for name in expected if (path := bundle.directory / name).exists()}
+    stored = _read_run_files(bundle)
     with contextlib.suppress(ValueError, RecursionError):
         return set(decode_manifest(stored.get("manifest.json", b"")).files.values())
     # The run's secret identifies a package whose manifest is damaged.

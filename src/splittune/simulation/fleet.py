@@ -21,7 +21,7 @@ from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue
-from splittune.simulation.assignment import register_assignment
+from splittune.simulation.assignment import register_assignment, require_same_owners
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.population import Population
@@ -76,6 +76,7 @@ class Fleet:
         self, phone_indexes: Sequence[int], evaluating_indexes: Sequence[int] = ()
     ) -> Counter[SessionEnd]:
         """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
+        require_same_owners(self._directory, self._runtime.bundle.manifest.previous_runs, self._population)
         register_assignment(self._directory, self._runtime.bundle.run_id, self._population)
         self._prepare_fork()
         slot_count = self._settings.active_phones

@@ -80,11 +80,15 @@ class Population:
             return dict.fromkeys(self._corpus, f"phones with mean_messages_per_phone={mean_count}")
         phones_by_user = defaultdict[str, list[str]](list)
         for phone_index, segments in enumerate(self._segments):
+            message_count = self.count_messages(phone_index)
             for user, messages, indexes in segments:
                 description = f"phone {phone_index}"
                 if len(indexes) < len(messages):
                     part = list(itertools.islice(messages, indexes.start, indexes.stop))
                     description += f" (text digest {compute_corpus_digest({user: part})[:16]})"
+                if self._settings.nights > 1:
+                    # Another count changes the deletions between nights, which restores deleted messages.
+                    description += f" with {message_count} messages"
                 phones_by_user[user].append(description)
         return {user: ", ".join(phones) for user, phones in phones_by_user.items()}
 

@@ -22,6 +22,8 @@ from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
+from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
+from splittune.phone.state.records import Snapshot, decode_record
 from splittune.processes import release_free_memory
 from splittune.protocol.messages import StepStage
 from splittune.simulation.compute_slots import ComputeSlots
@@ -75,6 +77,7 @@ class SimulatedPhone:
     computation_count: int = 1
 
     def run_session(self) -> SessionOutcome:
+        self._delete_previous_run_state()
         has_dropped_out = (self.directory / _DROPOUT_FILE_NAME).exists()
         if has_dropped_out and self._create_random("abandon").random() < self.settings.abandon_fraction:
             return SessionOutcome(SessionEnd.ABANDONED)
@@ -113,6 +116,15 @@ class SimulatedPhone:
         if result.retry_after_seconds is None:
             self._write_night_index(night_index + 1)
         return SessionOutcome(SessionEnd.SUSPENDED, result.retry_after_seconds or 0.0)
+
+    def _delete_previous_run_state(self) -> None:
+        """Each run starts with the first night."""
+        path = self.directory / SNAPSHOT_FILE_NAME
+        if (previous_runs := self.runtime.bundle.manifest.previous_runs) and path.exists():
+            snapshot = decode_record(path.read_bytes(), Snapshot, b"")
+            if snapshot and snapshot.run_id.hex() in previous_runs:
+                for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
+                    (self.directory / name).unlink(missing_ok=True)
 
     def _download_package(self, link: Link) -> None:
         """Download and check the package once. The copy is deleted, since all phones share one runtime."""

@@ -1,0 +1,60 @@
+"""A fleet's state directory after a change of the data, and in the next run."""
+
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from splittune.config.simulation import FleetSettings
+from splittune.errors import ConfigurationError
+from splittune.phone.runtime import load_phone_runtime
+from splittune.simulation import assignment
+from splittune.simulation.population import Population
+from splittune.simulation.simulated_phone import PhoneKey, SessionEnd, SimulatedPhone
+from tests.cluster_harness import create_messages, start_harness
+from tests.end_to_end.test_successive_runs import start_next_run
+
+
+def create_population(users, message_count=8, **settings):
+    return Population(dict.fromkeys(users, create_messages(message_count)), FleetSettings(**settings))
+
+
+def test_more_messages_are_refused_only_with_several_nights(tmp_path):
+    for message_count in (8, 10):
+        assignment.register_assignment(tmp_path, b"a", create_population(["ann"], message_count))
+    for users in (["ann"], ["ann", "bob"]):
+        assignment.register_assignment(tmp_path, b"b", create_population(users, nights=4))
+    with pytest.raises(ConfigurationError, match="with 10 messages"):
+        assignment.register_assignment(tmp_path, b"b", create_population(["ann"], 10, nights=4))
+
+
+def test_next_run_gives_no_user_the_phone_of_another(tmp_path):
+    assignment.register_assignment(tmp_path, b"a", create_population(["ann", "bob"], nights=2))
+    for users in (["ann"], ["ann", "bob", "cy"]):
+        assignment.require_same_owners(tmp_path, [b"a".hex()], create_population(users, 10, nights=2))
+    for users in (["bob", "ann"], ["cy", "bob"]):
+        with pytest.raises(ConfigurationError, match=users[0]):
+            assignment.require_same_owners(tmp_path, [b"a".hex()], create_population(users))
+
+
+def test_next_run_starts_with_the_first_night(tmp_path):
+    def count_trained_samples():
+        phone = SimulatedPhone(
+            key=PhoneKey(0),
+            directory=tmp_path / "phone",
+            runtime=load_phone_runtime(harness.run.bundle.directory),
+            population=create_population(["ann"], nights=2),
+            settings=FleetSettings(nights=2),
+            phone_settings=harness.settings.phone,
+            slots=SimpleNamespace(hold_slot=contextlib.nullcontext),
+        )
+        while phone.run_session().state is SessionEnd.SUSPENDED:
+            pass
+        return sum(step.sample_count for step in harness.ledger.iterate_updates())
+
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
+        stack.callback(lambda: harness.ledger.close())
+        expected_count = count_trained_samples()
+        harness.seal_run()
+        start_next_run(harness, "second")
+        assert count_trained_samples() == expected_count
