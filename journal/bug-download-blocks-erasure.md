@@ -1,0 +1,8 @@
+# `splittune phone enrolment.json` erased nothing on full storage
+
+- **Found by** an independent tester (a model).
+- **Symptom:** Exit status 2, and 5 of 5 deleted messages stayed.
+- **Cause:** The download before the session always rewrote the run's files.
+- **Fix:** It writes nothing if they are unchanged.
+- **Test:** `test_download_of_an_installed_package_needs_no_space`.
+- **Cost:** None. A changed enrolment file still needs free space.

@@ -1,0 +1,8 @@
+# In a next run, `fleet` gave a user another user's phone
+
+- **Found by** an independent tester (a model).
+- **Symptom:** A revoked user trained 31 messages, and another user none of 32.
+- **Cause:** The assignment was checked only within a run.
+- **Fix:** `fleet` refuses a data file that moves a user, or gives a former user's phone to a new one.
+- **Test:** `test_next_run_gives_no_user_the_phone_of_another`.
+- **Cost:** Such a file needs a new state directory. Runs of 0.3.0 stored no assignment, and are not checked.
