@@ -7,13 +7,19 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
+from splittune.replication.records import Role
 from splittune.simulation.replicated_store import ReplicatedStore
+from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, run_query
 from tests.replication.member_faults import get_data_path, read_own_state
-from tests.replication.test_undetected_damage import insert_rows, write_checkpoints
+from tests.replication.test_undetected_damage import (
+    ROW_COUNT,
+    count_rows_on_members,
+    insert_rows,
+    write_checkpoints,
+)
 
 pytestmark = pytest.mark.replicated_store
 
@@ -66,7 +72,6 @@ def test_file_of_a_dropped_table_is_ignored_in_a_database_whose_name_is_not_utf_
         connection.execute('DROP DATABASE "thé & co"')
 
 
-@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="recovery waits for a later snapshot")
 def test_store_restarts_after_a_crash_with_100_open_savepoints():
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
         insert_rows(store)
@@ -78,3 +83,37 @@ def test_store_restarts_after_a_crash_with_100_open_savepoints():
         for index in range(3):
             store.restart_member(index)
         assert store.find_primary(timeout_seconds=20) in range(3)
+
+
+@contextlib.contextmanager
+def open_savepoints(store):
+    with contextlib.closing(psycopg.connect(store.url)) as connection:
+        connection.execute("SAVEPOINT point; INSERT INTO numbers VALUES (1);" * 100)
+        write_checkpoints(store)
+        yield
+
+
+def test_newest_wal_is_elected_after_a_crash_with_open_savepoints(store):
+    insert_rows(store)
+    primary, outdated, newest = find_roles(store)
+    with open_savepoints(store):
+        store.kill_member(outdated)
+        run_query(store, primary, "CHECKPOINT")
+        insert_rows(store)
+        store.kill_member(primary, newest)
+    store.wipe_member(primary)
+    inode = get_data_path(store, outdated).stat().st_ino
+    store.restore_members()
+    assert count_rows_on_members(store) == [2 * ROW_COUNT] * 3
+    assert get_data_path(store, outdated).stat().st_ino == inode
+
+
+def test_clone_that_starts_with_open_savepoints_catches_up(store):
+    insert_rows(store)
+    _, cloned, _ = find_roles(store)
+    with open_savepoints(store):
+        store.wipe_member(cloned)
+        store.restart_member(cloned)
+        wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY, 60)
+    store.wait_until_healthy()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3

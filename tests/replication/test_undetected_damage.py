@@ -20,6 +20,7 @@ from tests.replication.member_faults import (
     get_data_path,
     list_set_aside_paths,
     read_own_state,
+    recycle_wal,
     wait_for_sole_standby,
 )
 
@@ -287,6 +288,23 @@ def test_clones_do_not_copy_the_damage_of_a_table_without_an_index(store, load):
     # The primary still has the block in its cache.
     with connect_to_member(store, find_roles(store)[1]) as connection:
         assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (ROW_COUNT,)
+
+
+@pytest.mark.replicated_store
+def test_clone_of_a_damaged_primary_keeps_the_intact_data_that_it_replaces(store, load):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, damaged, outdated = find_roles(store)
+    store.kill_member(outdated)
+    content = (get_data_path(store, outdated) / relative_path).read_bytes()
+    wait_for_sole_standby(store, load, primary)
+    recycle_wal(store, load, primary, damaged)
+    DAMAGES["zeroed_block"](get_data_path(store, damaged) / relative_path)
+    store.wipe_member(primary)
+    store.restart_member(outdated)
+    assert store.find_primary() == damaged
+    copies = store.members[outdated].directory.glob(f"postgres/set-aside/*/{relative_path}")
+    assert any(path.read_bytes() == content for path in copies)
 
 
 @pytest.mark.replicated_store

@@ -25,6 +25,7 @@ from splittune.replication.processes import (
     signal_processes,
     start_program,
     summarize_errors,
+    write_service_file,
 )
 from splittune.replication.server_configuration import FENCE_PATH, write_configuration, write_role_parameters
 
@@ -42,6 +43,9 @@ class Postmaster:
     def __init__(self, settings: MemberSettings, data_path: Path, role_parameters: dict[str, str]) -> None:
         self.role_parameters = role_parameters
         self.has_connected = False
+        self.is_consistent = False
+        self.has_replayed_local_wal = False
+        """The data is consistent, and the replay has reached the end of the WAL on disk."""
         self.has_failed_clone = False
         """A clone of this server met a corrupt page. PostgreSQL's statistics omit a file's only such page."""
         self._settings = settings
@@ -102,6 +106,21 @@ class Postmaster:
         # The postmaster accepts the next connection only after it has signalled all of its children.
         self._close_connection()
         self.role_parameters = role_parameters
+
+    def promote_by_signal(self, role_parameters: dict[str, str]) -> None:
+        """Promote a server that accepts no connection, and return when it is a primary or has exited."""
+        write_role_parameters(self._settings, role_parameters)
+        self._process.send_signal(signal.SIGHUP)
+        write_service_file(self._data_path / "promote", b"")
+        self._process.send_signal(signal.SIGUSR1)
+        while self._process.poll() is None:
+            with contextlib.suppress(psycopg.OperationalError):
+                if not self.run_query("SELECT pg_is_in_recovery() AS is_standby").is_standby:
+                    # This logs the running transactions, after which the standbys accept connections too.
+                    with self.open_connection() as connection:
+                        connection.execute("CHECKPOINT")
+                    return
+            time.sleep(0.05)
 
     @property
     def is_fenced(self) -> bool:
@@ -164,6 +183,9 @@ class Postmaster:
                 # Every client that connects during a start or a shutdown causes such a line.
                 if "the database system is" not in line:
                     self._log_lines.append(line)
+                self.is_consistent |= "LOG:  consistent recovery state reached" in line
+                if self.is_consistent and "LOG:  waiting for WAL to become available" in line:
+                    self.has_replayed_local_wal = True
                 if "WARNING:  checksum verification failed in file" in line:
                     self.has_failed_clone = True
                 with contextlib.suppress(OSError):

@@ -135,7 +135,8 @@ def assess_divergence(member: MemberState, end_lsn: int | None, primary: MemberS
         return Divergence.NONE
     if source_term != branch.parent_term or end_lsn is None:
         return Divergence.UNKNOWN
+    # This data was never compared with the primary's, so it may have the only intact copy of a page.
     if end_lsn <= branch.parent_end_lsn:
-        return Divergence.NONE
+        return Divergence.UNCONFIRMED
     was_forced = primary.term.number // FORCED_TERM_INCREMENT > source_term.number // FORCED_TERM_INCREMENT
     return Divergence.UNCONFIRMED if branch.is_elected_by_voters and not was_forced else Divergence.UNKNOWN

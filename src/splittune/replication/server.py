@@ -1,8 +1,9 @@
 """Observes a member's PostgreSQL server, and makes it conform to the member's state.
 
 The server always starts as a standby. If it crashes or hangs, or its data is replaced, the incarnation ends.
-The incarnation outlives only two restarts, after which the supervisor knows the data: to install a clone, and
-to demote a primary, which writes a last record and votes only after it has replayed that record.
+The incarnation outlives only the restarts after which the supervisor knows the data: to install a clone, to
+demote a primary, which writes a last record and votes only after it has replayed that record, and to control
+a standby that accepts no connection.
 """
 
 import contextlib
@@ -27,14 +28,21 @@ from splittune.replication.server_configuration import (
     build_replication_options,
     build_role_parameters,
     get_slot_name,
+    read_control_data,
     write_password_file,
 )
-from splittune.replication.wal import complete_timeline_segments, is_incomplete_record, parse_segment_lsn
+from splittune.replication.wal import (
+    complete_timeline_segments,
+    is_incomplete_record,
+    parse_lsn,
+    parse_segment_lsn,
+)
 from splittune.replication.watchdog import StallTimer
 
 _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
 _MISSING_WAL_TIMEOUT_SECONDS = 10.0
 _LOST_WAL_TIMEOUT_SECONDS = 3.0
+_SNAPSHOT_TIMEOUT_SECONDS = 1.0
 _DAMAGED_DATA_RETRY_SECONDS = 60.0
 _CONFIRMED_LSN_INTERVAL_SECONDS = 1.0
 
@@ -106,6 +114,8 @@ class Server:
         self._is_primary = False
         self._is_killed = False
         self._min_end_lsn = 0
+        self._shutdown_control_data: list[dict[str, str]] = []
+        """Of each shutdown by `_observe_standby_without_snapshot` since the WAL could last change."""
         self._divergence: Divergence | None = None
         self._is_clone_source_verified = False
         self._integrity_check: IntegrityCheck | None = None
@@ -130,6 +140,8 @@ class Server:
             elif self._has_started(self._postmaster):
                 self.has_started = True
                 self._last_status = self._observe_standby(self._postmaster)
+            elif self._postmaster.is_consistent:
+                self._last_status = self._observe_standby_without_snapshot(self._postmaster)
             else:
                 self._last_status = self._build_status()
         return self._last_status
@@ -150,6 +162,14 @@ class Server:
                 self.data.initialize_data(state.incarnation)
             address = self._settings.members[primary.index] if primary else None
             parameters = build_role_parameters(self._settings, state, address)
+            postmaster = self._postmaster
+            if postmaster and postmaster.is_consistent and not postmaster.has_connected:
+                if state.role is Role.PRIMARY:
+                    complete_timeline_segments(self.data.path)
+                    self._is_primary = self.has_started = True
+                    postmaster.promote_by_signal(parameters)
+                elif parameters != postmaster.role_parameters:
+                    self.stop_server(signal.SIGQUIT)
             if self._postmaster:
                 self._postmaster.apply_parameters(parameters)
                 if state.role is Role.PRIMARY:
@@ -186,6 +206,7 @@ class Server:
             self._postmaster.stop_processes(shutdown_signal)
         self._postmaster = None
         self._is_primary = False
+        self._shutdown_control_data = []
 
     def kill_server(self) -> None:
         """Kill a server that hangs, and end its incarnation. Any thread may call this."""
@@ -230,7 +251,7 @@ class Server:
             return postmaster.has_connected or bool(postmaster.run_query("SELECT 1 AS value"))
         except psycopg.OperationalError as error:
             if "the database system is" in str(error):
-                segment = postmaster.find_awaited_segment()
+                segment = None if postmaster.is_consistent else postmaster.find_awaited_segment()
                 if segment and self._stall_timer.measure_stall(segment) > _MISSING_WAL_TIMEOUT_SECONDS:
                     raise DamagedDataError(f"the WAL from segment {segment} on is incomplete") from None
                 self._limit_pause("start", is_paused=postmaster.has_paused_process())
@@ -299,6 +320,30 @@ class Server:
         if self._lost_wal_timer.measure_stall(end) > _LOST_WAL_TIMEOUT_SECONDS and not self.data.is_cloning:
             raise OSError(f"the WAL in {self.data.path} lacks records that this server has written")
         return self._build_status(lsn=row.lsn)
+
+    def _observe_standby_without_snapshot(self, postmaster: Postmaster) -> ServerStatus:
+        """A standby accepts no connection while its WAL has an open transaction with over 64 savepoints.
+
+        See journal/bug-savepoints-prevent-start.md.
+        """
+        stall_seconds = self._stall_timer.measure_stall((postmaster, postmaster.find_awaited_segment()))
+        if postmaster.role_parameters["primary_conninfo"] or not postmaster.has_replayed_local_wal:
+            return self._build_status(is_stalled=stall_seconds > self._replay_timeout_seconds)
+        readings = self._shutdown_control_data
+        checkpoint_lsns = [parse_lsn(reading["Latest checkpoint location"]) for reading in readings]
+        # Only a shutdown that has no restartpoint to write records the exact end of the replay.
+        if len(readings) > 1 and checkpoint_lsns[-1] == checkpoint_lsns[-2]:
+            end_lsn = parse_lsn(readings[-1]["Minimum recovery ending location"])
+            if end_lsn <= checkpoint_lsns[-1] or end_lsn < self._min_end_lsn:
+                raise DamagedDataError(f"the WAL in {self.data.path} is incomplete")
+            checkpoint_time = readings[-1]["Time of latest checkpoint"]
+            return self._build_status(lsn=end_lsn, end_lsn=end_lsn, last_commit_time=checkpoint_time)
+        if readings or stall_seconds > _SNAPSHOT_TIMEOUT_SECONDS:
+            self.stop_server(signal.SIGINT)
+            reading = read_control_data(self.data.path)
+            if reading["Database cluster state"] == "shut down in recovery":
+                self._shutdown_control_data = [*readings, reading]
+        return self._build_status()
 
     def _maintain_primary(self, postmaster: Postmaster, state: MemberState) -> None:
         if not self._is_primary:

@@ -160,20 +160,26 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
     return write_service_file(path, "".join(sections).encode())
 
 
-def _find_raised_limits(programs: Path, data_path: Path, configuration_path: Path) -> dict[str, int]:
-    """Return the limits of the data's last primary that exceed the configured ones."""
+def read_control_data(data_path: Path) -> dict[str, str]:
+    """Return the values that pg_controldata prints, by label."""
+    programs = find_postgres_directory(data_path)
     program = programs / "pg_controldata"
     if not program.exists():
         # A directory of wrapper scripts may have only the common programs.
         program = Path(run_program([programs / "pg_config", "--bindir"], data_path).strip(), program.name)
-    control_data = run_program([program, data_path], data_path)
+    return dict(re.findall(r"^(.+?): *(.*)", run_program([program, data_path], data_path), re.MULTILINE))
+
+
+def _find_raised_limits(programs: Path, data_path: Path, configuration_path: Path) -> dict[str, int]:
+    """Return the limits of the data's last primary that exceed the configured ones."""
+    control_data = read_control_data(data_path)
     raised_limits = {}
     for name, label in _LIMIT_LABELS.items():
         configured = int(_read_parameter(programs, name, f"--config-file={configuration_path}"))
-        match = re.search(rf"{label} setting: +(\d+)", control_data)
-        if match and int(match[1]) > configured:
-            logger.warning("%s is %s as on the last primary, instead of %d", name, match[1], configured)
-            raised_limits[name] = int(match[1])
+        limit = control_data.get(f"{label} setting", "")
+        if limit.isdecimal() and int(limit) > configured:
+            logger.warning("%s is %s as on the last primary, instead of %d", name, limit, configured)
+            raised_limits[name] = int(limit)
     return raised_limits
 
 

@@ -10,12 +10,17 @@ _SEGMENT_BYTES = 1 << 24
 _PAGE_BYTES = 8192
 _PAGE_HEADER_BYTES = 24
 _SEGMENT_HEADER_BYTES = 40
-_HISTORY_ENTRY_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+)/([0-9A-F]+)", re.MULTILINE)
+_HISTORY_ENTRY_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
 
 
 def parse_segment_lsn(name_suffix: str) -> int:
     """A segment's name ends with the LSN's upper 32 bits, and the index of the segment within those."""
     return (int(name_suffix[:8], 16) << 32) + int(name_suffix[8:], 16) * _SEGMENT_BYTES
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return (int(high, 16) << 32) + int(low, 16)
 
 
 def is_incomplete_record(data_path: Path, start_lsn: int, end_lsn: int) -> bool:
@@ -46,7 +51,7 @@ def complete_timeline_segments(data_path: Path) -> None:
         entries = _HISTORY_ENTRY_PATTERN.findall(history_path.read_bytes())
         if not entries:
             continue
-        switch_lsn = (int(entries[-1][1], 16) << 32) + int(entries[-1][2], 16)
+        switch_lsn = parse_lsn(entries[-1][1].decode())
         name_suffix = _format_segment_suffix(switch_lsn)
         path = history_path.with_name(history_path.stem + name_suffix)
         ancestor_paths = (path.with_name(f"{int(entry[0]):08X}{name_suffix}") for entry in reversed(entries))
