@@ -27,6 +27,10 @@ copy is damaged, the store now waits.
 **Test.** `test_clones_do_not_copy_the_damage_of_a_new_primary`. The tester's scripts lose nothing and need no operator, in one
 run each with the old disk, with the empty disk, and with phones (244 receipts).
 
+**The intact copy is kept.** A member whose WAL was a prefix of the new primary's, but too old to stream, deleted its data after the
+clone. If the check had missed damage, that was the last intact copy. It is now set aside as `*-unconfirmed`, at the cost of its
+disk space. Restoring rows from it is manual. See `test_clone_of_a_damaged_primary_keeps_the_intact_data_that_it_replaces`.
+
 **Open.** Each has an expected failure in `tests/replication/test_undetected_damage.py`.
 - One disk has no evidence of an outdated page, of a few lost statuses in `pg_xact`, or of a lost block in a table without an index.
 - The check does not protect a serving primary. Its next insert can initialize the lost page again, and the standbys replay

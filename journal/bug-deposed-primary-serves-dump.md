@@ -13,6 +13,12 @@ that resumes then demotes it. Fencing from the successor was not built, because 
 **Limit.** This is a timeout, like the one that starts the election, so a dump that begins within seconds of that election can
 still read the old primary. `set-store` refuses such a dump. No commit depends on the fence.
 
+**Failed attempt.** No timeout closes that window, because a paused server can resume after any delay, and answer before its
+fence runs. So the check must be part of the login. A lease as the role's `VALID UNTIL` is one, but libpq does not try the next
+host after a failed authentication. With the lease expired on one lagging standby, `pg_dump` failed although the primary was
+healthy. Login triggers need PostgreSQL 17. Only a commit proves that a server is still the primary, and `pg_dump` makes none.
+`test_deposed_primary_is_read_only_before_its_successor_is_promoted` is expected to fail.
+
 **Cost.** One connection on the primary, with ten small queries a second.
 
 **Test.** `test_deposed_primary_with_a_paused_supervisor_is_not_selected_by_the_url`.

@@ -40,5 +40,34 @@ By reading, an extra commit bit on one member also condemns the others. The stor
 
 **Test.** `tests/replication/test_undetected_damage.py`. The tester's script, with and without `--truncate`, loses no step.
 
-**Open.** Damage under a primary that is already serving reaches the standbys with its next write to that page. Stock
-PostgreSQL has no hook with which a standby could refuse a record. An expected failure in the same file shows it.
+## Damage under a serving primary
+
+A table of 1,000 rows in five pages was damaged on the primary's disk, with a cold cache. The cells are the rows that a standby
+kept, in one run each on PostgreSQL 15.
+
+| Damage, and the next operation | WAL record | Defaults | `vacuum_truncate = off` | `wal_consistency_checking` | `pg_prewarm` |
+| --- | --- | --- | --- | --- | --- |
+| Last page zeroed, vacuum | `TRUNCATE` | 904 | 1,000 | 904 | 1,000 |
+| Last page zeroed, insert | `INSERT+INIT` | 904 | 904 | 904 | 1,000 |
+| Inner page zeroed, vacuum | None | 1,000 | 1,000 | 1,000 | 1,000 |
+| The same, and then an insert | `INSERT+INIT` | 774 | 774 | 774 | 1,000 |
+| Last page cut off, vacuum | None | 1,000 | 1,000 | 1,000 | 1,000 |
+| Last page cut off, insert | `INSERT+INIT` | 904 | 904 | 904 | 1,000, and the insert fails |
+
+No full-page image took part. No setting stops the insert. A cached page is safe, but the cache cannot hold every store.
+Stock PostgreSQL has no hook with which a standby could refuse a record, and a standby confirms a record before it replays it.
+A delayed replay would thus leave one copy with the old rows and another with the new ones, at the same addresses.
+
+**Fix, in part.** The standbys are intact until the primary writes to that page, and a page outside the cache is seldom written.
+So each standby repeats its comparison every five minutes, or after 50 times its duration if that is longer. That also finds
+damage under a running standby before it is elected. `test_damage_under_a_serving_primary_is_found_by_a_later_comparison` shows it.
+In one run under load, a primary with a zeroed page was replaced after 310 s, with an outage of 2.2 s and no lost row. In 401
+comparisons during inserts, deletes, vacuums, truncations and drops, none reported damage.
+
+**Cost.** In each interval, each standby causes a checkpoint and a read of all tables, on itself and on the primary.
+
+**Open.** A write before the next comparison still erases the rows everywhere, and until then the primary's reads lack them.
+`test_file_that_is_truncated_under_the_primary_erases_no_copy` is expected to fail.
+
+So is `test_standby_that_returns_with_an_incorrect_checksum_is_cloned`: the comparison reads only page headers, so a standby
+counts as a copy until something reads its corrupt page. No fix was attempted.

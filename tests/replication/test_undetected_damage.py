@@ -9,7 +9,12 @@ import struct
 import psycopg
 import pytest
 
-from splittune.replication.comparison import find_missing_pages, parse_committed_xids
+from splittune.replication.comparison import (
+    ComparisonTarget,
+    CopyComparison,
+    find_missing_pages,
+    parse_committed_xids,
+)
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
 from splittune.replication.integrity import IntegrityCheck, find_commit_log_damage
 from splittune.replication.records import Membership, MemberState, Role, Term
@@ -17,6 +22,7 @@ from splittune.replication.server_configuration import build_role_parameters
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (
+    flip_byte,
     get_data_path,
     list_set_aside_paths,
     read_own_state,
@@ -443,7 +449,38 @@ def test_table_whose_drop_waits_for_a_standby_is_no_damage(store):
 
 
 @pytest.mark.replicated_store
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running primary is not compared")
+def test_damage_under_a_serving_primary_is_found_by_a_later_comparison(store, monkeypatch):
+    monkeypatch.setattr("splittune.replication.comparison._MIN_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr("splittune.replication.comparison._MAX_DUTY_CYCLE", 1.0)
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, standby, _ = find_roles(store)
+    slot_name = run_query(store, standby, "SHOW primary_slot_name")
+    target = ComparisonTarget(store.members[primary].address, slot_name)
+    comparison = CopyComparison(store.members[standby], target, lambda: None)
+    try:
+        assert wait_until(lambda: comparison.result) == ("", "")
+        DAMAGES["zeroed_block"](get_data_path(store, primary) / relative_path)
+        assert f"{relative_path} lacks block" in wait_until(lambda: comparison.result.primary_damage)
+    finally:
+        comparison.cancel()
+
+
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison reads only page headers")
+def test_standby_that_returns_with_an_incorrect_checksum_is_cloned(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    _, index, _ = find_roles(store)
+    store.kill_member(index)
+    flip_byte(get_data_path(store, index) / relative_path, PAGE_BYTES - 8)
+    inode = get_data_path(store, index).stat().st_ino
+    store.restore_members()
+    assert get_data_path(store, index).stat().st_ino != inode
+
+
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the insert precedes the next comparison")
 def test_file_that_is_truncated_under_the_primary_erases_no_copy(store):
     insert_rows(store)
     with psycopg.connect(store.url, autocommit=True) as connection:

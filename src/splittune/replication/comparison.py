@@ -10,6 +10,7 @@ import itertools
 import select
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
@@ -25,6 +26,8 @@ from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
 
 _POLL_SECONDS = 0.02
 RETRY_SECONDS = 0.5
+_MIN_INTERVAL_SECONDS = 300.0
+_MAX_DUTY_CYCLE = 0.02
 _RECHECK_COUNT = 2
 MAX_FAILURE_COUNT = 16
 _MAX_PAGE_COUNT = 1000
@@ -115,7 +118,7 @@ def parse_committed_xids(segment: bytes, start_index: int, end_index: int) -> in
 
 
 class CopyComparison:
-    """Compares this member's server with a primary, in a thread that repeats failed attempts."""
+    """Compares this member's server with a primary, periodically and in a thread, until one lacks data."""
 
     def __init__(
         self, settings: MemberSettings, target: ComparisonTarget, on_result: Callable[[], None]
@@ -137,7 +140,8 @@ class CopyComparison:
         self._stop.set()
 
     def _run_attempts(self) -> None:
-        while self.result is None and not self._stop.is_set():
+        while self.result in (None, ComparisonResult()) and not self._stop.is_set():
+            start_seconds = time.monotonic()
             try:
                 with self._connect(is_primary=True) as primary, self._connect(is_primary=False) as standby:
                     self.result = self._compare_servers(primary, standby)
@@ -147,8 +151,12 @@ class CopyComparison:
             except psycopg.Error as error:
                 self.error = f"the comparison with the primary failed: {str(error).splitlines()[0]}"
                 self.failure_count += 1
-                self._stop.wait(RETRY_SECONDS)
-        self._on_result()
+            self._on_result()
+            # Later damage reaches the other members only with a write to that page, which may take long.
+            interval_seconds = max(
+                _MIN_INTERVAL_SECONDS, (time.monotonic() - start_seconds) / _MAX_DUTY_CYCLE
+            )
+            self._stop.wait(RETRY_SECONDS if self.result is None else interval_seconds)
 
     def _connect(self, *, is_primary: bool) -> psycopg.Connection[Any]:
         options: dict[str, Any] = build_superuser_options(self._settings) | KEEPALIVE_OPTIONS

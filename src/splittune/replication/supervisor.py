@@ -188,7 +188,8 @@ class _Supervisor:
             if state.role is Role.PRIMARY and peer.term == state.term and peer.primary_damage:
                 raise DamagedDataError(peer.primary_damage)
         if state.role is not Role.STANDBY or state.origin.synced_term != state.term:
-            if self._comparison and self._comparison.result != ComparisonResult():
+            has_matched = self._comparison and self._comparison.result == ComparisonResult()
+            if not has_matched or state.origin.synced_term != state.term:
                 self._select_comparison(None)
             # The primary would drop an unverified member, and its new membership would cancel the election.
             keeps_result = state.role is Role.DETACHED and state.origin.synced_term == state.term
