@@ -355,6 +355,18 @@ def test_readable_store_that_confirms_no_commit_does_not_end_the_cool_down(sqlit
     assert sqlite_ledger.read_status().state is RunState.OPEN
 
 
+def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(sqlite_ledger):
+    clock = mock.Mock(return_value=0.0)
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    aggregator._has_store_contact = mock.Mock(side_effect=[True, False, True])
+    sqlite_ledger.commit_group("s", [build_update()])
+    sqlite_ledger.finish_run()
+    for expected_state in (RunState.OPEN, RunState.OPEN, RunState.DRAINING):
+        aggregator.poll_ledger()
+        assert sqlite_ledger.read_status().state is expected_state
+        clock.return_value += 2 * TRAINING.round_timeout_seconds
+
+
 def test_skipped_write_of_an_outdated_optimizer_state_is_retried(sqlite_ledger, monkeypatch):
     monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
     heads = []

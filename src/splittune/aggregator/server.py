@@ -64,7 +64,10 @@ class AggregatorServer:
             else [dict([item]) for item in optimizers.items()]
         )
         self._round_committers = [
-            Aggregator(ledger, settings, part, quantize, feeds=self._feeds) for part in parts
+            Aggregator(
+                ledger, settings, part, quantize, feeds=self._feeds, has_store_contact=self.has_store_contact
+            )
+            for part in parts
         ]
         self._combiner = CommitCombiner(ledger, self._announce_groups)
         self._renewal_time = -math.inf

@@ -75,7 +75,9 @@ class Aggregator:
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
         feeds: Mapping[Stream, VersionFeed] | None = None,
+        has_store_contact: Callable[[], bool] = lambda: True,
     ) -> None:
+        self._has_store_contact = has_store_contact
         self._feeds = feeds
         self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
         self._prefetched_sums: dict[bytes, np.ndarray] = {}
@@ -143,9 +145,7 @@ class Aggregator:
                 self._metrics["store_errors_total"] += 1
                 # Counted as the duration of a round, an outage would delay the takeover that follows it.
                 self._last_round_time = self._clock()
-                # No step can be acknowledged during an outage, so it must not count as idle time.
-                self._idle_timer.reset()
-                self._last_update_timer.reset()
+                self._reset_idle_timers()
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
                 continue
             has_failed = False
@@ -155,9 +155,17 @@ class Aggregator:
                 self._has_new_groups.wait(pace.get_poll_seconds(self._clock()))
         self.state_saver.finish_writes()
 
+    def _reset_idle_timers(self) -> None:
+        """No step can be acknowledged during an outage, so it must not count as idle time."""
+        self._idle_timer.reset()
+        self._last_update_timer.reset()
+
     def poll_ledger(self) -> bool:
         """Collect new groups, and commit each stream's round if it is due. Return whether any was."""
         backlog = self._ledger.peek_backlog()
+        # Unconfirmed reads succeed on a primary that cannot commit.
+        if not self._has_store_contact():
+            self._reset_idle_timers()
         is_draining = backlog.run_state is RunState.DRAINING
         final_states = (RunState.SEALED, RunState.HALTED)
         if backlog.run_state in final_states or (is_draining and not any(backlog.groups.values())):
