@@ -49,10 +49,14 @@ _HEADERS_QUERY = r"""
             AND (pg_stat_file(path || '/' || split_part(name, '.', 1) || '_init', true)).size IS NULL
     )
     SELECT path, (
-        SELECT string_agg(substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4), '' ORDER BY start, page)
-        FROM generate_series(0, (pg_stat_file(path, true)).size - 1, 1048576) AS start,
-            pg_read_binary_file(path, start, 1048576, true) AS chunk,
-            generate_series(0, length(chunk) - 8192, 8192) AS page
+        SELECT string_agg(header, '' ORDER BY start, page) FROM (
+            SELECT start, page, substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4) AS header
+            FROM generate_series(0, (pg_stat_file(path, true)).size - 1, 1048576) AS start,
+                pg_read_binary_file(path, start, 1048576, true) AS chunk,
+                generate_series(0, length(chunk) - 8192, 8192) AS page
+            -- Without this, PostgreSQL 16 and later sort each page's row with its whole chunk.
+            OFFSET 0
+        ) AS headers
     ) FROM files
 """
 _CHECKPOINT_QUERY = """
