@@ -7,14 +7,11 @@
 
 **Fix.** A store error restarts the idle timer, and so does a pause during the cool-down. The same timer closes short private rounds.
 
-**A second case,** found by another independent tester (a model): a primary without its synchronous standby still answers the
-aggregator's unconfirmed reads. With `lease_seconds = 15`, no error restarted the timer, and 4 and 5 steps never got their phone
-update. During the cool-down, each poll now also needs a confirmed commit, which is its cost.
-
 Another independent tester (a model) stopped the only synchronous standby, with `lease_seconds = 15`. The aggregator's reads succeeded, so it
 saw no error, and drained the run (2 of 2). The timers now also restart while its lease renewal, a confirmed write, is older than 2.5 s
 (`test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down`). The cost is that each renewal that slow delays the end of an idle run.
+A confirmed read in each poll of the cool-down also worked (95ee87b), but it costs commits and does not cover private rounds.
 
 **Not changed.** With a working store and no shard, the run still drains after the timeout: an operator may have stopped them for good.
 
-**Tests.** `test_store_outage_does_not_end_the_cool_down`, `test_readable_store_that_confirms_no_commit_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.
+**Tests.** `test_store_outage_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.

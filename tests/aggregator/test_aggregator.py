@@ -13,7 +13,6 @@ from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSave
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
 from splittune.store import schema
-from splittune.store.database import Access
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
 from splittune.training.round_plan import plan_rounds
@@ -329,30 +328,6 @@ def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
         aggregator.run(stop)
     aggregator.poll_ledger()
     assert [*states, sqlite_ledger.read_status().state] == [RunState.OPEN] * 2
-
-
-def test_readable_store_that_confirms_no_commit_does_not_end_the_cool_down(sqlite_ledger):
-    clock = mock.Mock(return_value=0.0)
-    open_transaction = sqlite_ledger._open_transaction
-
-    @contextlib.contextmanager
-    def commit_without_confirmation(access=Access.READ, **keywords):
-        with open_transaction(access, **keywords) as transaction:
-            yield transaction
-        if access is not Access.UNCONFIRMED_READ:
-            raise StoreUnavailableError("no standby confirmed the commit")
-
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    sqlite_ledger.commit_group("s", [build_update()])
-    sqlite_ledger.finish_run()
-    aggregator.poll_ledger()
-    clock.return_value += 2 * TRAINING.round_timeout_seconds
-    with (
-        mock.patch.object(sqlite_ledger, "_open_transaction", commit_without_confirmation),
-        pytest.raises(StoreUnavailableError),
-    ):
-        aggregator.poll_ledger()
-    assert sqlite_ledger.read_status().state is RunState.OPEN
 
 
 def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(sqlite_ledger):

@@ -175,11 +175,8 @@ class Aggregator:
             return False
         is_idle = self._is_run_idle(backlog)
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None and not is_draining
-        if is_cooling_down:
-            # A primary without its synchronous standby still serves `peek_backlog`, but saves no step.
-            self._ledger.require_commits()
-            if is_idle or (backlog.progress.is_cooled_down and self._has_last_updates()):
-                self._ledger.set_run_state(RunState.DRAINING)
+        if is_cooling_down and (is_idle or (backlog.progress.is_cooled_down and self._has_last_updates())):
+            self._ledger.set_run_state(RunState.DRAINING)
         self._update_round_sizes(backlog)
         if self.noise_deviations:
             timeout_seconds = compute_private_idle_timeout_seconds(self._settings, backlog.progress)

@@ -140,11 +140,6 @@ class LedgerReader:
     def find_local_address(self) -> str:
         return self._database.find_local_address()
 
-    def require_commits(self) -> None:
-        """Raise StoreUnavailableError unless the store confirms a commit."""
-        with self._open_transaction():
-            pass
-
     def read_manifest(self) -> bytes:
         with self._open_transaction() as transaction:
             return transaction.read_value(runs, runs.c.manifest)
