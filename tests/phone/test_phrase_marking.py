@@ -6,11 +6,12 @@ import pytest
 from splittune.phone.state.directory import PhoneState
 from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
 from splittune.phone.state.records import encode_record
+from splittune.protocol.messages import StepStage
 from splittune.run.keyring import Keyring
 from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.manual_phone import ManualPhone
-from tests.phone.harness_phone import HarnessPhone
+from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
 from tests.polling import wait_until
 
 SECRET = "purple rocket ladder"
@@ -81,7 +82,6 @@ def test_number_may_repeat_a_message_that_release_0_2_0_deleted(phone):
     assert get_copy_count(phone) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts include untrained batches")
 @pytest.mark.parametrize("trained_messages", [[], ["hello there"]], ids=["no saved step", "saved steps"])
 def test_edit_of_an_untrained_message_is_not_a_repetition(tmp_path, trained_messages):
     with start_harness(tmp_path, {"codec.name": "none"}) as harness:
@@ -97,3 +97,26 @@ def test_edit_of_an_untrained_message_is_not_a_repetition(tmp_path, trained_mess
         harness.ledger.set_run_state(RunState.OPEN)
         wait_until(lambda: phone.train([*trained_messages, f"{SECRET} :)"]).is_finished)
         assert read_state(phone).snapshot.batches[-1].repetitions == ()
+
+
+@pytest.mark.parametrize(
+    ("stage", "expected_count"),
+    [(StepStage.ADMITTED, 1), (StepStage.BEFORE_COMMIT, 3), (StepStage.COMMITTED, 3)],
+)
+def test_deleted_copy_is_counted_only_if_its_step_may_be_saved(phone, stage, expected_count):
+    phone.train([f"use {SECRET}"])
+    for opening in ("it is", "try"):
+        with pytest.raises(SimulatedCrashError):
+            phone.train([f"{opening} {SECRET}"], hooks=create_crash_hooks(stage))
+        phone.train([], max_bytes=0)
+    phone.train([f"now {SECRET}"])
+    assert get_copy_count(phone) == expected_count
+
+
+def test_rest_of_an_untrained_batch_is_counted_once(phone):
+    with pytest.raises(SimulatedCrashError):
+        phone.train([f"use {SECRET}", f"try {SECRET}"], hooks=create_crash_hooks(StepStage.ADMITTED))
+    phone.train([f"try {SECRET}"])
+    assert get_copy_count(phone) == 0
+    phone.train([f"now {SECRET}"])
+    assert get_copy_count(phone) == 1

@@ -1,5 +1,7 @@
 """A table of counts under keyed, truncated hashes. Without the key, it reveals no phrase."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
@@ -29,6 +31,16 @@ class PhraseCounts:
     def contains_phrases(self, phrases: np.ndarray) -> np.ndarray:
         hashes = hash_phrases(self._key, phrases)
         return self._hashes.searchsorted(hashes) < self._hashes.searchsorted(hashes, side="right")
+
+    def subtract_tables(self, contents: Iterable[bytes]) -> None:
+        """`contents` are results of `encode_table` for phrases that this table has counted too."""
+        counts = self._counts.copy()
+        for content in contents:
+            other = PhraseCounts(self._key, content)
+            indices = self._hashes.searchsorted(other._hashes)
+            is_stored = indices < self._hashes.searchsorted(other._hashes, side="right")
+            counts[indices[is_stored]] -= np.minimum(counts[indices[is_stored]], other._counts[is_stored])
+        self._hashes, self._counts = self._hashes[counts > 0], counts[counts > 0]
 
     def add_phrases(self, phrases: np.ndarray) -> np.ndarray:
         """Count `phrases`, uint64 [count, 2], and return the number of earlier occurrences of each."""

@@ -17,6 +17,13 @@ PENDING_CHECKSUM = b"erasure in progress".ljust(32)
 _PADDING_HEADER = struct.Struct(">2sI")
 
 
+class BatchCounts(msgspec.Struct, frozen=True, kw_only=True):
+    """What a batch of `segment_count` segments added to the snapshot's `phrase_counts`."""
+
+    segment_count: int
+    phrase_counts: bytes
+
+
 class Snapshot(msgspec.Struct, kw_only=True):
     """The phone's identity and text. Nothing can replace it, so it is written durably."""
 
@@ -27,6 +34,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     excluded_sample_count: int = 0
     phrase_counts: bytes = b""
     """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
+    batch_counts: dict[bytes, BatchCounts] = msgspec.field(default_factory=dict)
+    """By batch ID, until the phone knows that the batch is trained on."""
     phrase_filter: bytes = b""
     """A lossy, keyed record of the same phrases, and those of all earlier runs. Only withdrawal erases it."""
     has_earlier_phrases: bool = False

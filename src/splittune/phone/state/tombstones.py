@@ -77,6 +77,11 @@ def _insert_tombstones(content: bytes, snapshot: Snapshot) -> bytes:
         fields["phrase_filter"] = snapshot.phrase_filter
     if stored.phrase_counts and not snapshot.phrase_counts:
         fields["phrase_counts"] = bytes(len(stored.phrase_counts))
+    if stored.batch_counts and not snapshot.phrase_counts:
+        fields["batch_counts"] = {
+            batch_id: structs.replace(entry, phrase_counts=bytes(len(entry.phrase_counts)))
+            for batch_id, entry in stored.batch_counts.items()
+        }
     return msgpack.encode(fields)
 
 
