@@ -8,12 +8,15 @@ import msgspec
 from splittune.errors import FrameError
 from splittune.model.batch import build_token_batch
 from splittune.phone.context import SessionContext
+from splittune.phone.data.batches import build_samples
 from splittune.phone.data.dataset import StoredBatch, mark_repetitions
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.history import RepetitionEvent
 from splittune.phone.session.lifecycle import report_storage_errors
+from splittune.phone.state.records import BatchCounts
+from splittune.phone.state.untrained_counts import subtract_untrained_counts
 from splittune.phone.step.plan import StepPlan
 from splittune.training.update_weight import compute_repetition_weight, count_discounted_tokens
 
@@ -54,6 +57,7 @@ async def mark_new_batches(
     runtime = context.runtime
     settings = runtime.settings.samples
     snapshot = context.state.snapshot
+    subtract_untrained_counts(context.state)
     # A snapshot without counts may still have marks, if an earlier release wrote it.
     batches = [batch for batch in snapshot.batches if batch.repetitions is None or not snapshot.phrase_counts]
     creates_filter = bool(filter_key and snapshot.batches and not snapshot.phrase_filter)
@@ -93,7 +97,16 @@ async def mark_new_batches(
             batch.batch_id: batch for batch in mark_repetitions(batches, counter, runtime.spec, settings)
         }
 
-    marked = await context.workers.run_computation(mark_batches)
+    def count_batch(batch: StoredBatch) -> BatchCounts:
+        table = PhraseCounts(phrase_key)
+        samples = build_samples(batch.segments, runtime.spec, settings)
+        create_counter(table, phrase_filter=None).count_copies(samples)
+        return BatchCounts(segment_count=len(batch.segments), phrase_counts=table.encode_table())
+
+    marked, batch_counts = await context.workers.run_computation(
+        lambda: (mark_batches(), {batch.batch_id: count_batch(batch) for batch in batches})
+    )
+    snapshot.batch_counts |= batch_counts
     snapshot.phrase_filter = content
     snapshot.batches = [marked.get(batch.batch_id, batch) for batch in snapshot.batches]
     snapshot.phrase_counts = counts.encode_table()
