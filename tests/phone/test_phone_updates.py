@@ -2,6 +2,7 @@
 
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -217,3 +218,11 @@ def test_join_does_not_grow_behind_a_deferred_replay(phone):
     assert not phone.read_events(JoinEvent)[-1].saved_steps
     assert phone.train(None).is_finished
     assert_all_steps_covered(phone)
+
+
+def test_observer_is_not_called_for_a_replay(phone):
+    fractions = []
+    crash_session(phone, ["hello there"])
+    phone.train(None, observer=SimpleNamespace(report_task=lambda task, fraction: fractions.append(fraction)))
+    assert fractions == pytest.approx([2 / 3, 1])
+    assert len(phone.list_covered_step_indexes()) == EPOCH_COUNT

@@ -20,6 +20,7 @@ from splittune.files import replace_file
 from splittune.phone.client.transport import Link
 from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
@@ -62,6 +63,19 @@ class SessionOutcome(msgspec.Struct, frozen=True):
     retry_after_seconds: float = 0.0
 
 
+class _StepLimit(ProgressObserver):
+    """Sets `stop_event` after `max_step_count` saved steps."""
+
+    def __init__(self, max_step_count: int | None, stop_event: threading.Event) -> None:
+        self._max_step_count = max_step_count
+        self._stop_event = stop_event
+        self._step_counts = itertools.count(1)
+
+    def report_task(self, task: str, fraction: float) -> None:
+        if next(self._step_counts) == self._max_step_count:
+            self._stop_event.set()
+
+
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class SimulatedPhone:
     """Its state between sessions is in `directory`, so that any process can run the next session."""
@@ -87,16 +101,10 @@ class SimulatedPhone:
         link = create_link(self.settings.link, self._create_random("link"))
         self._download_package(link)
         stop_event = threading.Event()
-        observers = [self._plan_kill(night_index, has_dropped_out), self._plan_stop(stop_event)]
-
-        def observe_stage(stage: StepStage) -> None:
-            for observe in observers:
-                observe(stage)
-
         hooks = PhoneHooks(
             enter_compute=self.slots.hold_slot,
             computation_count=self.computation_count,
-            observe_stage=observe_stage,
+            observe_stage=self._plan_kill(night_index, has_dropped_out),
         )
         if (factor := HARMFUL_GRADIENT_FACTORS.get(self.settings.harm)) and self._is_harmful():
             hooks = dataclasses.replace(hooks, transform_gradient=lambda gradient: factor * gradient)
@@ -107,6 +115,7 @@ class SimulatedPhone:
             self.phone_settings,
             max_epochs=self.settings.epochs_per_launch,
             stop_event=stop_event if self.settings.steps_per_session else None,
+            observer=_StepLimit(self.settings.steps_per_session, stop_event),
             hooks=hooks,
             link=link,
         )
@@ -171,16 +180,6 @@ class SimulatedPhone:
         train_phone(self.runtime, messages, self.directory, self.phone_settings, max_bytes=0, hooks=hooks)
         release_free_memory()
         time.sleep(max(0.0, start_time - time.time()))
-
-    def _plan_stop(self, stop_event: threading.Event) -> Callable[[StepStage], None]:
-        """Return a stage observer that sets `stop_event` after `steps_per_session` saved steps."""
-        saved_step_counts = itertools.count(1)
-
-        def observe_stage(stage: StepStage) -> None:
-            if stage is StepStage.COMMITTED and next(saved_step_counts) == self.settings.steps_per_session:
-                stop_event.set()
-
-        return observe_stage
 
     def _plan_kill(self, night_index: int, has_dropped_out: bool) -> Callable[[StepStage], None]:
         """Return a stage observer that ends the process without any cleanup, if this session is killed."""

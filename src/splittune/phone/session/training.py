@@ -300,10 +300,12 @@ class TrainingSession:
         if update and (refusal := outbox.accept_reply(update, reply)):
             raise refusal
 
-    def _handle_receipt(self) -> None:
+    def _handle_receipt(self, is_replay: bool) -> None:
         self._last_receipt_time = time.monotonic()
         self._record_progress()
-        self._report_progress(self._plan.fraction_done)
+        # An observer that stops the session would cancel the same replay in every session.
+        if not is_replay:
+            self._report_progress(self._plan.fraction_done)
 
     def _record_progress(self) -> None:
         self._has_made_progress = True

@@ -11,7 +11,8 @@ from splittune.protocol.messages import ListedStep, Receipt, VersionStamp
 
 
 class ReceiptRecorder:
-    def __init__(self, context: SessionContext, plan: StepPlan, on_receipt: Callable[[], None]) -> None:
+    def __init__(self, context: SessionContext, plan: StepPlan, on_receipt: Callable[[bool], None]) -> None:
+        """`on_receipt` gets whether the step was a replay."""
         self._context = context
         self._plan = plan
         self._on_receipt = on_receipt
@@ -32,7 +33,7 @@ class ReceiptRecorder:
             progress.highest_shard_version = shard_version
         if step.is_replay:
             progress.replayed_step_count += 1
-            self._on_receipt()
+            self._on_receipt(True)
             return
         progress.last_receipt = receipt
         self._plan.record_uncovered_step(step.index, step.build_record())
@@ -77,4 +78,4 @@ class ReceiptRecorder:
                 shard_version_digest=shard_version.digest.hex() if shard_version else None,
             )
         )
-        self._on_receipt()
+        self._on_receipt(False)
