@@ -12,5 +12,5 @@
 
 - **Cause:** There is no redo file, so the overwrite was unprotected. Refusing it would keep deleted text.
 - **Fix:** Such an erasure moves no byte. It replaces each deleted token with -1 of the same encoded size, and syncs the changed sectors in ascending order. A constant replaces the checksum meanwhile, and the next session completes the erasure. Loading drops the segments that start with -1. It assumes that a sector's write is atomic.
-- **Tests:** The two tests `..._on_storage_that_is_full_since_the_upgrade` resume from every state that a sync or a single sector leaves, also with the fields of 0.3.0.
+- **Tests:** The two tests `..._on_storage_that_is_full_since_the_upgrade` resume from the states that a sync or a single sector leaves, also with the fields of 0.3.0.
 - **Cost:** One sync for each changed sector. The number and encoded sizes of the deleted tokens, and their repetition marks, stay until the next normal write. Other damage during the erasure is not detected.

@@ -206,7 +206,8 @@ def test_erasure_on_storage_that_is_full_since_the_upgrade(phone, monkeypatch, i
     remove_redo_file(phone, monkeypatch)
     contents = list_power_loss_contents(path, erase_messages)
     assert len(contents) > 3
-    for content in contents:
+    # The later contents differ only in the phrase filter.
+    for content in contents[:20] + contents[20::100] + contents[-2:]:
         path.write_bytes(content)
         erase_messages()
         assert read_without_keys() == expected

@@ -120,3 +120,11 @@ def test_rest_of_an_untrained_batch_is_counted_once(phone):
     assert get_copy_count(phone) == 0
     phone.train([f"now {SECRET}"])
     assert get_copy_count(phone) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delayed shard may still save the step")
+def test_edit_after_a_lost_request_is_not_a_repetition(phone):
+    with pytest.raises(SimulatedCrashError):
+        phone.train([f"use {SECRET}"], hooks=create_crash_hooks(StepStage.BEFORE_COMMIT))
+    phone.train([f"try {SECRET}"])
+    assert get_copy_count(phone) == 0
