@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** Exit status 2, and 5 of 5 deleted messages stayed.
 - **Cause:** The download before the session always rewrote the run's files.
-- **Fix:** It writes nothing if they are unchanged.
-- **Test:** `test_download_of_an_installed_package_needs_no_space`.
-- **Cost:** None. A changed enrolment file still needs free space.
+- **Fix:** It writes nothing if they are unchanged. If a download fails, the command erases with the installed package before it exits.
+- **Test:** `test_download_of_an_installed_package_needs_no_space`, `test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed`.
+- **Cost:** None.

@@ -1,10 +1,12 @@
 """`splittune phone` with a data file that has lost rows."""
 
+import json
 import subprocess
 
 import pytest
 
 from splittune import withdraw_phone
+from splittune.files import get_partial_path
 from tests.cluster_harness import build_command, run_command
 
 
@@ -51,3 +53,19 @@ def test_mistyped_user_is_refused_with_data_from_a_pipe(phone):
     )
     assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
     assert phone.has_text_on_disk("hello there")
+
+
+def test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed(phone, tmp_path):
+    data_path, enrolment_path = tmp_path / "data.csv", tmp_path / "enrolment.json"
+    enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
+    arguments = ("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
+    enrolment_path.write_text(json.dumps(enrolment))
+    data_path.write_text("user,text\nann,keep this\nann,delete that one\n")
+    assert run_command(*arguments).returncode == 0
+
+    enrolment_path.write_text(json.dumps(enrolment | {"enrolment_secret": "rotated"}))
+    data_path.write_text("user,text\nann,keep this\n")
+    get_partial_path(phone.directory / "package" / "enrolment.secret").mkdir()
+
+    assert run_command(*arguments).returncode == 2
+    assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)

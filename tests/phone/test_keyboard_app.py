@@ -264,6 +264,20 @@ def test_shipped_file_of_a_later_run_is_installed_and_that_of_an_earlier_run_is_
             assert (app.directory / "package" / "manifest.json").read_bytes() == run.bundle.manifest_json
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost files name the run")
+def test_lost_package_and_damaged_copy_of_a_later_run_are_replaced(tmp_path):
+    with start_app(tmp_path) as (app, phone):
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        later_app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
+        later_app.train_when_idle([Message(1, "first")], threading.Event())
+        shutil.rmtree(app.directory / "package")
+        (app.directory / "current-enrolment.json").write_bytes(b"")
+        for _ in range(2):
+            app.train_when_idle([Message(1, "first"), Message(2, "second")], threading.Event())
+        assert len({step.batch_id for step in phone.harness.ledger.iterate_updates()}) == 2
+
+
 def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
     phone.directory = app.directory / "state"
     app.train_when_idle([Message(1, "keep this"), Message(2, "delete that one")], threading.Event())

@@ -37,6 +37,14 @@ def test_next_run_gives_no_user_the_phone_of_another(tmp_path):
             assignment.require_same_owners(tmp_path, [b"a".hex()], create_population(users))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.3.0 stored no assignment")
+def test_next_run_checks_the_users_of_a_fleet_without_an_assignment(tmp_path):
+    for index in range(2):
+        PhoneKey(index).get_directory(tmp_path).mkdir(parents=True)
+    with pytest.raises(ConfigurationError):
+        assignment.require_same_owners(tmp_path, [b"a".hex()], create_population(["bob", "ann"]))
+
+
 def test_next_run_starts_with_the_first_night(tmp_path):
     def count_trained_samples():
         phone = SimulatedPhone(

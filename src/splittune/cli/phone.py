@@ -11,12 +11,12 @@ from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.config.data import DataFileSettings
-from splittune.errors import DataError, NoMessagesError
+from splittune.errors import DataError, NoMessagesError, SplittuneError
 from splittune.files import read_text_file, replace_file
 from splittune.processes import configure_allocator
 
 if TYPE_CHECKING:
-    from splittune.phone.runtime import PhoneRuntime
+    from splittune.phone.runtime import TextRuntime
 
 PACKAGE_DIRECTORY_NAME = "package"
 _UNUSED_MODULE_NAMES = ("scipy", "cffi")
@@ -77,7 +77,7 @@ def _read_user_messages(
 
 
 def _require_no_other_owner(
-    arguments: argparse.Namespace, messages_by_user: dict[str, list[str]], runtime: "PhoneRuntime"
+    arguments: argparse.Namespace, messages_by_user: dict[str, list[str]], runtime: "TextRuntime"
 ) -> None:
     """Without a record of the user, one who has most of the stored tokens shows that `--user` is mistyped."""
     from splittune.phone.data.dataset import list_stored_messages
@@ -98,6 +98,22 @@ def _require_no_other_owner(
                 f"{arguments.data} has no rows of --user {arguments.user!r}, and {arguments.state_dir} "
                 f"holds the messages of {user!r}"
             )
+
+
+def _erase_with_installed_package(
+    arguments: argparse.Namespace,
+    directory: Path,
+    messages: list[str],
+    messages_by_user: dict[str, list[str]],
+) -> None:
+    from splittune.phone.runtime import TextRuntime
+    from splittune.phone.session.trainer import erase_unlisted_messages
+    from splittune.protocol.manifest import read_phone_bundle
+
+    runtime = TextRuntime(read_phone_bundle(directory), arguments.model)
+    if not messages:
+        _require_no_other_owner(arguments, messages_by_user, runtime)
+    erase_unlisted_messages(lambda: runtime, messages, arguments.state_dir)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -121,12 +137,17 @@ def run_command(arguments: argparse.Namespace) -> None:
     bundle_directory = arguments.bundle_directory
     if bundle_directory.is_file():
         bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
-        download = download_phone_package(
-            arguments.bundle_directory,
-            bundle_directory,
-            timeout_seconds=settings.phone.offline_timeout_seconds,
-            link=link,
-        )
+        try:
+            download = download_phone_package(
+                arguments.bundle_directory,
+                bundle_directory,
+                timeout_seconds=settings.phone.offline_timeout_seconds,
+                link=link,
+            )
+        except (SplittuneError, OSError):
+            with contextlib.suppress(SplittuneError, OSError):
+                _erase_with_installed_package(arguments, bundle_directory, messages, messages_by_user)
+            raise
         print(f"Downloaded {download.downloaded_bytes:,} bytes to {bundle_directory}", flush=True)
     decoded_directory = arguments.state_dir / DECODED_DIRECTORY_NAME
     runtime = load_phone_runtime(

@@ -184,12 +184,22 @@ def erase_deleted_messages(
     The directory `files` beside the enrolment file must have the package's tokenizer and `model.json`.
     """
     _require_message_list(messages)
-    enrolment_path = parse_path("enrolment_path", enrolment_path)
-    directory = parse_path("directory", directory)
+    path = parse_path("enrolment_path", enrolment_path)
+    erase_unlisted_messages(
+        lambda: TextRuntime(read_enrolment_file(path).create_bundle(path.parent)),
+        messages,
+        parse_path("directory", directory),
+    )
+
+
+def erase_unlisted_messages(
+    load_runtime: Callable[[], TextRuntime], messages: Sequence[str] | None, directory: Path
+) -> None:
+    """Call `load_runtime` only if `directory` holds a snapshot."""
     with lock_phone_directory(directory), report_storage_errors(directory):
         if messages is None or not (directory / SNAPSHOT_FILE_NAME).exists():
             return
-        runtime = TextRuntime(read_enrolment_file(enrolment_path).create_bundle(enrolment_path.parent))
+        runtime = load_runtime()
         state = PhoneState(directory, runtime)
         change = _compute_change(state, messages, runtime)
         references = BatchReferences(state, runtime.bundle, sys.maxsize)
