@@ -82,4 +82,4 @@ groups:
       - alert: SplittuneCertificateExpires
         expr: min(splittune_shard_certificate_expiry_time_seconds) - time() < 30 * 86400
         labels: {severity: warning}
-        annotations: {summary: "A shard's certificate expires within 30 days."}
+        annotations: {summary: "A shard's certificate, or an authority above it, expires within 30 days."}

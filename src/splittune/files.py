@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -86,3 +87,9 @@ def require_separate_paths(input_paths: Iterable[Path | None], output_paths: Ite
                     f"the command writes {output_path}, which would overwrite its input {input_path}; "
                     "choose another output directory, or move the input"
                 )
+
+
+def compute_file_digest(file_name: str | None) -> str:
+    """Return the SHA-256 of a regular file, or "" if `file_name` names none."""
+    path = Path(file_name or "")
+    return hashlib.sha256(path.read_bytes()).hexdigest() if path.is_file() else ""

@@ -286,6 +286,17 @@ def test_copied_records_count_once(simulation, operator_directory, run_cli, tmp_
     assert (summary["recorded_phone_count"], summary["uplink_bytes"]) == (3, simulation.summary.uplink_bytes)
 
 
+def test_history_that_lost_lines_between_two_copies_counts_once(
+    simulation, operator_directory, run_cli, tmp_path
+):
+    lines = (simulation.path / "phones" / "000000" / "history.jsonl").read_text().split()
+    restart = {"event": "start", "format_version": 3, "time": json.loads(lines[-1])["time"] + 1}
+    (tmp_path / "history.jsonl").write_text("\n".join([*lines[:-2], json.dumps(restart)]))
+    run_cli("verify", operator_directory, "--histories", simulation.path, tmp_path, expected_status=0)
+    run_cli("report", operator_directory, "--histories", simulation.path, tmp_path)
+    assert json.loads((operator_directory / "summary.json").read_text())["recorded_phone_count"] == 3
+
+
 def test_phone_that_never_enrolled_is_not_reported(simulation, operator_directory, run_cli, tmp_path):
     (tmp_path / "history.jsonl").write_text('{"event":"start","format_version":3}\n')
     run_cli("report", operator_directory, "--histories", simulation.path, tmp_path)

@@ -83,10 +83,10 @@ def test_one_false_report_does_not_change_the_verdict(honest_loss, false_loss, e
 
 def test_phone_evaluates_the_start_the_best_and_the_newest_candidate_on_one_batch():
     reports = [create_report(0, 0, batch_id=b"old"), create_report(0, 2, batch_id=b"old")]
-    while (index := select_candidate(reports, b"batch", best_index=2, newest_index=5)) is not None:
+    while (index := select_candidate(reports, b"batch", baseline_indexes=[2], newest_index=5)) is not None:
         reports.append(create_report(0, index))
     assert [report.candidate_index for report in reports[2:]] == [0, 2, 5]
-    assert select_candidate(reports, b"changed", best_index=2, newest_index=5) is None
+    assert select_candidate(reports, b"changed", baseline_indexes=[2], newest_index=5) is None
 
 
 def test_role_follows_the_share_except_in_a_small_fleet():
@@ -107,4 +107,15 @@ def test_loss_that_is_not_a_number_counts_as_the_largest():
 def test_first_reports_of_the_newest_candidate_do_not_change_its_baseline():
     results = combine_losses([[4.0] * 9, [3.0] * 9, [3.0] * 5 + [np.nan] * 4])
     assert results.best_candidate_index == 2
-    assert [results.get_baseline_index(newest_index) for newest_index in (2, 3)] == [1, 2]
+    assert [results.list_baseline_indexes(newest_index) for newest_index in (2, 3)] == [[0, 1], [1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("phone_count", "report_count", "expected_count"),
+    [(21, 5, 6), (21, 11, 0), (200, 5, 15), (6, 5, 0), (4, 0, 0)],
+)
+def test_export_waits_for_half_of_the_evaluating_phones(phone_count, report_count, expected_count):
+    results = combine_losses(
+        [[4.0] * phone_count, [3.0] * report_count + [np.nan] * (phone_count - report_count)]
+    )
+    assert results.count_awaited_phones(1, 1) == expected_count

@@ -135,7 +135,7 @@ def test_comments_in_the_authority_file_are_ignored(run, newline):
     assert created.bundle.authority_pem == run.bundle.authority_pem
 
 
-@pytest.mark.parametrize("prefix", ["# ", "#", "// ", "-"])
+@pytest.mark.parametrize("prefix", ["# ", "#", "// ", "-", "# \ufeff"])
 def test_certificate_with_a_commented_begin_line_is_not_trusted(run, prefix):
     (run.phone_path / "authority.pem").write_text(run.bundle.authority_pem + prefix + create_authority()[0])
     assert RunDirectory(run.path).bundle.authority_pem == run.bundle.authority_pem

@@ -1,6 +1,8 @@
 """The model, prior file and planned tokens of `init --after`."""
 
 import dataclasses
+import os
+from unittest import mock
 
 import pytest
 
@@ -60,6 +62,26 @@ def test_package_is_rebuilt_only_for_new_text_in_the_prior_file(create_sealed_ru
             path.write_text(text)
         create_sealed_run("--prior-file", path)
     assert built_texts == ["first", "second"]
+
+
+def test_package_is_rebuilt_for_a_piped_prior_file(create_sealed_run, tmp_path, monkeypatch):
+    os.mkfifo(path := tmp_path / "pipe")
+    read_messages = mock.Mock(return_value=["hello"])
+    monkeypatch.setattr("splittune.codec.weights.builder.read_public_messages", read_messages)
+    for _ in range(2):
+        create_sealed_run("--prior-file", path)
+    assert read_messages.call_count == 2
+
+
+def test_profile_is_rebuilt_only_for_new_calibration_text(create_sealed_run, tmp_path, monkeypatch):
+    path, configuration_path = tmp_path / "calibration.txt", tmp_path / "run.toml"
+    configuration_path.write_text(f"codec.calibrated.calibration_file = '{path}'")
+    build_profile = mock.Mock(wraps=initialization.build_profile)
+    monkeypatch.setattr(initialization, "build_profile", build_profile)
+    for text, expected_count in (("first", 1), ("first", 1), ("second", 2)):
+        path.write_text(text)
+        create_sealed_run("--config", configuration_path)
+        assert build_profile.call_count == expected_count
 
 
 def test_private_run_needs_its_own_planned_tokens(create_sealed_run):

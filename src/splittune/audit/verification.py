@@ -27,7 +27,7 @@ from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS
 from splittune.monitoring import compute_run_tag
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
-from splittune.report.records import is_foreign_history, list_distinct_records, read_history_run_id
+from splittune.report.records import group_record_copies, is_foreign_history, read_history_run_id
 from splittune.store.evaluations import EvaluationLedger
 from splittune.store.reader import LedgerReader
 from splittune.store.records import RunState, Stream
@@ -63,7 +63,8 @@ def verify_run(
     histories: defaultdict[bytes, list[Path]] = defaultdict(list)
     # The state comes first: if the run is sealed, no history can appear after the files are listed.
     status = ledger.read_status()
-    for path in list_distinct_records(directories):
+    older_copies = {path: others for path, *others in group_record_copies(directories)}
+    for path in older_copies:
         if path.name != HISTORY_FILE_NAME:
             _check_audits(path, ledger.run_id, settings.codec.error_bound, findings)
         elif _is_skipped(path, ledger, has_previous_run):
@@ -78,7 +79,7 @@ def verify_run(
     requires_history = bool(histories) and not allows_subset and status.state is RunState.SEALED
     round_checkers = {stream: RoundChecker(ledger, stream, findings) for stream in Stream}
 
-    def check_histories(rows: PhoneRows, paths: list[Path]) -> None:
+    def check_sequence(rows: PhoneRows, paths: list[Path]) -> None:
         checker = PhoneChecker(
             phone_id=rows.phone_id,
             settings=settings,
@@ -89,6 +90,10 @@ def verify_run(
         for path in paths:
             checker.check_history(path)
         checker.check_updates(rows)
+
+    def check_histories(rows: PhoneRows, paths: list[Path]) -> None:
+        for sequence in (paths, *([copy] for path in paths for copy in older_copies[path])):
+            check_sequence(rows, sequence)
         if rows.phone_id:
             findings.phone_count += 1
             findings.covered_phone_count += bool(paths)

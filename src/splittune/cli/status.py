@@ -53,7 +53,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             "estimated_token_count": estimated_token_count,
             "remaining_seconds": remaining_seconds,
             "retained_versions": retained_versions,
-            "evaluation": dataclasses.asdict(federated),
+            "evaluation": {
+                "results": [dataclasses.asdict(result) for result in federated.results],
+                "best_candidate_index": federated.best_candidate_index,
+            },
             "differential_privacy": guarantee and dataclasses.asdict(guarantee),
         }
         print_json(description | dataclasses.asdict(status) | dataclasses.asdict(activity))

@@ -1,9 +1,7 @@
 """Settings of the phone package."""
 
-import hashlib
 import re
 from dataclasses import dataclass
-from pathlib import Path
 
 from splittune.config.validation import require_range
 
@@ -29,8 +27,3 @@ class PackageSettings:
         """`languages` in lower case and sorted, without regions as in `pt-BR`."""
         text = self.languages if isinstance(self.languages, str) else " ".join(self.languages)
         return sorted({re.split("[-_]", tag)[0] for tag in re.findall(r"[^\s,;]+", text.lower())})
-
-    def compute_prior_digest(self) -> str:
-        """Return the SHA-256 of `prior_file`, or "" if there is no such file."""
-        path = Path(self.prior_file or "")
-        return hashlib.sha256(path.read_bytes()).hexdigest() if path.is_file() else ""

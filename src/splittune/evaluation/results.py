@@ -1,5 +1,6 @@
 """Combines the phones' reports into figures for each candidate, and selects the best candidate."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -16,6 +17,8 @@ MIN_REGRESSION_NATS = 0.01
 MIN_REGRESSION_STANDARD_ERRORS = 3.0
 MAX_PHONE_DIFFERENCE_NATS = 0.5
 """Bounds the influence of one phone's report on a comparison."""
+MAX_REQUIRED_PHONE_COUNT = 20
+"""An export waits for half of the evaluating phones, up to this many. One of five can hide a regression."""
 
 _Reports = Mapping[tuple[bytes, bytes], EvaluationSums]
 """Of one candidate, by phone ID and batch ID."""
@@ -35,9 +38,12 @@ class CandidateResult:
 class FederatedResults:
     results: tuple[CandidateResult, ...] = ()
     """Of the candidates that enough phones have evaluated, oldest first."""
-    best_candidate_index: int = START_INDEX
-    previous_best_index: int = START_INDEX
-    """Of the candidates before the latest."""
+    accepted_indexes: tuple[int, ...] = (START_INDEX,)
+    """Of the candidates that became the best, oldest first."""
+
+    @property
+    def best_candidate_index(self) -> int:
+        return self.accepted_indexes[-1]
 
     @property
     def latest(self) -> CandidateResult | None:
@@ -56,11 +62,6 @@ class FederatedResults:
         return self.latest is not self.best
 
     @property
-    def lacks_final_result(self) -> bool:
-        """Whether phones evaluate the run, but too few of them have evaluated its final candidate."""
-        return self.latest is not None and not self.latest.candidate.is_final
-
-    @property
     def is_worse_than_start(self) -> bool:
         return self.latest is not None and self.latest.is_worse_than_start
 
@@ -71,10 +72,16 @@ class FederatedResults:
                 return result
         return None
 
-    def get_baseline_index(self, newest_index: int) -> int:
-        """Return the candidate that the newest is compared with, whatever its first reports say."""
-        is_evaluated = self.latest is not None and self.latest.candidate.candidate_index == newest_index
-        return self.previous_best_index if is_evaluated else self.best_candidate_index
+    def count_awaited_phones(self, shard_version_number: int, phone_version_number: int) -> int:
+        """Return how many more phones must evaluate the version before its result decides the export."""
+        known_count = max((result.phone_count for result in self.results), default=0)
+        result = self.find_result(shard_version_number, phone_version_number)
+        required_count = min(math.ceil(known_count / 2), MAX_REQUIRED_PHONE_COUNT)
+        return max(required_count - (result.phone_count if result else 0), 0)
+
+    def list_baseline_indexes(self, newest_index: int) -> list[int]:
+        """Return the best candidate before the newest, and its predecessor, which reports may restore."""
+        return [index for index in self.accepted_indexes if index < newest_index][-2:]
 
     def list_warnings(self) -> list[str]:
         latest = self.latest
@@ -124,7 +131,7 @@ def combine_reports(
         sums = msgspec.msgpack.decode(report.sums, type=EvaluationSums)
         sums_by_candidate[report.candidate_index][report.phone_id, report.batch_id] = sums
     results = []
-    best_index = previous_best_index = START_INDEX
+    accepted_indexes = [START_INDEX]
     for candidate in candidates:
         candidate_sums = sums_by_candidate[candidate.candidate_index]
         start_pairs = _pair_reports(sums_by_candidate[START_INDEX], candidate_sums)
@@ -139,15 +146,12 @@ def combine_reports(
             is_worse_than_start=is_regression(start_pairs),
         )
         results.append(result)
-        previous_best_index = best_index
-        best_pairs = _pair_reports(sums_by_candidate[best_index], candidate_sums)
+        best_pairs = _pair_reports(sums_by_candidate[accepted_indexes[-1]], candidate_sums)
         if not (
             result.is_worse_than_start or (len(best_pairs) >= min_group_size and is_regression(best_pairs))
         ):
-            best_index = candidate.candidate_index
-    return FederatedResults(
-        results=tuple(results), best_candidate_index=best_index, previous_best_index=previous_best_index
-    )
+            accepted_indexes.append(candidate.candidate_index)
+    return FederatedResults(results=tuple(results), accepted_indexes=tuple(accepted_indexes))
 
 
 def _pair_reports(earlier: _Reports, later: _Reports) -> list[tuple[EvaluationSums, EvaluationSums]]:

@@ -27,14 +27,14 @@ def compute_return_delay(
 
 
 def select_candidate(
-    reports: Sequence[EvaluationReport], batch_id: bytes, best_index: int, newest_index: int
+    reports: Sequence[EvaluationReport], batch_id: bytes, baseline_indexes: Sequence[int], newest_index: int
 ) -> int | None:
     """Return the next candidate for the phone that sent `reports`, or None if it is up to date.
 
-    The newest candidate is compared with the start and with the best one, so those come first.
+    The newest candidate is compared with the start and with the baselines, so those come first.
     """
     has_newest = any(report.candidate_index == newest_index for report in reports)
     if has_newest or len(reports) >= MAX_REPORTS_PER_CANDIDATE * (newest_index + 1):
         return None
     reported_indexes = {report.candidate_index for report in reports if report.batch_id == batch_id}
-    return min({START_INDEX, best_index, newest_index} - reported_indexes)
+    return min({START_INDEX, *baseline_indexes, newest_index} - reported_indexes)

@@ -25,7 +25,7 @@ MANIFEST_FORMAT_VERSION = 2
 """Format 1 has no package: its phones read the checkpoint, and `profile.bin` beside the manifest."""
 FILES_DIRECTORY_NAME = "files"
 _CERTIFICATE_PATTERN = re.compile(
-    r"(?:^|(?<=\ufeff)|(?<=CERTIFICATE-----))-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----",
+    r"(?:^|(?<=^\ufeff)|(?<=CERTIFICATE-----))-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----",
     re.MULTILINE,
 )
 """OpenSSL ignores a certificate with text before BEGIN. Concatenated files can put a BOM or an END there."""

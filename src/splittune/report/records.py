@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ from splittune.store.records import Stream
 
 PACING_COUNTER_NAME = f"refusals_total:{RefusalCode.AHEAD_OF_RUN}"
 """Pacing is scheduling, not overload, so it is shown apart from the other refusals."""
+_TIME_PATTERN = re.compile(rb'"time": ?(\d+\.?\d*)')
 
 
 def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
@@ -39,18 +41,12 @@ def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
                 child_names.remove(REFERENCES_DIRECTORY_NAME)
 
 
-def list_distinct_records(directories: Iterable[Path]) -> list[Path]:
-    """Return the sorted result of `find_record_files`, without copies and earlier copies of a file."""
+def group_record_copies(directories: Iterable[Path]) -> list[list[Path]]:
+    """Return the newest copy of each record file, followed by the older ones with lines that it has lost."""
     paths_by_key = defaultdict[bytes | Path, list[Path]](list)
     for path in sorted(set(find_record_files(directories))):
         paths_by_key[_read_identifying_line(path) or path].append(path)
-    distinct_paths = []
-    for paths in paths_by_key.values():
-        for path in list(paths):
-            if any(other != path and _is_prefix(path, other) for other in paths):
-                paths.remove(path)
-        distinct_paths += paths
-    return sorted(distinct_paths)
+    return sorted(_order_copies(paths) if len(paths) > 1 else paths for paths in paths_by_key.values())
 
 
 def _read_identifying_line(path: Path) -> bytes:
@@ -61,10 +57,17 @@ def _read_identifying_line(path: Path) -> bytes:
     return b""
 
 
-def _is_prefix(path: Path, other: Path) -> bool:
-    with contextlib.suppress(OSError):
-        return other.read_bytes().startswith(path.read_bytes())
-    return False
+def _order_copies(paths: list[Path]) -> list[Path]:
+    contents = {}
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            contents[path] = path.read_bytes()
+
+    def compute_rank(path: Path) -> tuple[float, int]:
+        return max(map(float, _TIME_PATTERN.findall(contents[path])), default=0), len(contents[path])
+
+    newest = max(contents, key=compute_rank, default=paths[0])
+    return [newest, *(path for path, content in contents.items() if not contents[newest].startswith(content))]
 
 
 def read_history_run_id(path: Path) -> bytes | None:

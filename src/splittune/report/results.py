@@ -25,7 +25,7 @@ from splittune.report.held_out import (
 )
 from splittune.report.page import ReportData, render_page
 from splittune.report.quality import get_federated_quality, measure_held_out_quality, read_initial_weights
-from splittune.report.records import is_foreign_history, list_distinct_records, read_history_run_id
+from splittune.report.records import group_record_copies, is_foreign_history, read_history_run_id
 from splittune.report.rounds import summarize_rounds
 from splittune.report.summary import Summary, build_summary
 from splittune.report.timeline import build_timeline
@@ -51,7 +51,7 @@ def write_report(
     """Evaluate the adapters that `export` writes, and summarize the records under `record_directories`."""
     settings = run.bundle.manifest.settings
     has_initial_adapter = run.server_configuration.has_initial_adapter
-    record_paths = list_distinct_records(record_directories)
+    record_paths = [copies[0] for copies in group_record_copies(record_directories)]
     output_directory.mkdir(parents=True, exist_ok=True)
     suggestions: list[Suggestion] = []
     curve: dict[int, Evaluation] = {}

@@ -6,6 +6,7 @@ from typing import Literal
 from splittune.config.evaluation import EvaluationSettings
 from splittune.errors import ConfigurationError
 from splittune.evaluation.results import (
+    MAX_REQUIRED_PHONE_COUNT,
     CandidateResult,
     FederatedResults,
     format_version_label,
@@ -44,8 +45,8 @@ class VersionSelection:
     def require_final_evaluation(self, alternative: str) -> None:
         if self.awaits_evaluation:
             raise ConfigurationError(
-                f"{_PENDING_EVALUATION}; keep a shard running until `status` shows it as evaluated, "
-                f"or {alternative}"
+                f"{_PENDING_EVALUATION}; keep a shard running until half of them, or "
+                f"{MAX_REQUIRED_PHONE_COUNT}, have (see `status`), or {alternative}"
             )
 
     def list_warnings(self) -> list[str]:
@@ -80,8 +81,7 @@ def select_version(
     awaits_evaluation = (
         request == "best"
         and status.state is RunState.SEALED
-        and federated.lacks_final_result
-        and federated.find_result(status.version_number, status.phone_stream.version_number) is None
+        and federated.count_awaited_phones(status.version_number, status.phone_stream.version_number) > 0
     )
     return VersionSelection(
         adapters=adapters,

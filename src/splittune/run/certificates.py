@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import ipaddress
+import math
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
@@ -15,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from splittune.errors import ConfigurationError
+from splittune.protocol.manifest import extract_certificates
 
 _AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
 _SERVER_LIFETIME = datetime.timedelta(days=820)  # iOS refuses more than 825 days.
@@ -85,7 +87,7 @@ def find_authority(authorities_pem: str, key_pem: str) -> x509.Certificate | Non
 
 def is_issued_by(certificate_path: Path, authority: x509.Certificate) -> bool:
     try:
-        x509.load_pem_x509_certificate(certificate_path.read_bytes()).verify_directly_issued_by(authority)
+        read_certificate_chain(certificate_path)[0].verify_directly_issued_by(authority)
     except (ValueError, TypeError, InvalidSignature):
         return False
     return True
@@ -141,9 +143,34 @@ def require_accepted_certificate(server_context: ssl.SSLContext, authority_pem: 
         ) from error
 
 
+def read_certificate_chain(path: Path) -> list[x509.Certificate]:
+    """Return the certificates that OpenSSL serves from `path`. Raises ValueError if there is none."""
+    pem = extract_certificates(path.read_text("utf-8", errors="replace"))
+    return x509.load_pem_x509_certificates(pem.encode())
+
+
+def compute_expiry_time(certificate_path: Path, authority_pem: str) -> float:
+    """Return the Unix time at which the certificate's last path to a trusted authority expires."""
+    authorities = []
+    # OpenSSL also accepts a TRUSTED CERTIFICATE, which cryptography does not parse.
+    with contextlib.suppress(ValueError):
+        authorities = x509.load_pem_x509_certificates(authority_pem.encode())
+    certificate, *intermediates = read_certificate_chain(certificate_path)
+
+    def compute_path_expiry(subject: x509.Certificate, others: set[x509.Certificate]) -> float:
+        issuer_times = []
+        for issuer in () if subject in authorities else others:
+            with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+                subject.verify_directly_issued_by(issuer)
+                issuer_times.append(compute_path_expiry(issuer, others - {issuer}))
+        return min(subject.not_valid_after_utc.timestamp(), max(issuer_times, default=math.inf))
+
+    return compute_path_expiry(certificate, {*intermediates, *authorities})
+
+
 def _check_certificate_file(path: Path) -> None:
     try:
-        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        certificate = read_certificate_chain(path)[0]
     except OSError as error:
         raise ConfigurationError(f"cannot read the TLS certificate {path}: {error.strerror}") from error
     except ValueError as error:

@@ -36,6 +36,8 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     inherited_filter_seed: bytes = b""
     prior_digest: str = ""
     """Of the `package.prior_file` that the package was built with. Absent up to release 0.3.0."""
+    calibration_digest: str = ""
+    """Likewise, of the profile's `calibration_file`."""
 
     def get_filter_seed(self) -> bytes:
         """Return the secret behind the keys of the phones' phrase filters. `init --after` keeps it."""

@@ -13,7 +13,7 @@ from splittune.codec.weights.builder import build_model_files
 from splittune.codec.weights.package_files import PROFILE_FILE, write_package_files
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
-from splittune.files import read_text_file, replace_file
+from splittune.files import compute_file_digest, read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
 from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
@@ -110,7 +110,8 @@ def initialize_run(
         require_http_url(url)
         require_no_credentials(url)
     start_weights: np.ndarray | None
-    model_revision, prior_digest = None, settings.package.compute_prior_digest()
+    model_revision, prior_digest = None, compute_file_digest(settings.package.prior_file)
+    calibration_digest = compute_file_digest(settings.codec.calibrated.calibration_file)
     if previous is None:
         spec = inspect_model(settings.model)
         start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
@@ -119,6 +120,8 @@ def initialize_run(
         spec = previous.inspect_model(settings.model)
         start_weights = previous.weights
         profile, model_files = previous.read_profile(settings), previous.read_model_files(settings)
+        if profile:
+            calibration_digest = previous.directory.server_configuration.calibration_digest
         if model_files:
             prior_digest = previous.directory.server_configuration.prior_digest
         if model_revision := previous.directory.bundle.manifest.model_revision:
@@ -185,6 +188,7 @@ def initialize_run(
         enrolment_url=previous.next_run_url if previous else "",
         inherited_filter_seed=previous.directory.server_configuration.get_filter_seed() if previous else b"",
         prior_digest=prior_digest,
+        calibration_digest=calibration_digest,
     )
     replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)

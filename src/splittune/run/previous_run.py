@@ -14,8 +14,10 @@ from splittune.config.loading import Settings, flatten_table
 from splittune.config.model import ModelSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
+from splittune.files import compute_file_digest
 from splittune.model.spec import ModelSpec
 from splittune.protocol.enrolment_file import read_enrolment_file
+from splittune.run.certificates import read_certificate_chain
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import read_public_key
@@ -67,7 +69,7 @@ class PreviousRun:
         return read_enrolment_file(path).package_urls if path.exists() else ()
 
     def list_host_names(self) -> list[str]:
-        certificate = x509.load_pem_x509_certificate(self.directory.certificate_path.read_bytes())
+        certificate = read_certificate_chain(self.directory.certificate_path)[0]
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         return [str(name.value) for name in names]
 
@@ -90,6 +92,8 @@ class PreviousRun:
         """Return the profile by its logical name, or nothing if `settings` need another."""
         bundle = self.directory.bundle
         is_reusable = bundle.has_package and settings.codec == self.settings.codec
+        digest = self.directory.server_configuration.calibration_digest
+        is_reusable &= not _has_new_text(settings.codec.calibrated.calibration_file, digest)
         return {PROFILE_FILE: bundle.read_profile()} if is_reusable else {}
 
     def read_model_files(self, settings: RunSettings) -> ModelFiles | None:
@@ -97,12 +101,17 @@ class PreviousRun:
         own = self.settings
         is_unchanged = (settings.package, settings.quantizes_weights) == (own.package, own.quantizes_weights)
         prior_digest = self.directory.server_configuration.prior_digest
-        is_unchanged &= settings.package.compute_prior_digest() in ("", prior_digest)
+        is_unchanged &= not _has_new_text(settings.package.prior_file, prior_digest)
         if not (is_unchanged and self.directory.bundle.has_package):
             return None
         files = self.directory.bundle.files
         contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
         return ModelFiles(contents, read_repair(files, self.directory.repair_path))
+
+
+def _has_new_text(file_name: str | None, stored_digest: str) -> bool:
+    """An absent file counts as unchanged. A pipe counts as changed, because it can be read only once."""
+    return Path(file_name or "").is_fifo() or compute_file_digest(file_name) not in ("", stored_digest)
 
 
 def _build_lost_revocation_error(run: RunDirectory, path: Path, action: str) -> ConfigurationError:

@@ -9,8 +9,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
-from cryptography import x509
-
 from splittune.errors import SplittuneError
 from splittune.event_loop import run_server_loop
 from splittune.files import lock_directory
@@ -25,7 +23,11 @@ from splittune.monitoring import (
 )
 from splittune.processes import raise_open_file_limit, schedule_exit
 from splittune.protocol.shard_url import parse_shard_url
-from splittune.run.certificates import create_server_context, require_accepted_certificate
+from splittune.run.certificates import (
+    compute_expiry_time,
+    create_server_context,
+    require_accepted_certificate,
+)
 from splittune.run.directory import RunDirectory
 from splittune.shard.api.listener import start_listener
 from splittune.shard.components import ShardComponents
@@ -67,8 +69,7 @@ class Shard:
         self._port = options.listen_port or address.port
         self._ssl_context = create_server_context(run.certificate_path, run.certificate_key_path)
         require_accepted_certificate(self._ssl_context, run.bundle.authority_pem, address.host)
-        certificate = x509.load_pem_x509_certificate(run.certificate_path.read_bytes())
-        self._certificate_expiry_time = certificate.not_valid_after_utc.timestamp()
+        self._certificate_expiry_time = compute_expiry_time(run.certificate_path, run.bundle.authority_pem)
         self._components = ShardComponents(run, options)
         self._metrics: dict[str, float] = {}
         self._child_bytes = 0

@@ -10,7 +10,7 @@ import numpy as np
 from splittune.config.loading import Settings, build_settings, flatten_settings, load_settings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file, require_separate_paths
+from splittune.files import compute_file_digest, replace_file, require_separate_paths
 from splittune.model.export import load_adapter
 from splittune.report.comparison import SUMMARY_FILE_NAME
 from splittune.report.held_out import HELD_OUT_FILE_NAME, TRAINING_TEXT_PATH
@@ -93,7 +93,7 @@ def open_run(
         "fleet.mean_messages_per_phone": settings.fleet.mean_messages_per_phone,
         "the initial adapter": initial_adapter and str(initial_adapter.resolve()),
     }
-    if prior_digest := settings.package.compute_prior_digest():
+    if prior_digest := compute_file_digest(settings.package.prior_file):
         identity[_PRIOR_DIGEST_KEY] = prior_digest
     if not run.is_initialized:
         content = json.dumps({"format_version": SIMULATION_FORMAT_VERSION} | identity, indent=2)

@@ -29,6 +29,8 @@ class CandidateTracker:
     store: StoreClient
     run_tracker: RunTracker
     results: FederatedResults = field(default_factory=FederatedResults)
+    _combined_count: int | None = None
+    """The reports in `results`, or None before the first read."""
     _first_request: tuple[float, int] | None = None
     """Its time, and the run's acknowledged tokens then."""
     _close_time: float = math.inf
@@ -65,18 +67,25 @@ class CandidateTracker:
         delay_seconds = compute_return_delay(remaining_token_count, observed_token_count, now - start_time)
         return delay_seconds * random.uniform(1.0, 1.1)
 
+    async def fetch_baseline_indexes(self, newest_index: int) -> list[int]:
+        if self._combined_count is None:
+            await self._refresh_results()
+        return self.results.list_baseline_indexes(newest_index)
+
     async def follow_reports(self) -> NoReturn:
-        ledger = self.store.ledger
-        combined_count = 0
         while True:
             with contextlib.suppress(RefusalError):
-                report_count = await self.store.call_ledger(ledger.count_evaluation_reports)
-                if report_count != combined_count:
-                    self.results = await self.store.call_ledger(
-                        read_federated_results, ledger, self.settings.evaluation
-                    )
-                    combined_count = report_count
+                await self._refresh_results()
             await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
+
+    async def _refresh_results(self) -> None:
+        ledger = self.store.ledger
+        report_count = await self.store.call_ledger(ledger.count_evaluation_reports)
+        if report_count != self._combined_count:
+            self.results = await self.store.call_ledger(
+                read_federated_results, ledger, self.settings.evaluation
+            )
+            self._combined_count = report_count
 
     def collect_metrics(self) -> dict[str, float]:
         """The figures are 0 until enough phones have reported."""

@@ -100,8 +100,8 @@ class EvaluationService:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone trains, so it may not evaluate")
         newest = await self.candidates.fetch_newest_candidate()
         reports = await self.store.call_ledger(ledger.list_evaluation_reports, phone_id)
-        best_index = self.candidates.results.get_baseline_index(newest.candidate_index)
-        index = select_candidate(reports, request.batch_id, best_index, newest.candidate_index)
+        baseline_indexes = await self.candidates.fetch_baseline_indexes(newest.candidate_index)
+        index = select_candidate(reports, request.batch_id, baseline_indexes, newest.candidate_index)
         if index is None:
             delay_milliseconds = math.ceil(1000 * self.candidates.estimate_successor_delay(newest))
             return EvaluationGrant(None, None if newest.is_final else delay_milliseconds)
