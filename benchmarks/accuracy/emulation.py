@@ -123,7 +123,9 @@ def build_batches(messages: Messages, spec: ModelSpec, settings: RunSettings) ->
         users.append(list(map(counter.mark_batch, batches)))
     token_count = sum(batch.layout.token_count for batches in users for batch in batches)
     progress = RunProgress(reported_token_count=settings.training.epochs * token_count)
-    copy_limit = compute_copy_limit(settings, progress, spec.full_layout.value_count)
+    copy_limit = compute_copy_limit(
+        settings, progress, spec.full_layout.value_count, hidden_size=spec.hidden_size
+    )
     return [
         [replace(batch, layout=batch.layout.allow_copies(copy_limit)) for batch in batches]
         for batches in users

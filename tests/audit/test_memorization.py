@@ -39,8 +39,15 @@ def test_each_secret_is_typed_by_one_user_in_varying_sentences():
 def test_run_with_more_text_for_each_weight_allows_more_copies(epoch_token_count, expected_rows):
     progress = RunProgress(reported_token_count=3 * epoch_token_count)
     layout = BatchLayout((3,), ((1, 1), (2, 2), (3, 4)))
-    limited = layout.allow_copies(compute_copy_limit(RunSettings(), progress, adapter_value_count=1000))
+    limited = layout.allow_copies(
+        compute_copy_limit(RunSettings(), progress, adapter_value_count=1000, hidden_size=768)
+    )
     assert [row for row, _ in limited.repetitions] == expected_rows
+
+
+def test_1b_model_trains_on_one_copy_in_a_fleet_of_40000_phones():
+    progress = RunProgress(reported_token_count=3 * 40_000 * 500 * 128)
+    assert compute_copy_limit(RunSettings(), progress, adapter_value_count=2**20, hidden_size=2048) == 1
 
 
 def test_row_mask_round_trip_and_range():

@@ -55,7 +55,7 @@ def test_discounted_tokens_change_no_plan_or_schedule(value_count, completed_per
         return (
             schedule_round(training, regularization, create_schedule_state(progress), counts, progress),
             plan_rounds(training, progress, phone_end_token_count=traffic.phone_end_token_count),
-            compute_copy_limit(settings, progress, value_count),
+            compute_copy_limit(settings, progress, value_count, hidden_size=768),
             replace(traffic, run_progress=0, phone_end_token_count=None),
         )
 

@@ -23,7 +23,7 @@ class SampleSettings:
     """Copies of a phrase on which one phone trains, until the model has learnt the phrase from other phones.
 
     This keeps one user's secrets out of the adapter. A run with little text for its adapters allows fewer.
-    0 removes the limit, which is safe only for public text.
+    A model with a hidden size above 768 gets one. 0 removes the limit, which is safe only for public text.
     """
 
     def __post_init__(self) -> None:

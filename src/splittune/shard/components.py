@@ -197,6 +197,7 @@ class ShardComponents:
             grants=GrantService(
                 settings=self._settings,
                 adapter_value_count=self._spec.full_layout.value_count,
+                hidden_size=self._spec.hidden_size,
                 max_keyframe_bytes_per_token=self._max_keyframe_bytes_per_token,
                 signer=self._signer,
                 gate=self._gate,

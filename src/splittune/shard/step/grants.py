@@ -59,6 +59,7 @@ def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
 class GrantService:
     settings: RunSettings
     adapter_value_count: int
+    hidden_size: int
     max_keyframe_bytes_per_token: int
     signer: Signer
     gate: RunGate
@@ -172,8 +173,11 @@ class GrantService:
         await self._require_open_run(phone_id, offer)
         progress = self.gate.tracker.view.progress
         plan = self.gate.plan_traffic(progress)
+        copy_limit = compute_copy_limit(
+            self.settings, progress, self.adapter_value_count, hidden_size=self.hidden_size
+        )
         return StepContext(
-            layout=layout.allow_copies(compute_copy_limit(self.settings, progress, self.adapter_value_count)),
+            layout=layout.allow_copies(copy_limit),
             reference=await self.references.select_reference(phone_id, offer),
             epoch_index=offer.epoch_index,
             random_generator=np.random.default_rng(),
