@@ -40,3 +40,7 @@ a step beyond the limit is granted only together with the refusal of an earlier 
   they used 32%, 9% and 3% of the budget, instead of 79%, 45% and 22%. A first epoch that the budget limits would take 2.5 to 7 times as long,
   so it was not kept. With estimates, doubling all keyframes at once filled at most 100%, 81% and 46% of a window in those runs.
   The remaining option is a byte limit in the grant, and a second offer by a phone that exceeds it. That changes the protocol, and was not built.
+
+**A test that contradicted the lease check.** `test_two_attempts_of_one_step_on_two_shards` holds a shard until the phone has moved on, and then
+expects its commit. On a loaded machine that took longer than the lease, so the commit was refused, and the store showed one expiry. The tests of
+that race now use long leases. `test_second_attempt_wins_if_the_first_commits_after_its_lease_has_expired` covers the other order, with the default.

@@ -13,10 +13,12 @@ from splittune.phone.history import (
 )
 from splittune.protocol.messages import StepStage
 from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
-from tests.faults.cluster import FaultCluster
+from tests.faults.cluster import TIMEOUT_SECONDS, FaultCluster
 from tests.faults.processes import RoundStage
 
 ONE_STEP_AT_A_TIME = {"phone.pipeline_depth": 1}
+LONG_LEASES = {"store.lease_seconds": TIMEOUT_SECONDS}
+"""A held shard renews no lease, and its attempt can commit only while that lasts."""
 LATER_EPOCH_STEP_INDEX = 5
 MAX_BACKLOG_TOKEN_COUNT = 2048
 
@@ -174,11 +176,28 @@ def test_lost_acknowledgement_is_recovered_and_the_reference_prefix_matches(tmp_
 
 @pytest.mark.parametrize("winner", ["first", "second", "either"])
 def test_two_attempts_of_one_step_on_two_shards(tmp_path, winner):
-    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME) as cluster:
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME | LONG_LEASES) as cluster:
         check_two_attempts(cluster, winner)
 
 
-def check_two_attempts(cluster, winner):
+def test_second_attempt_wins_if_the_first_commits_after_its_lease_has_expired(tmp_path):
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME) as cluster:
+        phone, first_shard, _ = hold_first_attempt(cluster)
+        cluster.wait_until(lambda: len(cluster.ledger.observe_leases()) < 2)
+        first_shard.release()
+        cluster.wait_until(lambda: len(cluster.ledger.observe_leases()) == 2)
+        phone.release()
+        cluster.finish_and_check()
+        assert list_attempt_ids(cluster, ReceiptEvent) == list_attempt_ids(cluster, CommitEvent)[1:]
+
+
+def list_attempt_ids(cluster, event_type):
+    events = cluster.read_events(0, event_type)
+    return [event.attempt_id for event in events if event.step_index == LATER_EPOCH_STEP_INDEX]
+
+
+def hold_first_attempt(cluster):
+    """Hold a shard before a step's commit, and the phone before its second attempt's."""
     phone = cluster.start_phone(0, breakpoint_at=(StepStage.BEFORE_COMMIT, LATER_EPOCH_STEP_INDEX))
     cluster.wait_until(phone.is_held)
     first_index = cluster.find_current_shard(0)
@@ -189,6 +208,11 @@ def check_two_attempts(cluster, winner):
     phone.release()
     cluster.wait_until(first_shard.is_held)
     cluster.wait_until(phone.is_held)
+    return phone, first_shard, second_shard
+
+
+def check_two_attempts(cluster, winner):
+    phone, first_shard, second_shard = hold_first_attempt(cluster)
     second_shard.set_breakpoint(StepStage.BEFORE_COMMIT)
     first_shard.set_breakpoint(StepStage.COMMITTED)
     if winner == "first":
@@ -204,12 +228,8 @@ def check_two_attempts(cluster, winner):
         cluster.wait_until(first_shard.is_held)
     first_shard.release()
     cluster.finish_and_check()
-
-    def list_attempt_ids(event_type):
-        events = cluster.read_events(0, event_type)
-        return [event.attempt_id for event in events if event.step_index == LATER_EPOCH_STEP_INDEX]
-
-    (first_id, second_id), (winning_id,) = list_attempt_ids(CommitEvent), list_attempt_ids(ReceiptEvent)
+    first_id, second_id = list_attempt_ids(cluster, CommitEvent)
+    (winning_id,) = list_attempt_ids(cluster, ReceiptEvent)
     assert winning_id in {"first": [first_id], "second": [second_id], "either": [first_id, second_id]}[winner]
 
 

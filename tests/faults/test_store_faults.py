@@ -9,7 +9,7 @@ from splittune.protocol.messages import StepStage
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import RoundStage
 from tests.faults.random_faults import PROCESS_FAULTS, run_random_faults
-from tests.faults.test_step_faults import ONE_STEP_AT_A_TIME, check_two_attempts
+from tests.faults.test_step_faults import LONG_LEASES, ONE_STEP_AT_A_TIME, check_two_attempts
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 MAX_REROUTE_SECONDS = 10
@@ -152,7 +152,7 @@ def test_aggregator_paused_in_its_transaction_blocks_no_other(tmp_path, store):
 
 
 def test_two_attempts_commit_concurrently(tmp_path, store):
-    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, store=store) as cluster:
+    with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME | LONG_LEASES, store=store) as cluster:
         check_two_attempts(cluster, "either")
 
 

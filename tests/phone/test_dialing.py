@@ -203,7 +203,7 @@ def test_withdrawal_asks_the_next_shard_while_the_proxy_is_silent(proxied_enrolm
 
     def confirm_unless_first(connection, *arguments, **options):
         if first_request.acquire(blocking=False):
-            has_returned.wait(connection.tunnel_timeout_seconds)
+            has_returned.wait(15)
             expired_urls.append(connection.url)
             raise ShardUnreachableError
         return 200, encode_message(Message())
