@@ -81,8 +81,10 @@ class KeyboardApp:
                 if not (state_directory.exists() and any(state_directory.iterdir())):
                     # No session has stored text or enrolled.
                     return True
-                self._apply_shipped_enrolment()
-                return splittune.withdraw_phone(self._find_enrolment_path(), state_directory)
+                path = (
+                    self.first_enrolment_path if self._read_shipped_update() else self._find_enrolment_path()
+                )
+                return splittune.withdraw_phone(path, state_directory)
         except (splittune.SplittuneError, OSError) as error:
             logging.warning("no withdrawal yet: %s", error)
             return False
@@ -101,7 +103,7 @@ class KeyboardApp:
     def _find_enrolment_path(self) -> Path:
         """Return the installed run's enrolment file, after updating it from the package if possible."""
         path = self.directory / ENROLMENT_FILE_NAME
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(OSError, ValueError, TypeError):
             if fields := self._read_run_files():
                 text = json.dumps(json.loads(self.first_enrolment_path.read_bytes()) | fields)
                 if not (path.exists() and path.read_bytes() == text.encode()):
@@ -112,22 +114,21 @@ class KeyboardApp:
             return self.first_enrolment_path
         return path
 
-    def _apply_shipped_enrolment(self, on_next_run: Callable[[], None] = lambda: None) -> None:
-        """Install a changed shipped file, unless it is from an earlier run than the installed one."""
-        with contextlib.suppress(OSError, ValueError):
+    def _read_shipped_update(self, on_next_run: Callable[[], None] = lambda: None) -> bytes | None:
+        """Return a changed shipped file, unless it is from an earlier run than the installed one."""
+        with contextlib.suppress(OSError, ValueError, TypeError, KeyError):
             content = self.first_enrolment_path.read_bytes()
             digest, path = hashlib.sha256(content).digest(), self.directory / SHIPPED_DIGEST_FILE_NAME
             if path.exists() and path.read_bytes() == digest:
-                return
+                return None
             shipped, installed = json.loads(content), json.loads(self._find_enrolment_path().read_bytes())
             manifest, run_id = json.loads(shipped["manifest"]), json.loads(installed["manifest"])["run_id"]
             if is_next_run := run_id in manifest.get("previous_runs", ()):
                 on_next_run()
             if shipped != installed and (is_next_run or run_id == manifest["run_id"]):
-                self._write_file(ENROLMENT_FILE_NAME, content)
-                # The next download completes the package from the new file.
-                (self.directory / "package" / "shards.txt").unlink(missing_ok=True)
+                return content
             self._write_file(SHIPPED_DIGEST_FILE_NAME, digest)
+        return None
 
     def _read_run_files(self) -> dict[str, Sequence[str]] | None:
         """Return the package's fields of an enrolment file, or None if a file is missing or damaged."""
@@ -162,25 +163,32 @@ class KeyboardApp:
     ) -> splittune.PhoneRuntime | None:
         """Download what is missing or corrupt. Return None if that needs another call."""
         enrolment_path = self._find_enrolment_path()
+        update = self._read_shipped_update(on_next_run=lambda: self._mark_sent_times_as_used(messages))
         try:
-            if self._read_run_files():
+            if not update and self._read_run_files():
                 return splittune.load_phone_runtime(self.directory / "package")
         except splittune.SplittuneError as error:
             if error.is_retryable:
                 self._erase_deleted_messages(enrolment_path, messages)
                 raise
         self._erase_deleted_messages(enrolment_path, messages)
-        if not self._download_package(enrolment_path, stop_event):
+        if not self._download_package(self.first_enrolment_path if update else enrolment_path, stop_event):
             return None
+        if update:
+            # Last, so that an interrupted installation is repeated.
+            self._write_file(ENROLMENT_FILE_NAME, update)
+            self._write_file(SHIPPED_DIGEST_FILE_NAME, hashlib.sha256(update).digest())
         self._find_enrolment_path()
         return splittune.load_phone_runtime(self.directory / "package")
 
     def _erase_deleted_messages(self, enrolment_path: Path, messages: Sequence[Message]) -> None:
         texts = [message.text for message in messages]
-        try:
-            splittune.erase_deleted_messages(enrolment_path, texts, self.directory / "state")
-        except splittune.SplittuneError as error:
-            logging.warning("no erasure until the package is loaded: %s", error)
+        for path in (self.directory / "package", enrolment_path):
+            try:
+                splittune.erase_deleted_messages(path, texts, self.directory / "state")
+                return
+            except splittune.SplittuneError as error:
+                logging.warning("no erasure with %s: %s", path, error)
 
     def _copy_erasure_files(self) -> None:
         entries = json.loads((self.directory / "package" / "manifest.json").read_bytes()).get("files", {})
@@ -202,7 +210,6 @@ class KeyboardApp:
         if (self.directory / "state").exists() and not (self.directory / "state/snapshot.msgpack").exists():
             # The user has withdrawn.
             self._mark_sent_times_as_used(messages)
-        self._apply_shipped_enrolment(on_next_run=lambda: self._mark_sent_times_as_used(messages))
         runtime = self._load_runtime(messages, stop_event)
         if runtime is None:
             return None

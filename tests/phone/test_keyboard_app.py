@@ -383,3 +383,82 @@ def test_user_who_withdrew_under_0_3_0_is_not_trained_on_twice(app, harness):
     (app.directory / "next-cutoff-time").write_text("1\n")
     splittune.withdraw_phone(harness.runtime, app.directory / "state")
     assert list_offered_texts(app, [Message(1, "hello"), Message(2, "new")]) == ["new"]
+
+
+def test_deleted_message_is_erased_before_the_download_of_a_shipped_run(app, phone):
+    phone.directory = app.directory / "state"
+    messages = [Message(1, "keep this"), Message(2, "delete that one")]
+    app.train_when_idle(messages, threading.Event())
+    # Release 0.3.0 stored no copies.
+    shutil.rmtree(app.directory / "files")
+    enrolment = json.loads(app.first_enrolment_path.read_text())
+    manifest = json.loads(enrolment["manifest"])
+    manifest |= {"run_id": manifest["run_id"][::-1], "previous_runs": {manifest["run_id"]: "0" * 64}}
+    manifest["files"]["model.json"]["digest"] = "0" * 64
+    path = app.directory / "updated.json"
+    path.write_text(json.dumps(enrolment | {"manifest": json.dumps(manifest)}))
+    app = dataclasses.replace(app, first_enrolment_path=path, max_bytes=0)
+    assert app.train_when_idle(messages[:1], threading.Event()) == RETRY_DELAY_SECONDS
+    assert not phone.has_text_on_disk("delete that one")
+
+
+def test_interrupted_installation_of_a_shipped_run_is_repeated(tmp_path, monkeypatch):
+    def crash_at_manifest(path):
+        if path.name == "manifest.json":
+            raise SimulatedCrashError
+        return get_partial_path(path)
+
+    messages = [Message(1, "trained"), Message(2, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
+        with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+            patch.setattr("splittune.files.get_partial_path", crash_at_manifest)
+            app.train_when_idle(messages, threading.Event())
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.harness.ledger.iterate_updates()} == {1}
+
+
+@pytest.mark.parametrize("content", ["{}", "[]"])
+def test_invalid_shipped_file_stops_no_session_or_withdrawal(app, content):
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    (path := app.directory / "updated.json").write_text(content)
+    app = dataclasses.replace(app, first_enrolment_path=path)
+    assert list_offered_texts(app, [Message(2, "new")]) == ["new"]
+    app.withdraw_user()
+    assert not (app.directory / "state" / "snapshot.msgpack").exists()
+
+
+@pytest.mark.parametrize(
+    ("stage", "rejoins_first_run", "expected_count"),
+    [
+        (StepStage.COMMITTED, False, 1),
+        (StepStage.BEFORE_COMMIT, True, 2),
+        pytest.param(
+            StepStage.BEFORE_COMMIT,
+            False,
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a lost request looks like a lost receipt"
+            ),
+        ),
+    ],
+)
+def test_message_of_an_unanswered_step_is_trained_in_one_run(
+    tmp_path, monkeypatch, stage, rejoins_first_run, expected_count
+):
+    messages = [Message(1, "trained"), Message(2, "unanswered"), Message(3, "new")]
+    train = functools.partial(splittune.train_phone, hooks=create_crash_hooks(stage))
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+            patch.setattr(splittune, "train_phone", train)
+            app.train_when_idle(messages[:2], threading.Event())
+        phone.harness.seal_run()
+        if rejoins_first_run:
+            app.train_when_idle(messages, threading.Event())
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {expected_count}

@@ -128,3 +128,16 @@ def test_edit_after_a_lost_request_is_not_a_repetition(phone):
         phone.train([f"use {SECRET}"], hooks=create_crash_hooks(StepStage.BEFORE_COMMIT))
     phone.train([f"try {SECRET}"])
     assert get_copy_count(phone) == 0
+
+
+def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
+    messages = ["hello there", "my code is 739184", "yes, my code is 739184"]
+    for message_count in (2, 3):
+        with pytest.raises(SimulatedCrashError):
+            phone.train(messages[:message_count], hooks=create_crash_hooks(StepStage.ADMITTED))
+    state = read_state(phone)
+    # Without its own counts, the later batch is treated as trained.
+    del state.snapshot.batch_counts[state.snapshot.batches[1].batch_id]
+    state.write_snapshot()
+    phone.train(messages[1:])
+    assert [bool(batch.repetitions) for batch in read_state(phone).snapshot.batches] == [False, True]

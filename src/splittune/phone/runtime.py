@@ -14,6 +14,7 @@ from splittune.phone.arguments import parse_path
 from splittune.phone.client.transport import create_client_context
 from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
 from splittune.phone.storage import report_storage_errors
+from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
 
 DECODED_DIRECTORY_NAME = "decoded"
@@ -93,3 +94,8 @@ def load_phone_runtime(
         return PhoneRuntime(
             bundle, compute, model_name, expands_weights=expands_weights, decoded_directory=decoded_directory
         )
+
+
+def read_bundle(path: Path) -> PhoneBundle:
+    """`path` is an enrolment file or a package directory."""
+    return read_enrolment_file(path).create_bundle(path.parent) if path.is_file() else read_phone_bundle(path)

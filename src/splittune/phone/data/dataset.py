@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from splittune.config.data import SampleSettings
-from splittune.model.batch import Repetitions, build_token_batch
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, Repetitions, build_token_batch
 from splittune.phone.data.batches import Sample, SequenceSpec, build_samples, group_samples
 from splittune.phone.data.phrase_filter import encode_filter_hashes, select_filter_hashes
 from splittune.phone.data.repetition import (
@@ -117,6 +117,29 @@ def mark_repetitions(
             )
 
 
+def keep_lower_marks(
+    batch: StoredBatch, previous: StoredBatch, spec: SequenceSpec, settings: SampleSettings
+) -> StoredBatch:
+    """Limit the marks of a recounted `batch` to those of `previous`.
+
+    The new count includes later copies in trained batches, whose marks already count this batch's copies.
+    """
+    counts = np.stack([_expand_marks(version, spec, settings) for version in (batch, previous)])
+    copy_counts = np.where((counts == EARLIER_RUN_COPY_COUNT).any(0), EARLIER_RUN_COPY_COUNT, counts.min(0))
+    samples = build_samples(batch.segments, spec, settings)
+    return msgspec.structs.replace(
+        batch,
+        repetitions=build_repetitions(copy_counts, samples),
+        omitted_label_indices=find_omitted_labels(copy_counts, samples, settings.max_phrase_repetitions),
+    )
+
+
+def _expand_marks(batch: StoredBatch, spec: SequenceSpec, settings: SampleSettings) -> np.ndarray:
+    samples = build_samples(batch.segments, spec, settings)
+    marked = build_token_batch(samples, batch.repetitions or (), batch.omitted_label_indices)
+    return expand_repetitions(marked, settings.max_phrase_repetitions)
+
+
 def delete_segments(
     batch: StoredBatch, is_kept: list[bool], spec: SequenceSpec, settings: SampleSettings
 ) -> StoredBatch:
@@ -126,10 +149,7 @@ def delete_segments(
     repetitions, omitted_indices = batch.repetitions, batch.omitted_label_indices
     if repetitions or omitted_indices:
         max_count = settings.max_phrase_repetitions
-        marked = build_token_batch(
-            build_samples(batch.segments, spec, settings), repetitions or (), omitted_indices
-        )
-        kept_counts = expand_repetitions(marked, max_count)[token_mask]
+        kept_counts = _expand_marks(batch, spec, settings)[token_mask]
         samples = build_samples(segments, spec, settings)
         repetitions = build_repetitions(kept_counts, samples) if samples else ()
         omitted_indices = find_omitted_labels(kept_counts, samples, max_count) if samples else ()

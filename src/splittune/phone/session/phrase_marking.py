@@ -9,7 +9,7 @@ from splittune.errors import FrameError
 from splittune.model.batch import build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples
-from splittune.phone.data.dataset import StoredBatch, mark_repetitions
+from splittune.phone.data.dataset import StoredBatch, keep_lower_marks, mark_repetitions
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
 from splittune.phone.data.repetition import RepetitionCounter
@@ -57,7 +57,7 @@ async def mark_new_batches(
     runtime = context.runtime
     settings = runtime.settings.samples
     snapshot = context.state.snapshot
-    subtract_untrained_counts(context.state)
+    previous_batches = subtract_untrained_counts(context.state)
     # A snapshot without counts may still have marks, if an earlier release wrote it.
     batches = [batch for batch in snapshot.batches if batch.repetitions is None or not snapshot.phrase_counts]
     creates_filter = bool(filter_key and snapshot.batches and not snapshot.phrase_filter)
@@ -106,6 +106,8 @@ async def mark_new_batches(
     marked, batch_counts = await context.workers.run_computation(
         lambda: (mark_batches(), {batch.batch_id: count_batch(batch) for batch in batches})
     )
+    for batch in previous_batches:
+        marked[batch.batch_id] = keep_lower_marks(marked[batch.batch_id], batch, runtime.spec, settings)
     snapshot.batch_counts |= batch_counts
     snapshot.phrase_filter = content
     snapshot.batches = [marked.get(batch.batch_id, batch) for batch in snapshot.batches]

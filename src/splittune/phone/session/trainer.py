@@ -21,16 +21,16 @@ from splittune.phone.data.reader import clean_message
 from splittune.phone.history import DatasetEvent, ExitEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
-from splittune.phone.runtime import PhoneRuntime, TextRuntime
+from splittune.phone.runtime import PhoneRuntime, TextRuntime, read_bundle
 from splittune.phone.session.lifecycle import open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
 from splittune.phone.state.directory import PhoneState, has_unmigrated_text
 from splittune.phone.state.migration import encode_as_stored
 from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME, SNAPSHOT_FILE_NAME
 from splittune.phone.state.references import BatchReferences
+from splittune.phone.state.untrained_counts import mark_unanswered_batches_as_trained
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
-from splittune.protocol.enrolment_file import read_enrolment_file
 
 logger = logging.getLogger(__name__)
 
@@ -147,6 +147,8 @@ def train_phone(
         unsaved_step_count = plan.remaining_step_count or progress.cancelled_step_count
         if is_run_closed:
             progress.cancelled_step_count = unsaved_step_count
+            if progress.is_membership_ended:
+                mark_unanswered_batches_as_trained(context.state)
             context.state.write_progress()
             with report_storage_errors(directory):
                 context.state.close_run()
@@ -182,11 +184,12 @@ def erase_deleted_messages(
     """Erase the stored messages that `messages` no longer lists, as `train_phone` does, without a runtime.
 
     The directory `files` beside the enrolment file must have the package's tokenizer and `model.json`.
+    `enrolment_path` may also be a package directory.
     """
     _require_message_list(messages)
     path = parse_path("enrolment_path", enrolment_path)
     erase_unlisted_messages(
-        lambda: TextRuntime(read_enrolment_file(path).create_bundle(path.parent)),
+        lambda: TextRuntime(read_bundle(path)),
         messages,
         parse_path("directory", directory),
     )

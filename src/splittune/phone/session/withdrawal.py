@@ -13,7 +13,7 @@ from splittune.errors import ConfigurationError, RefusalCode, RefusalError, Shar
 from splittune.files import sync_directory
 from splittune.phone.arguments import parse_path
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link, create_client_context
-from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.runtime import PhoneRuntime, read_bundle
 from splittune.phone.state.ownership import (
     REFERENCES_DIRECTORY_NAME,
     SNAPSHOT_FILE_NAME,
@@ -34,8 +34,7 @@ from splittune.phone.state.withdrawals import (
     write_withdrawal,
 )
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
-from splittune.protocol.enrolment_file import read_enrolment_file
-from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
+from splittune.protocol.manifest import PhoneBundle
 from splittune.protocol.messages import (
     MAX_SMALL_MESSAGE_BYTES,
     PATH_PREFIX,
@@ -79,7 +78,7 @@ def withdraw_phone(
             sync_directory(directory)
         for path in list_initial_files(directory):
             path.unlink()
-        bundle = _read_bundle(source) if isinstance(source, Path) else source
+        bundle = read_bundle(source) if isinstance(source, Path) else source
         deadline = time.monotonic() + WITHDRAWAL_TIMEOUT_SECONDS
         is_confirmed = True
         for path, pending in read_withdrawals(directory).items():
@@ -90,10 +89,6 @@ def withdraw_phone(
                 logger.warning("no server has confirmed the withdrawal of %s: %s", directory, error)
                 is_confirmed = False
         return is_confirmed
-
-
-def _read_bundle(path: Path) -> PhoneBundle:
-    return read_enrolment_file(path).create_bundle(path.parent) if path.is_file() else read_phone_bundle(path)
 
 
 def _persist_withdrawal(directory: Path, withdrawal: PendingWithdrawal) -> None:
