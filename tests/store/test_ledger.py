@@ -337,6 +337,20 @@ def test_running_process_refuses_a_store_that_was_upgraded(ledger, store_setting
     assert (status.version_number, status.update_count) == (0, 1)
 
 
+def test_sqlite_upgrade_closes_a_connection_that_another_thread_was_using(sqlite_ledger, monkeypatch):
+    sqlite_ledger.close()
+    monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)
+    monkeypatch.setattr(schema, "SCHEMA_VERSION", schema.SCHEMA_VERSION + 1)
+    monkeypatch.setattr(creation, "IDLE_TIMEOUT_SECONDS", 0)
+    with contextlib.closing(creation.open_database(sqlite_ledger.settings)) as database:
+        with database.open_transaction(Access.UNCONFIRMED_READ):
+            # Another thread's `migrate_database` does this during the check of the schema version.
+            database.close()
+        creation.migrate_database(database, sqlite_ledger.settings)
+        with database.open_transaction(Access.UNCONFIRMED_READ) as connection:
+            assert migrations.read_schema_version(connection) == schema.SCHEMA_VERSION
+
+
 def test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open(sqlite_ledger, monkeypatch):
     settings = sqlite_ledger.settings
     monkeypatch.setitem(migrations.MIGRATIONS, schema.SCHEMA_VERSION, lambda connection: None)

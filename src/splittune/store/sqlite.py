@@ -92,6 +92,10 @@ class SqliteDatabase(Database):
                 yield connection
             self._require_current_file(connection)
 
+    def close(self) -> None:
+        """Keep the pool, so that a later call closes the connections that other threads are using now."""
+        self.engine.pool.dispose()
+
     def has_other_connections(self) -> bool:
         """Close this object's connections, and return whether the file is still open, even idly."""
         self.close()
