@@ -12,6 +12,8 @@ saw no error, and drained the run (2 of 2). The timers now also restart while it
 (`test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down`). The cost is that each renewal that slow delays the end of an idle run.
 A confirmed read in each poll of the cool-down also worked (95ee87b), but it costs commits and does not cover private rounds.
 
+The restarts after an outage were [replaced by a clock that stops](bug-store-stalls-and-idle-timeout.md).
+
 **Not changed.** With a working store and no shard, the run still drains after the timeout: an operator may have stopped them for good.
 
 **Tests.** `test_store_outage_does_not_end_the_cool_down` and `test_pause_does_not_end_the_cool_down`.

@@ -1,5 +1,7 @@
+import asyncio
 import contextlib
 import dataclasses
+import functools
 import threading
 from unittest import mock
 
@@ -7,6 +9,7 @@ import numpy as np
 import pytest
 
 from splittune.aggregator import open_round
+from splittune.aggregator import server as server_module
 from splittune.aggregator import service as aggregator_module
 from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, Aggregator
 from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSaver
@@ -330,16 +333,80 @@ def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
     assert [*states, sqlite_ledger.read_status().state] == [RunState.OPEN] * 2
 
 
-def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(sqlite_ledger):
-    clock = mock.Mock(return_value=0.0)
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    aggregator._has_store_contact = mock.Mock(side_effect=[True, False, True])
+@pytest.fixture
+def poll_cool_down(sqlite_ledger, monkeypatch):
+    """Return a function that advances a server's clock, polls once, and returns the run's state."""
+    clock = ManualClock()
+    monkeypatch.setattr(server_module, "time", mock.Mock(monotonic=clock))
+    monkeypatch.setattr(server_module, "Aggregator", functools.partial(Aggregator, clock=clock))
+    monkeypatch.setattr(sqlite_ledger, "renew_aggregator_lease", lambda lease: ({}, 1))
+
+    async def create_server():
+        return server_module.AggregatorServer(
+            sqlite_ledger, TRAINING, OPTIMIZERS, quantize, threading.Event()
+        )
+
+    def poll_after(elapsed_seconds, is_renewed=True):
+        clock.seconds += elapsed_seconds
+        if is_renewed:
+            server._renew_lease(mock.sentinel.lease)
+        server._round_committers[0].poll_ledger()
+        return sqlite_ledger.read_status().state
+
     sqlite_ledger.commit_group("s", [build_update()])
     sqlite_ledger.finish_run()
-    for expected_state in (RunState.OPEN, RunState.OPEN, RunState.DRAINING):
-        aggregator.poll_ledger()
-        assert sqlite_ledger.read_status().state is expected_state
-        clock.return_value += 2 * TRAINING.round_timeout_seconds
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        server = loop.run_until_complete(create_server())
+        yield poll_after
+
+
+@pytest.mark.parametrize("is_cooled_down", [False, True])
+def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(
+    sqlite_ledger, poll_cool_down, is_cooled_down
+):
+    if is_cooled_down:
+        sqlite_ledger.commit_group("s", [build_update(1)])
+    assert poll_cool_down(0) is RunState.OPEN
+    for _ in range(2 * int(TRAINING.round_timeout_seconds)):
+        assert poll_cool_down(1, is_renewed=False) is RunState.OPEN
+    assert poll_cool_down(1) is RunState.OPEN
+    assert RunState.DRAINING in (poll_cool_down(1) for _ in range(int(TRAINING.round_timeout_seconds)))
+
+
+@pytest.mark.parametrize("is_cooled_down", [False, True])
+def test_outage_between_two_polls_does_not_end_the_cool_down(sqlite_ledger, poll_cool_down, is_cooled_down):
+    if is_cooled_down:
+        sqlite_ledger.commit_group("s", [build_update(1)])
+    assert poll_cool_down(0) is RunState.OPEN
+    assert poll_cool_down(2 * TRAINING.round_timeout_seconds) is RunState.OPEN
+
+
+def test_recurring_store_stalls_do_not_prevent_the_end_of_the_cool_down(poll_cool_down):
+    for _ in range(3):
+        for _ in range(17):
+            poll_cool_down(1)
+        assert poll_cool_down(3, is_renewed=False) is RunState.OPEN
+    assert RunState.DRAINING in (poll_cool_down(1) for _ in range(17))
+
+
+def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
+    clock = ManualClock()
+    stop = threading.Event()
+
+    def raise_store_error():
+        stop.set()
+        raise StoreUnavailableError("no reply")
+
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    sqlite_ledger.commit_group("s", [build_update()])
+    sqlite_ledger.finish_run()
+    aggregator.poll_ledger()
+    clock.seconds += TRAINING.round_timeout_seconds / 2
+    with mock.patch.object(sqlite_ledger, "peek_backlog", raise_store_error):
+        aggregator.run(stop)
+    clock.seconds += TRAINING.round_timeout_seconds / 2
+    aggregator.poll_ledger()
+    assert sqlite_ledger.read_status().state is RunState.DRAINING
 
 
 def test_skipped_write_of_an_outdated_optimizer_state_is_retried(sqlite_ledger, monkeypatch):

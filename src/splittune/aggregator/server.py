@@ -20,6 +20,7 @@ from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import SplittuneError, StoreUnavailableError
 from splittune.store.groups import GroupCommit
+from splittune.store.leases import MAX_OBSERVATION_GAP_SECONDS
 from splittune.store.ledger import Ledger
 from splittune.store.records import AggregatorLease, Stream
 from splittune.training.stream_optimizer import StreamOptimizer
@@ -65,12 +66,20 @@ class AggregatorServer:
         )
         self._round_committers = [
             Aggregator(
-                ledger, settings, part, quantize, feeds=self._feeds, has_store_contact=self.has_store_contact
+                ledger, settings, part, quantize, feeds=self._feeds, contact_clock=self._get_contact_seconds
             )
             for part in parts
         ]
         self._combiner = CommitCombiner(ledger, self._announce_groups)
         self._renewal_time = -math.inf
+        self._contact_seconds = 0.0
+        self._renewal_lock = threading.RLock()
+
+    def _get_contact_seconds(self) -> float:
+        """Return a monotonic time that advances by at most `MAX_OBSERVATION_GAP_SECONDS` per renewal."""
+        with self._renewal_lock:
+            age_seconds = time.monotonic() - self._renewal_time
+            return self._contact_seconds + min(age_seconds, MAX_OBSERVATION_GAP_SECONDS)
 
     def has_store_contact(self) -> bool:
         return time.monotonic() - self._renewal_time < MAX_RENEWAL_AGE_SECONDS
@@ -128,7 +137,9 @@ class AggregatorServer:
         version_numbers, self._combiner.aggregator_count = self._ledger.renew_aggregator_lease(lease)
         for stream, number in version_numbers.items():
             self._feeds[stream].follow_store(number)
-        self._renewal_time = time.monotonic()
+        with self._renewal_lock:
+            self._contact_seconds = self._get_contact_seconds()
+            self._renewal_time = time.monotonic()
 
     def _retry_call(self, call: Callable[[], Result]) -> Result | None:
         """Return the call's result once the store is available, or None once `stop` is set."""

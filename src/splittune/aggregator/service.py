@@ -75,9 +75,11 @@ class Aggregator:
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
         feeds: Mapping[Stream, VersionFeed] | None = None,
-        has_store_contact: Callable[[], bool] = lambda: True,
+        contact_clock: Callable[[], float] | None = None,
     ) -> None:
-        self._has_store_contact = has_store_contact
+        """`contact_clock` stops while the store confirms no commit. The default is `clock`."""
+        self._contact_clock = contact_clock or clock
+        self._failed_poll_seconds = 0.0
         self._feeds = feeds
         self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
         self._prefetched_sums: dict[bytes, np.ndarray] = {}
@@ -104,8 +106,8 @@ class Aggregator:
         self._takeover_timer = ConditionTimer(clock)
         self._takeover_seconds = TAKEOVER_SECONDS
         self._last_round_time = clock()
-        self._idle_timer = ConditionTimer(clock)
-        self._last_update_timer = ConditionTimer(clock)
+        self._idle_timer = ConditionTimer(self._get_available_seconds)
+        self._last_update_timer = ConditionTimer(self._get_available_seconds)
         self._update_counts = (0, 0)
         self._is_standby = False
         self._has_run_ended = False
@@ -133,6 +135,7 @@ class Aggregator:
         while not self._has_run_ended and not stop.is_set():
             self._has_new_groups.clear()
             version_numbers = dict(self._version_numbers)
+            start_time = self._contact_clock()
             try:
                 # Before the next round, so that the limit on the backlog also limits these sums.
                 while self._may_have_detached_groups and not stop.is_set():
@@ -145,8 +148,8 @@ class Aggregator:
                 self._metrics["store_errors_total"] += 1
                 # Counted as the duration of a round, an outage would delay the takeover that follows it.
                 self._last_round_time = self._clock()
-                self._reset_idle_timers()
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
+                self._failed_poll_seconds += self._contact_clock() - start_time
                 continue
             has_failed = False
             if self._version_numbers != version_numbers:
@@ -155,17 +158,13 @@ class Aggregator:
                 self._has_new_groups.wait(pace.get_poll_seconds(self._clock()))
         self.state_saver.finish_writes()
 
-    def _reset_idle_timers(self) -> None:
+    def _get_available_seconds(self) -> float:
         """No step can be acknowledged during an outage, so it must not count as idle time."""
-        self._idle_timer.reset()
-        self._last_update_timer.reset()
+        return self._contact_clock() - self._failed_poll_seconds
 
     def poll_ledger(self) -> bool:
         """Collect new groups, and commit each stream's round if it is due. Return whether any was."""
         backlog = self._ledger.peek_backlog()
-        # Unconfirmed reads succeed on a primary that cannot commit.
-        if not self._has_store_contact():
-            self._reset_idle_timers()
         is_draining = backlog.run_state is RunState.DRAINING
         final_states = (RunState.SEALED, RunState.HALTED)
         if backlog.run_state in final_states or (is_draining and not any(backlog.groups.values())):
