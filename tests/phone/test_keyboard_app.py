@@ -462,3 +462,13 @@ def test_message_of_an_unanswered_step_is_trained_in_one_run(
         start_next_run(phone.harness, "second")
         app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {expected_count}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no digest of its shipped file")
+def test_upgrade_keeps_an_authority_that_the_shipped_file_lacks(app):
+    list_offered_texts(app, [])
+    (app.directory / "shipped-enrolment-digest").unlink()
+    path = app.directory / "package" / "authority.pem"
+    path.write_text(expected := path.read_text() + create_authority()[0])
+    list_offered_texts(app, [])
+    assert path.read_text() == expected
