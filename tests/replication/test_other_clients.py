@@ -117,3 +117,41 @@ def test_clone_that_starts_with_open_savepoints_catches_up(store):
         wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY, 60)
     store.wait_until_healthy()
     assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.parametrize("return_count", [1, 2])
+def test_commit_with_open_savepoints_does_not_block_the_standbys_that_it_awaits(store, return_count):
+    insert_rows(store)
+    _, *standbys = find_roles(store)
+    with contextlib.closing(psycopg.connect(store.url)) as connection:
+        connection.execute("SAVEPOINT point; INSERT INTO numbers VALUES (1);" * 100)
+        write_checkpoints(store)
+        for index in standbys[:return_count]:
+            incarnation = read_own_state(store, index).incarnation
+            store.restart_member(index)
+            wait_for_restarted_standby(store, index, incarnation)
+        store.kill_member(*standbys[return_count:])
+        connection.pgconn.send_query(b"COMMIT")
+        store.find_primary(timeout_seconds=60)
+    store.restore_members()
+    assert count_rows_on_members(store) in ([ROW_COUNT] * 3, [ROW_COUNT + 100] * 3)
+
+
+def wait_for_restarted_standby(store, index, old_incarnation):
+    wait_until(lambda: read_own_state(store, index).incarnation != old_incarnation, 60)
+    wait_until(lambda: read_own_state(store, index).role is Role.STANDBY, 60)
+
+
+def test_log_settings_do_not_prevent_a_restart_with_open_savepoints():
+    local_configuration = (
+        "logging_collector = on\nlog_destination = csvlog\n"
+        "log_min_messages = fatal\nlog_error_verbosity = verbose\n"
+    )
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        insert_rows(store)
+        with open_savepoints(store):
+            store.kill_member(0, 1, 2)
+        for index, member in enumerate(store.members):
+            (member.directory / "local.conf").write_text(local_configuration)
+            store.restart_member(index)
+        assert store.find_primary(timeout_seconds=60) in range(3)

@@ -313,6 +313,54 @@ def test_clone_of_a_damaged_primary_keeps_the_intact_data_that_it_replaces(store
     assert any(path.read_bytes() == content for path in copies)
 
 
+def clone_damaged_primary(store, primary, cloned):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    store.wipe_member(cloned)
+    wait_until(lambda: len(read_own_state(store, primary).membership.standbys) == 1)
+    DAMAGES["zeroed_block"](get_data_path(store, primary) / relative_path)
+    store.restart_member(cloned)
+
+
+@pytest.mark.replicated_store
+def test_damaged_clone_that_was_never_a_voter_clones_the_next_primary(store):
+    relative_path = insert_rows(store)
+    primary, _, cloned = find_roles(store)
+    with contextlib.closing(psycopg.connect(store.url)) as connection:
+        # This transaction prevents the clone's comparison until the failover.
+        connection.execute("CREATE TABLE scratch (value int)")
+        connection.execute("SAVEPOINT point; INSERT INTO scratch VALUES (1);" * 100)
+        store.wipe_member(cloned)
+        store.restart_member(cloned)
+        wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY, 60)
+        DAMAGES["zeroed_block"](get_data_path(store, cloned) / relative_path)
+        store.kill_member(primary)
+    store.restore_members()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.replicated_store
+def test_clone_of_a_serving_primary_makes_the_other_standby_compare_its_files(store):
+    primary, _, cloned = find_roles(store)
+    incarnation = read_own_state(store, primary).incarnation
+    clone_damaged_primary(store, primary, cloned)
+    wait_until(lambda: read_own_state(store, primary).incarnation != incarnation, 60)
+    store.wait_until_healthy()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.replicated_store
+def test_clone_in_the_same_term_keeps_the_data_that_it_replaces(store, load):
+    primary, standby, outdated = find_roles(store)
+    store.kill_member(outdated)
+    inode = get_data_path(store, outdated).stat().st_ino
+    wait_for_sole_standby(store, load, primary)
+    recycle_wal(store, load, primary, standby)
+    store.restore_members()
+    names = {path.stat().st_ino: path.name for path in list_set_aside_paths(store, outdated)}
+    assert names.get(inode, "").endswith("unconfirmed")
+
+
 @pytest.mark.replicated_store
 @pytest.mark.parametrize("damage", ["syntax", "switch_lsn", "missing_file"])
 def test_damaged_timeline_history_reaches_no_other_member(store, load, damage):

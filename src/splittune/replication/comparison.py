@@ -37,8 +37,10 @@ _XID_COUNT = 1 << 32
 _XIDS_PER_SEGMENT = 1 << 20
 _PAGE_HEADER = struct.Struct("=III")
 """The two halves of the page's LSN, and the bounds of its free space."""
+_MAX_CHUNK_COUNT = 32
+"""MiB read by one statement, whose snapshot can block a standby's replay and a primary's vacuum."""
 
-_HEADERS_QUERY = r"""
+_CHUNKS_QUERY = r"""
     WITH directories AS (
         SELECT 'global' AS path
         UNION ALL SELECT 'base/' || name FROM pg_ls_dir('base') AS name WHERE name ~ '^\d+$'
@@ -48,16 +50,18 @@ _HEADERS_QUERY = r"""
             -- Only an unlogged relation has this fork, and no standby has its pages.
             AND (pg_stat_file(path || '/' || split_part(name, '.', 1) || '_init', true)).size IS NULL
     )
-    SELECT path, (
-        SELECT string_agg(header, '' ORDER BY start, page) FROM (
-            SELECT start, page, substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4) AS header
-            FROM generate_series(0, (pg_stat_file(path, true)).size - 1, 1048576) AS start,
-                pg_read_binary_file(path, start, 1048576, true) AS chunk,
-                generate_series(0, length(chunk) - 8192, 8192) AS page
-            -- Without this, PostgreSQL 16 and later sort each page's row with its whole chunk.
-            OFFSET 0
-        ) AS headers
-    ) FROM files
+    SELECT path, start FROM files, generate_series(0, (pg_stat_file(path, true)).size - 1, 1048576) AS start
+    ORDER BY path, start
+"""
+_HEADERS_QUERY = """
+    SELECT path, string_agg(header, '' ORDER BY start, page) FROM (
+        SELECT path, start, page, substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4) AS header
+        FROM unnest(%s::text[], %s::bigint[]) AS chunks (path, start),
+            pg_read_binary_file(path, start, 1048576, true) AS chunk,
+            generate_series(0, length(chunk) - 8192, 8192) AS page
+        -- Without this, PostgreSQL 16 and later sort each page's row with its whole chunk.
+        OFFSET 0
+    ) AS headers GROUP BY path
 """
 _CHECKPOINT_QUERY = """
     SELECT (redo_lsn - '0/0')::bigint, oldest_xid::text::bigint, oldest_active_xid::text::bigint
@@ -134,6 +138,7 @@ class CopyComparison:
         self._settings = settings
         self._on_result = on_result
         self._stop = threading.Event()
+        self._wakeup = threading.Event()
         threading.Thread(target=self._run_attempts, daemon=True).start()
 
     @property
@@ -142,6 +147,11 @@ class CopyComparison:
 
     def cancel(self) -> None:
         self._stop.set()
+        self._wakeup.set()
+
+    def skip_interval(self) -> None:
+        """Start the next comparison now, or as soon as the current one ends."""
+        self._wakeup.set()
 
     def _run_attempts(self) -> None:
         while self.result in (None, ComparisonResult()) and not self._stop.is_set():
@@ -160,7 +170,8 @@ class CopyComparison:
             interval_seconds = max(
                 _MIN_INTERVAL_SECONDS, (time.monotonic() - start_seconds) / _MAX_DUTY_CYCLE
             )
-            self._stop.wait(RETRY_SECONDS if self.result is None else interval_seconds)
+            self._wakeup.wait(RETRY_SECONDS if self.result is None else interval_seconds)
+            self._wakeup.clear()
 
     def _connect(self, *, is_primary: bool) -> psycopg.Connection[Any]:
         options: dict[str, Any] = build_superuser_options(self._settings) | KEEPALIVE_OPTIONS
@@ -264,8 +275,13 @@ def _read_files(connection: psycopg.Connection[Any], query: str, parameters: Any
 
 
 def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) -> dict[str, bytes]:
-    rows = _read_files(connection, _HEADERS_QUERY, {"paths": paths})
-    return {path: headers or b"" for path, headers in rows}
+    chunks = _read_files(connection, _CHUNKS_QUERY, {"paths": paths})
+    headers: dict[str, bytes] = {}
+    for index in range(0, len(chunks), _MAX_CHUNK_COUNT):
+        columns = [list(column) for column in zip(*chunks[index : index + _MAX_CHUNK_COUNT], strict=True)]
+        for path, chunk_headers in _read_files(connection, _HEADERS_QUERY, columns):
+            headers[path] = headers.get(path, b"") + chunk_headers
+    return headers
 
 
 def _read_range(connection: psycopg.Connection[Any], path: str, offset: int, byte_count: int) -> bytes:

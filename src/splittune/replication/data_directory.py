@@ -78,7 +78,7 @@ class DataDirectory:
         self.page_error = ""
         """Set from the detection of a corrupt page until the data is replaced."""
         self.is_new = False
-        """The data was cloned or created, and its server has not been a voter yet."""
+        """The data was created, or cloned in its source term, and its server has not been a voter yet."""
         self.clone_error = ""
         self.clone_failure_count = 0
         """In the current term."""

@@ -368,5 +368,8 @@ class Server:
             )
         if self._divergence is None:
             self._divergence = rule.assess_divergence(state, self._last_status.end_lsn, primary)
+            # A former voter may have the last intact copy of a page, which repeated clones must not evict.
+            if self._divergence is Divergence.NONE and not self.data.is_new:
+                self._divergence = Divergence.UNCONFIRMED
         options = build_replication_options(self._settings, self._settings.members[primary.index])
         self.data.start_clone(options, get_slot_name(state.term, state.index), primary.origin)

@@ -145,6 +145,12 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
         "wal_retrieve_retry_interval": "200ms",
         # Only an election makes a primary.
         "restart_after_crash": "off",
+        # `Postmaster` parses the server's stderr.
+        "logging_collector": "off",
+        "log_destination": "stderr",
+        "log_min_messages": "warning",
+        "log_error_verbosity": "terse",
+        "lc_messages": "C",
     }
     sections = [
         importlib.resources.files("splittune.replication").joinpath("postgresql.conf").read_text(),

@@ -26,7 +26,7 @@ from splittune.replication.processes import (
     kill_member_processes,
     require_service_access,
 )
-from splittune.replication.records import Membership, MemberState, Role
+from splittune.replication.records import NO_TERM, LogOrigin, Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
 from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
@@ -83,6 +83,8 @@ class _Supervisor:
         self._diagnosis = FailureDiagnosis(settings, self._watchdog.record_progress)
         self._server: Server | None = None
         self._comparison: CopyComparison | None = None
+        self._last_clones: dict[int, tuple[str, LogOrigin]] = {}
+        """By peer index: its incarnation and origin, which the retries of a failed clone do not change."""
         self._state = self._create_incarnation("")
 
     def run_incarnations(self) -> None:
@@ -157,7 +159,9 @@ class _Supervisor:
         peer_states, final_terms = self._peers.get_snapshot()
         server_status = replace(server_status, suspected_membership=self._find_suspected_membership(server))
         state = advance_member(previous, server_status, peer_states, final_terms)
-        if state.is_voter:
+        # A clone can have its source's damage, which a clone of the next primary repairs.
+        has_new_source = state.origin.source_term != server.data.origin.source_term
+        if state.is_voter or (has_new_source and state.origin.synced_term != NO_TERM):
             self._diagnosis.record_success()
             server.data.is_new = False
         last_error = "" if state.is_voter else server.data.clone_error or state.last_error
@@ -198,6 +202,12 @@ class _Supervisor:
         address = self._settings.members[primary.index]
         self._select_comparison(ComparisonTarget(address, get_slot_name(state.term, state.index)))
         assert self._comparison is not None
+        # A clone copies the primary's damage, so only this member can still detect it.
+        for peer in peer_states:
+            clone = (peer.incarnation, peer.origin)
+            if peer.role is Role.CLONING and self._last_clones.get(peer.index) != clone:
+                self._last_clones[peer.index] = clone
+                self._comparison.skip_interval()
         if (result := self._comparison.result) is None:
             return replace(state, is_unverified=True, last_error=self._comparison.error or state.last_error)
         if result.standby_damage:
@@ -222,6 +232,7 @@ class _Supervisor:
         # No member can clone a primary that cannot write a checkpoint, or be compared with it.
         if is_new and target:
             is_failing |= server.data.clone_failure_count >= _MAX_CLONE_FAILURE_COUNT
+        if (is_new and target) or (len(copies) == 1 and self._state.role is Role.STANDBY):
             is_failing |= bool(self._comparison and self._comparison.keeps_failing)
         return copies[0].membership if is_failing else None
 

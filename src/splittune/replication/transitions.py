@@ -198,6 +198,11 @@ def _advance_primary(state: MemberState, server: ServerStatus, peers: Sequence[M
     )
     if not membership.is_established and (is_unreachable or server.has_corrupt_pages or has_successor):
         return replace(_detach(state), resigned_position=state.branch.parent_position)
+    # A commit can wait for standbys that accept no connection until it ends. The demotion ends it.
+    is_suspected = any(peer.suspected_membership == membership for peer in peers)
+    has_standby = any(peer.incarnation in membership.standbys for peer in peers)
+    if membership.is_established and not membership.proposal and is_suspected and not has_standby:
+        return _detach(state)
     start_lsn = state.branch.start_lsn or server.lsn
     state = replace(state, branch=replace(state.branch, start_lsn=start_lsn, oldest_lsn=server.oldest_lsn))
     if membership.is_established and server.confirmed_lsn:
