@@ -105,7 +105,9 @@ class KeyboardApp:
         path = self.directory / ENROLMENT_FILE_NAME
         with contextlib.suppress(OSError, ValueError, TypeError):
             if fields := self._read_run_files():
-                text = json.dumps(json.loads(self.first_enrolment_path.read_bytes()) | fields)
+                shipped = json.loads(self.first_enrolment_path.read_bytes())
+                others = {key: shipped[key] for key in ("format_version", "package_urls") if key in shipped}
+                text = json.dumps(others | fields)
                 if not (path.exists() and path.read_bytes() == text.encode()):
                     self._write_file(ENROLMENT_FILE_NAME, text.encode())
         try:

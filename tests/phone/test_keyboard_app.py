@@ -421,13 +421,13 @@ def test_interrupted_installation_of_a_shipped_run_is_repeated(tmp_path, monkeyp
         assert {step.sample_count for step in phone.harness.ledger.iterate_updates()} == {1}
 
 
-@pytest.mark.parametrize("content", ["{}", "[]"])
+@pytest.mark.parametrize("content", ["{}", "[]", '{"error": "not found"}'])
 def test_invalid_shipped_file_stops_no_session_or_withdrawal(app, content):
     app.train_when_idle([Message(1, "hello")], threading.Event())
     (path := app.directory / "updated.json").write_text(content)
     app = dataclasses.replace(app, first_enrolment_path=path)
     assert list_offered_texts(app, [Message(2, "new")]) == ["new"]
-    app.withdraw_user()
+    assert app.withdraw_user()
     assert not (app.directory / "state" / "snapshot.msgpack").exists()
 
 
