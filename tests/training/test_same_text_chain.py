@@ -1,13 +1,17 @@
 """A later run weighs a step by the text that no earlier run had, however much of it the model predicts."""
 
 import pytest
+import torch
 
 from splittune.config.data import SampleSettings
-from splittune.config.model import ModelSettings
+from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout, join_rows, split_layout, split_rows
+from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data.batches import tokenize_messages
 from splittune.phone.data.phrase_filter import PhraseFilter, add_filter_hashes, encode_filter_hashes
 from splittune.phone.data.repetition import RepetitionCounter
+from splittune.training.head_correction import add_prediction_term
 from splittune.training.update_weight import MIN_REPETITION_WEIGHT, compute_repetition_weight
 from tests.cluster_harness import create_messages
 from tests.tiny_models import create_tiny_model
@@ -33,3 +37,34 @@ def test_second_run_weights_down_only_the_text_of_the_first(tmp_path, is_packed,
         content = add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)])
     weight = compute_repetition_weight(layout, masked_row_count=len(layout.repetitions) // 2)
     assert weight == pytest.approx(expected, rel=0.05)
+
+
+def create_layout(new_rows):
+    """Return 64 samples of 10 labels, in which all other rows are from an earlier run."""
+    rows = (row for row in range(1, 577) if row not in new_rows)
+    return BatchLayout((9,) * 64, tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
+
+
+@pytest.mark.parametrize("part_count", [1, 2, 32])
+def test_few_new_messages_are_trained_without_the_old_ones_of_their_step(tmp_path, part_count):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    layout = create_layout(new_rows=range(541, 577))
+    hidden = torch.randn(layout.row_count, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+
+    def compute_gradient(part, rows):
+        # This label term gives every row a negative loss, so that none is masked.
+        return add_prediction_term(-10 * rows, rows, head, part).gradient
+
+    parts = split_layout(layout, part_count)
+    gradient = join_rows(list(map(compute_gradient, parts, split_rows(hidden, parts))))
+    unmarked_gradient = compute_gradient(BatchLayout(layout.sample_row_counts), hidden)
+    weights = compute_repetition_weight(layout, 0) * gradient.norm(dim=1) / unmarked_gradient.norm(dim=1)
+
+    assert weights[541:].min() > 0.35
+    assert weights[:541].max() < 0.1
+
+
+def test_short_unmarked_fragments_of_old_text_do_not_count_as_new_text():
+    layout = create_layout(new_rows=[row for row in range(577) if 1 <= row % 54 <= 3])
+    assert compute_repetition_weight(layout, 0) < 0.1

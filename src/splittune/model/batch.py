@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import torch
@@ -27,6 +27,8 @@ class BatchLayout:
     repetitions: Repetitions = ()
     omitted_label_count: int = 0
     """Samples whose first label is a repetition. They share row 0, so the phone omits them from the loss."""
+    parent: "BatchLayout | None" = field(default=None, compare=False, repr=False)
+    """In a result of `split_layout`, the layout of the whole step."""
 
     @property
     def sample_count(self) -> int:
@@ -100,7 +102,9 @@ def split_layout(layout: BatchLayout, part_count: int) -> list[BatchLayout]:
     for counts in np.split(row_counts, 1 + np.flatnonzero(np.diff(sample_parts))):
         end = start + int(counts.sum())
         repetitions = tuple((row - start, count) for row, count in layout.repetitions if start < row <= end)
-        parts.append(BatchLayout(tuple(counts.tolist()), repetitions, min(omitted_count, len(counts))))
+        parts.append(
+            BatchLayout(tuple(counts.tolist()), repetitions, min(omitted_count, len(counts)), parent=layout)
+        )
         omitted_count -= parts[-1].omitted_label_count
         start = end
     return parts

@@ -13,6 +13,7 @@ from splittune.codec.interface import StepCoder, TensorKind
 from splittune.errors import FrameError
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.model.head import OutputHead
+from splittune.training.update_weight import compute_row_scales
 
 MAX_KNOWN_PHRASE_LOSS = 4.0
 """In nats. A phone's further copies of a phrase are trained on only if the model already predicts it this
@@ -102,6 +103,7 @@ def add_prediction_term(
         gradient[rows[is_censored]] = exact_head.estimate_censored_gradient(
             final_hidden[rows[is_censored]], min_losses[is_censored].clamp_(min=MAX_KNOWN_LABEL_LOSS)
         )
+    gradient *= torch.from_numpy(compute_row_scales(layout)).to(gradient.device)[:, None]
     return CorrectedGradient(gradient, loss_sum, masked_row_count)
 
 

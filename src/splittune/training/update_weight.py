@@ -27,6 +27,10 @@ MAX_SHARED_CHANGE_RATIO = 30
 FULL_WEIGHT_TRAINED_FRACTION = 0.25
 """Of a step's labels, those that are not masked. Below it, the weight falls quadratically."""
 MIN_REPETITION_WEIGHT = 0.005
+NEW_TEXT_WEIGHT_EXPONENT = 2 / 3
+"""Replaces the square for the new text in a step that has mostly text of an earlier run."""
+MIN_NEW_TEXT_LABEL_COUNT = 8
+"""Consecutive new labels. Shorter sequences also arise where packing cuts old text at a new position."""
 SHARE_WINDOW_LENGTH = 64
 MAX_PHONE_SHARE = 0.1
 """Of the run's tokens during the shard's last `SHARE_WINDOW_LENGTH` updates."""
@@ -50,22 +54,51 @@ class _PhoneNorm(NamedTuple):
 
 def compute_repetition_weight(layout: BatchLayout, masked_row_count: int) -> float:
     """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
-    repeated_count = max(masked_row_count, _count_old_labels(layout))
-    trained_fraction = max(1 - (repeated_count + layout.omitted_label_count) / layout.token_count, 0)
-    return min(max((trained_fraction / FULL_WEIGHT_TRAINED_FRACTION) ** 2, MIN_REPETITION_WEIGHT), 1.0)
+    old_indices = np.flatnonzero(_mask_old_labels(layout))
+    trained_count = _count_other_labels(layout, max(masked_row_count, len(old_indices)))
+    new_lengths = np.diff(old_indices, prepend=-1, append=layout.token_count) - 1
+    if len(old_indices) and new_lengths.max() >= MIN_NEW_TEXT_LABEL_COUNT:
+        return _weigh_labels(layout, trained_count, NEW_TEXT_WEIGHT_EXPONENT)
+    return _weigh_labels(layout, trained_count)
 
 
-def _count_old_labels(layout: BatchLayout) -> int:
-    """Return the repeated labels, masked or not, of a step with phrases of an earlier run; otherwise 0.
+def compute_row_scales(layout: BatchLayout) -> np.ndarray:
+    """Return the float32 factor of each row of a head gradient.
+
+    The old labels of a step keep the quadratic weight if its new text raises `compute_repetition_weight`
+    (journal/bug-new-messages-beside-old.md). Row 0 then sums mostly old labels.
+    """
+    step = layout.parent or layout
+    scales = np.ones(layout.row_count, np.float32)
+    if old_count := int(_mask_old_labels(step).sum()):
+        first_indices = np.cumsum([0, *layout.sample_row_counts[:-1]]) + np.arange(layout.sample_count)
+        is_old = np.append(True, np.delete(_mask_old_labels(layout), first_indices))
+        old_weight = _weigh_labels(step, _count_other_labels(step, old_count))
+        scales[is_old] = old_weight / compute_repetition_weight(step, old_count)
+    return scales
+
+
+def _count_other_labels(layout: BatchLayout, repeated_count: int) -> int:
+    return max(layout.token_count - repeated_count - layout.omitted_label_count, 0)
+
+
+def _weigh_labels(layout: BatchLayout, label_count: int, exponent: float = 2) -> float:
+    ratio = label_count / layout.token_count / FULL_WEIGHT_TRAINED_FRACTION
+    return min(max(math.pow(ratio, exponent), MIN_REPETITION_WEIGHT), 1.0)
+
+
+def _mask_old_labels(layout: BatchLayout) -> np.ndarray:
+    """Return which labels are repeated, masked or not, in a step with phrases of an earlier run.
 
     Training again on the known labels of old text only overfits (journal/bug-same-text-chain.md).
     """
-    if all(count != EARLIER_RUN_COPY_COUNT for _, count in layout.repetitions):
-        return 0
-    rows = np.array([row for row, _ in layout.repetitions])
-    label_indices = rows + np.cumsum(layout.sample_row_counts).searchsorted(rows)
-    # A message's first label has no mark, so a single label between two repeated ones counts too.
-    return len(rows) + int(np.count_nonzero(np.diff(label_indices) == 2))
+    is_old = np.zeros(layout.token_count, bool)
+    if any(count == EARLIER_RUN_COPY_COUNT for _, count in (layout.parent or layout).repetitions):
+        rows = np.array([row for row, _ in layout.repetitions], np.int64)
+        is_old[rows + np.cumsum(layout.sample_row_counts).searchsorted(rows)] = True
+        # A message's first label has no mark, so a single label between two repeated ones counts too.
+        is_old[1:-1] |= is_old[:-2] & is_old[2:]
+    return is_old
 
 
 def count_discounted_tokens(token_count: int, repetition_weight: float) -> int:
