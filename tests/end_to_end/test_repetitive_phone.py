@@ -45,3 +45,17 @@ def test_repetitive_plan_is_discounted_before_its_first_step(tmp_path, is_repeti
     assert progress.acknowledged_token_count == 0
     effective_fraction = progress.effective_token_count / progress.reported_token_count
     assert effective_fraction < 0.25 if is_repetitive else effective_fraction == 1
+
+
+@pytest.mark.parametrize("is_repetitive", [True, False])
+def test_repetitive_text_of_a_returning_phone_is_discounted(tmp_path, is_repetitive):
+    with start_harness(tmp_path) as harness:
+        messages = create_messages(5, 1)
+        harness.train_phone(0, messages)
+        messages += [" ".join(create_messages(12))] * 100 if is_repetitive else create_messages(30)
+        with patch.object(TrainingSession, "_run_steps"):
+            harness.train_phone(0, messages)
+        progress = harness.ledger.read_status().progress
+    assert 0 < progress.acknowledged_token_count < progress.reported_token_count
+    effective_fraction = progress.effective_token_count / progress.reported_token_count
+    assert effective_fraction < 0.25 if is_repetitive else effective_fraction == 1

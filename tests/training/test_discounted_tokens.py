@@ -101,6 +101,19 @@ def test_estimated_discount_counts_until_the_first_step_and_up_to_the_plan(ledge
     assert report_estimate(7) == 0
 
 
+def test_estimate_of_a_changed_plan_applies_to_its_unsaved_tokens(ledger):
+    def read_discount():
+        return ledger.peek_backlog().progress.planned_discounted_token_count
+
+    ledger.commit_group("s", [build_update(0)])
+    ledger.resume_phone(PHONE_IDS[0], 5 * TOKEN_COUNT, {}, 0, 1, 2**31 - 1)
+    assert read_discount() == 4 * TOKEN_COUNT
+    ledger.commit_group("s", [build_update(0, 1)])
+    assert read_discount() == 3 * TOKEN_COUNT
+    ledger.report_plan(PHONE_IDS[0], 0)
+    assert read_discount() == 0
+
+
 def test_private_run_ignores_an_estimated_discount(store_settings):
     with open_new_run(store_settings, DifferentialPrivacySettings(epsilon=8)) as ledger:
         ledger.report_plan(PHONE_IDS[0], PLANNED_TOKEN_COUNT, 7)

@@ -107,7 +107,7 @@ class JoinRequest(Message, frozen=True):
     """Read at the phone's first enrolment only, as is `enrolment_token`."""
     enrolment_token: str | None = None
     estimated_discounted_token_count: Count = 0
-    """Of `planned_token_count`, the part that repetition weights will remove. Read until a step is saved."""
+    """Of the unsaved tokens in `planned_token_count`, the part that repetition weights will remove."""
 
 
 class RenewedRecords(Message, frozen=True):

@@ -49,6 +49,13 @@ def write_phones(
     transaction: RunTransaction, stored: Mapping[bytes, PhoneRecord], records: Collection[PhoneRecord]
 ) -> None:
     """Replace the locked rows in `stored` with `records`, and update the run's totals."""
+    # A phone's first saved step replaces the estimate of its first plan.
+    records = [
+        dataclasses.replace(record, estimated_discounted_token_count=None)
+        if record.acknowledged_token_count and not stored[record.phone_id].acknowledged_token_count
+        else record
+        for record in records
+    ]
     transaction.replace_columns(phones, map(vars, records))
     differences = defaultdict[int, Counter[str]](Counter)
     for record in records:
@@ -63,14 +70,17 @@ def write_phones(
 def _count_tokens(record: PhoneRecord) -> dict[str, int]:
     """Return the phone's contribution to `phone_totals`, by column name."""
     discounted_token_count = record.discounted_token_count or 0
-    if record.acknowledged_token_count:
-        planned_discounted_token_count = extrapolate_discounted_tokens(
+    remaining_discounted_token_count = extrapolate_discounted_tokens(
+        min(record.estimated_discounted_token_count or 0, record.planned_token_count),
+        record.planned_token_count,
+        max(record.planned_token_count - record.acknowledged_token_count, 0),
+    )
+    planned_discounted_token_count = max(
+        discounted_token_count + remaining_discounted_token_count,
+        extrapolate_discounted_tokens(
             discounted_token_count, record.acknowledged_token_count, record.planned_token_count
-        )
-    else:
-        planned_discounted_token_count = min(
-            record.estimated_discounted_token_count or 0, record.planned_token_count
-        )
+        ),
+    )
     return {
         "reported_token_count": record.planned_token_count,
         "discounted_token_count": discounted_token_count,
@@ -143,10 +153,14 @@ def apply_plan(
         planned_token_count = 0
     elif transaction.run_row.max_phone_token_count is not None:
         planned_token_count = min(planned_token_count, transaction.run_row.max_phone_token_count)
-    elif not record.acknowledged_token_count:
-        record = dataclasses.replace(
-            record, estimated_discounted_token_count=estimated_discounted_token_count or None
+    elif not record.acknowledged_token_count or planned_token_count != record.planned_token_count:
+        remaining_token_count = max(planned_token_count - record.acknowledged_token_count, 0)
+        estimate = extrapolate_discounted_tokens(
+            min(estimated_discounted_token_count, remaining_token_count),
+            remaining_token_count,
+            planned_token_count,
         )
+        record = dataclasses.replace(record, estimated_discounted_token_count=estimate or None)
     return dataclasses.replace(
         record, planned_token_count=max(planned_token_count, record.acknowledged_token_count)
     )

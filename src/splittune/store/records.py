@@ -117,7 +117,7 @@ class PhoneRecord:
     discounted_token_count: int | None = None
     """Sum over the saved steps. None stands for 0."""
     estimated_discounted_token_count: int | None = None
-    """The phone's estimate for its whole plan, which counts until its first step is saved."""
+    """The phone's estimate at its plan's last change, scaled to the whole plan. Its first step clears it."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -22,17 +22,22 @@ from splittune.training.update_weight import compute_repetition_weight, count_di
 
 
 async def estimate_discounted_tokens(context: SessionContext, plan: StepPlan) -> int:
-    """Return the planned tokens that repetition weights will remove, or 0 once a step is saved.
+    """Return the unsaved tokens of `plan` that repetition weights will remove.
 
     The phone has no key before its first `join`, so it counts unmarked batches in a temporary table.
     """
     runtime, progress = context.runtime, context.state.progress
     settings = runtime.settings.samples
-    if progress.saved_token_count or progress.is_evaluating or not plan.batches:
+    epoch_counts = {
+        batch_id: count
+        for batch_id in plan.batches
+        if (count := runtime.settings.training.epochs - progress.saved_epoch_counts.get(batch_id, 0)) > 0
+    }
+    if progress.is_evaluating or not epoch_counts:
         return 0
 
     def count_tokens() -> int:
-        batches = [batch.stored for batch in plan.batches.values()]
+        batches = [plan.batches[batch_id].stored for batch_id in epoch_counts]
         if any(batch.repetitions is None for batch in batches):
             counter = RepetitionCounter(
                 runtime.tokenizer, settings.max_phrase_repetitions, eos_token_id=runtime.spec.eos_token_id
@@ -44,8 +49,8 @@ async def estimate_discounted_tokens(context: SessionContext, plan: StepPlan) ->
             layout = build_token_batch(samples, batch.repetitions or (), batch.omitted_label_indices).layout
             layout = layout.allow_copies(settings.max_phrase_repetitions)
             weight = compute_repetition_weight(layout, len(layout.repetitions))
-            token_count += count_discounted_tokens(layout.token_count, weight)
-        return token_count * runtime.settings.training.epochs
+            token_count += count_discounted_tokens(layout.token_count, weight) * epoch_counts[batch.batch_id]
+        return token_count
 
     return await context.workers.run_computation(count_tokens)
 
