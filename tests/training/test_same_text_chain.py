@@ -68,3 +68,9 @@ def test_few_new_messages_are_trained_without_the_old_ones_of_their_step(tmp_pat
 def test_short_unmarked_fragments_of_old_text_do_not_count_as_new_text():
     layout = create_layout(new_rows=[row for row in range(577) if 1 <= row % 54 <= 3])
     assert compute_repetition_weight(layout, 0) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its marks equal those of repacked old text")
+def test_one_short_new_message_is_trained_beside_old_ones():
+    old = create_layout(new_rows=())
+    assert compute_repetition_weight(BatchLayout((*old.sample_row_counts, 6), old.repetitions), 0) > 0.1
