@@ -6,3 +6,7 @@
 - **Rejected:** Skipping such a database would clone its damage.
 - **Tests:** The two tests with `not_utf_8` in `tests/replication/test_other_clients.py`.
 - **Cost:** One more connection for each database in a check.
+
+**An intermittent test.** It ran the check of files beside autovacuum, which is off whenever the supervisor runs that check. After tables were
+dropped, a concurrent vacuum produced false reports of missing blocks, and a finished one did not. The original failures' messages were not kept,
+so this cause is inferred. The fixture now turns autovacuum off.

@@ -26,12 +26,25 @@ pytestmark = pytest.mark.replicated_store
 
 @pytest.fixture
 def list_damage(store, monkeypatch):
-    """Return a function that checks the primary on the calling thread."""
+    """Return a function that checks the primary on the calling thread, with autovacuum off."""
     monkeypatch.setattr(IntegrityCheck, "_run_attempts", lambda self: None)
     primary = store.find_primary()
     options = build_superuser_options(store.members[primary]) | {"autocommit": True}
     check = IntegrityCheck(get_data_path(store, primary), lambda **extra: psycopg.connect(**options | extra))
-    return lambda: list(check._find_damage())
+    run_query(store, primary, "ALTER SYSTEM SET autovacuum = off")
+    run_query(store, primary, "SELECT pg_reload_conf()")
+    query = """
+        SELECT current_setting('autovacuum') = 'off' AND count(*) = 0
+        FROM pg_stat_activity WHERE backend_type = 'autovacuum worker'
+    """
+
+    def check_primary():
+        wait_until(lambda: run_query(store, primary, query))
+        return list(check._find_damage())
+
+    yield check_primary
+    run_query(store, primary, "ALTER SYSTEM RESET autovacuum")
+    run_query(store, primary, "SELECT pg_reload_conf()")
 
 
 def test_database_whose_drop_was_interrupted_needs_no_commit_log(store, list_damage):
