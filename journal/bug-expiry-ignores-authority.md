@@ -7,3 +7,6 @@
 - **Fix:** It follows the issuers up to a trusted authority. All readers of that file skip what OpenSSL skips.
 - **Test:** `test_expiry_time_is_the_earliest_on_the_path_to_the_authority`.
 - **Cost:** None.
+- **Second tester:** The first fix crashed a shard whose root is on the curve prime239v1, and preferred a served intermediate to a
+  trusted copy that expires earlier. Both are fixed, with tests in the same file.
+- **Open:** An issuer with such a curve, or whose name has another string encoding, is still ignored.

@@ -11,6 +11,7 @@ from splittune.audit.findings import MAX_EXAMPLE_COUNT, Check
 from splittune.audit.verification import verify_run
 from splittune.errors import ConfigurationError
 from splittune.phone import history
+from splittune.report.records import group_record_copies
 from splittune.store import schema
 from splittune.store.records import Stream
 from tests.audit import recorded_run
@@ -353,3 +354,12 @@ def test_report_lists_a_bounded_number_of_examples(run):
 def test_update_after_the_last_step_that_a_phone_sent_is_caught(open_run):
     open_run.ledger.commit_group("shard", [build_update(0, 3, b"never sent", batch_id=b"\1", epoch_index=1)])
     assert open_run.verify().violation_counts == {Check.SAVED_WAS_SENT: 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies are identified by their first `join`")
+def test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone(run):
+    path = run.get_history_path(0)
+    (path.parent / "copy").mkdir()
+    lines = (line for line in path.read_text().splitlines(keepends=True) if '"join"' not in line)
+    (path.parent / "copy" / path.name).write_text("".join(lines))
+    assert len(group_record_copies([path.parent])) == 1

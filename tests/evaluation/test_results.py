@@ -110,12 +110,24 @@ def test_first_reports_of_the_newest_candidate_do_not_change_its_baseline():
     assert [results.list_baseline_indexes(newest_index) for newest_index in (2, 3)] == [[0, 1], [1, 2]]
 
 
-@pytest.mark.parametrize(
-    ("phone_count", "report_count", "expected_count"),
-    [(21, 5, 6), (21, 11, 0), (200, 5, 15), (6, 5, 0), (4, 0, 0)],
-)
-def test_export_waits_for_half_of_the_evaluating_phones(phone_count, report_count, expected_count):
-    results = combine_losses(
-        [[4.0] * phone_count, [3.0] * report_count + [np.nan] * (phone_count - report_count)]
-    )
-    assert results.count_awaited_phones(1, 1) == expected_count
+@pytest.mark.parametrize(("phone_count", "required_count"), [(21, 11), (200, 20), (6, 5)])
+def test_export_waits_for_half_of_the_evaluating_phones(phone_count, required_count):
+    for count in (required_count - 1, required_count):
+        results = combine_losses([[4.0] * phone_count, [3.0] * count + [np.nan] * (phone_count - count)])
+        assert results.is_decided(results.find_result(1, 1)) == (count == required_count)
+
+
+def create_noisy_regression(report_count):
+    """Return the losses of up to 21 phones, of which only the first prefers this candidate to a loss of 3."""
+    return [2.0] + [3.15] * (report_count - 1) + [np.nan] * (21 - report_count)
+
+
+def test_insignificant_regression_awaits_all_phones_that_are_not_revoked():
+    results = combine_losses([[4.0] * 21, [3.0] * 21, create_noisy_regression(11)])
+    assert not results.has_regressed
+    assert [results.is_decided(results.latest, phone_count) for phone_count in (21, 11)] == [False, True]
+
+
+def test_phones_score_all_candidates_since_the_last_decided_one():
+    results = combine_losses([[4.0] * 21, [3.0] * 21, *[create_noisy_regression(5)] * 2])
+    assert results.list_baseline_indexes(4) == [1, 2, 3]

@@ -55,7 +55,8 @@ def test_mistyped_user_is_refused_with_data_from_a_pipe(phone):
     assert phone.has_text_on_disk("hello there")
 
 
-def test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed(phone, tmp_path):
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed(phone, tmp_path, is_missing):
     data_path, enrolment_path = tmp_path / "data.csv", tmp_path / "enrolment.json"
     enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
     arguments = ("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
@@ -66,6 +67,8 @@ def test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed(p
     enrolment_path.write_text(json.dumps(enrolment | {"enrolment_secret": "rotated"}))
     data_path.write_text("user,text\nann,keep this\n")
     get_partial_path(phone.directory / "package" / "enrolment.secret").mkdir()
+    if is_missing:
+        enrolment_path.unlink()
 
     assert run_command(*arguments).returncode == 2
     assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)

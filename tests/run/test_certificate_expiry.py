@@ -1,6 +1,7 @@
 """The time behind the alert `SplittuneCertificateExpires`."""
 
 import datetime
+import subprocess
 import time
 
 import pytest
@@ -25,3 +26,37 @@ def test_expiry_time_is_the_earliest_on_the_path_to_the_authority(tmp_path, auth
     (path := tmp_path / "certificate.pem").write_text(f"# {unused_pem}{pem}")
     remaining_seconds = compute_expiry_time(path, unused_pem + authority[0]) - time.time()
     assert round(remaining_seconds / 86400) == 10
+
+
+def issue_with_openssl(directory, name, day_count, *, issuer=None, curve="prime256v1"):
+    """Return a certificate for the key `name`, which the first call with that name creates."""
+    commands = [f"req -x509 -key {name}.key -subj /CN={name} -days {day_count} -out {name}.pem"]
+    commands[0] += f" -CA {issuer}.pem -CAkey {issuer}.key" if issuer else ""
+    if not (directory / f"{name}.key").exists():
+        commands.insert(0, f"ecparam -name {curve} -genkey -noout -out {name}.key")
+    for command in commands:
+        subprocess.run(["openssl", *command.split()], cwd=directory, check=True, capture_output=True)
+    return (directory / f"{name}.pem").read_text()
+
+
+def test_authority_with_a_curve_that_only_openssl_supports_raises_no_error(tmp_path):
+    authority_pem = issue_with_openssl(tmp_path, "root", 300, curve="prime239v1")
+    issue_with_openssl(tmp_path, "shard", 10, issuer="root")
+    assert round((compute_expiry_time(tmp_path / "shard.pem", authority_pem) - time.time()) / 86400) == 10
+
+
+def test_trusted_copy_of_an_intermediate_precedes_the_served_one(tmp_path):
+    authority_pem = issue_with_openssl(tmp_path, "root", 300)
+    authority_pem += issue_with_openssl(tmp_path, "intermediate", 10, issuer="root")
+    renewed_pem = issue_with_openssl(tmp_path, "intermediate", 300, issuer="root")
+    (path := tmp_path / "chain.pem").write_text(
+        issue_with_openssl(tmp_path, "shard", 300, issuer="intermediate") + renewed_pem
+    )
+    assert round((compute_expiry_time(path, authority_pem) - time.time()) / 86400) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cryptography cannot verify this issuer")
+def test_expiry_of_an_authority_that_only_openssl_can_verify_counts(tmp_path):
+    authority_pem = issue_with_openssl(tmp_path, "root", 10, curve="prime239v1")
+    issue_with_openssl(tmp_path, "shard", 300, issuer="root")
+    assert round((compute_expiry_time(tmp_path / "shard.pem", authority_pem) - time.time()) / 86400) == 10

@@ -71,6 +71,8 @@ def test_package_is_rebuilt_for_a_piped_prior_file(create_sealed_run, tmp_path, 
     for _ in range(2):
         create_sealed_run("--prior-file", path)
     assert read_messages.call_count == 2
+    create_sealed_run()
+    assert read_messages.call_count == 2
 
 
 def test_profile_is_rebuilt_only_for_new_calibration_text(create_sealed_run, tmp_path, monkeypatch):

@@ -2,16 +2,19 @@
 
 import argparse
 from dataclasses import replace
+from operator import attrgetter
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
-from splittune.config.loading import Settings
+from splittune.config.loading import Settings, build_settings
 from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from splittune.run.previous_run import PreviousRun
+
+_INPUT_NAMES = ("training.planned_token_count", "package.prior_file", "codec.calibrated.calibration_file")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,9 +52,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     previous = _read_previous_run(arguments.after, arguments.initial_adapter) if arguments.after else None
-    settings = options.read_settings(arguments, previous.settings if previous else None)
+    settings = explicit = options.read_settings(
+        arguments, _clear_inputs(previous.settings) if previous else None
+    )
     if previous is not None:
-        _require_explicit_planned_tokens(arguments, previous.settings)
+        _require_explicit_planned_tokens(arguments, previous.settings, explicit)
+        settings = _inherit_inputs(explicit, previous.settings)
+        file_names = (explicit.package.prior_file, explicit.codec.calibrated.calibration_file)
+        previous = replace(previous, explicit_file_names=file_names)
         arguments.shard_url = arguments.shard_url or previous.directory.bundle.shard_urls
         arguments.package_url = arguments.package_url or previous.list_package_urls()
     elif not arguments.shard_url:
@@ -81,11 +89,29 @@ def run_command(arguments: argparse.Namespace) -> None:
         print_warnings(["Epsilon covers this run alone. The earlier runs' privacy loss adds to it."])
 
 
-def _require_explicit_planned_tokens(arguments: argparse.Namespace, inherited: Settings) -> None:
+def _clear_inputs(settings: Settings) -> Settings:
+    """Return `settings` without `_INPUT_NAMES`, to find out which of them the command sets."""
+    return replace(
+        settings,
+        training=replace(settings.training, planned_token_count=None),
+        package=replace(settings.package, prior_file=None),
+        codec=replace(settings.codec, calibrated=replace(settings.codec.calibrated, calibration_file=None)),
+    )
+
+
+def _inherit_inputs(explicit: Settings, inherited: Settings) -> Settings:
+    values = {
+        name: attrgetter(name)(inherited) for name in _INPUT_NAMES if attrgetter(name)(explicit) is None
+    }
+    return build_settings({name: value for name, value in values.items() if value is not None}, explicit)
+
+
+def _require_explicit_planned_tokens(
+    arguments: argparse.Namespace, inherited: Settings, explicit: Settings
+) -> None:
     """A private run's rounds are sized from `planned_token_count`, which describes the previous text."""
     token_count = inherited.training.planned_token_count
-    base = replace(inherited, training=replace(inherited.training, planned_token_count=None))
-    training = options.read_settings(arguments, base).training
+    training = explicit.training
     has_round_size = training.planned_token_count or training.round_token_count
     if token_count and training.differential_privacy.is_enabled and not has_round_size:
         raise ConfigurationError(

@@ -1,6 +1,7 @@
 """Combines the phones' reports into figures for each candidate, and selects the best candidate."""
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -40,6 +41,8 @@ class FederatedResults:
     """Of the candidates that enough phones have evaluated, oldest first."""
     accepted_indexes: tuple[int, ...] = (START_INDEX,)
     """Of the candidates that became the best, oldest first."""
+    undecided_indexes: frozenset[int] = frozenset()
+    """Of the accepted candidates whose mean loss rose, but by no more than noise explains."""
 
     @property
     def best_candidate_index(self) -> int:
@@ -72,16 +75,22 @@ class FederatedResults:
                 return result
         return None
 
-    def count_awaited_phones(self, shard_version_number: int, phone_version_number: int) -> int:
-        """Return how many more phones must evaluate the version before its result decides the export."""
-        known_count = max((result.phone_count for result in self.results), default=0)
-        result = self.find_result(shard_version_number, phone_version_number)
-        required_count = min(math.ceil(known_count / 2), MAX_REQUIRED_PHONE_COUNT)
-        return max(required_count - (result.phone_count if result else 0), 0)
+    def is_decided(self, result: CandidateResult | None, max_phone_count: int = sys.maxsize) -> bool:
+        """Return whether enough phones have evaluated a candidate, out of at most `max_phone_count`."""
+        if result is None:
+            return False
+        required_count = min(max(item.phone_count for item in self.results), max_phone_count)
+        if result.candidate.candidate_index not in self.undecided_indexes:
+            required_count = min(math.ceil(required_count / 2), MAX_REQUIRED_PHONE_COUNT)
+        return result.phone_count >= required_count
 
     def list_baseline_indexes(self, newest_index: int) -> list[int]:
-        """Return the best candidate before the newest, and its predecessor, which reports may restore."""
-        return [index for index in self.accepted_indexes if index < newest_index][-2:]
+        """Return the best candidate before the newest, and its predecessors back to a decided one."""
+        results = {result.candidate.candidate_index: result for result in self.results}
+        indexes = [index for index in self.accepted_indexes if index < newest_index]
+        decided_indexes = (index for index in indexes[:-1] if self.is_decided(results.get(index)))
+        first_index = max(decided_indexes, default=START_INDEX)
+        return sorted({index for index in indexes if index >= first_index})
 
     def list_warnings(self) -> list[str]:
         latest = self.latest
@@ -113,13 +122,19 @@ def read_federated_results(ledger: EvaluationLedger, settings: EvaluationSetting
 
 def is_regression(pairs: Sequence[tuple[EvaluationSums, EvaluationSums]]) -> bool:
     """Return whether the loss rose by more than noise explains. Each pair is one phone's, earlier first."""
+    mean_rise, standard_error = _measure_loss_rise(pairs)
+    return mean_rise - MIN_REGRESSION_STANDARD_ERRORS * standard_error > MIN_REGRESSION_NATS
+
+
+def _measure_loss_rise(pairs: Sequence[tuple[EvaluationSums, EvaluationSums]]) -> tuple[float, float]:
+    """Return the mean rise of the loss, and its standard error."""
     weights = np.array([later.token_count for _, later in pairs], float)
     rises = np.array([later.loss_sum - earlier.loss_sum for earlier, later in pairs]) / weights
     rises = rises.clip(-MAX_PHONE_DIFFERENCE_NATS, MAX_PHONE_DIFFERENCE_NATS)
     weights /= weights.sum()
     mean_rise = weights @ rises
     variance = np.square(weights * (rises - mean_rise)).sum() * len(pairs) / (len(pairs) - 1)
-    return bool(mean_rise - MIN_REGRESSION_STANDARD_ERRORS * np.sqrt(variance) > MIN_REGRESSION_NATS)
+    return float(mean_rise), math.sqrt(variance)
 
 
 def combine_reports(
@@ -132,6 +147,7 @@ def combine_reports(
         sums_by_candidate[report.candidate_index][report.phone_id, report.batch_id] = sums
     results = []
     accepted_indexes = [START_INDEX]
+    undecided_indexes = set()
     for candidate in candidates:
         candidate_sums = sums_by_candidate[candidate.candidate_index]
         start_pairs = _pair_reports(sums_by_candidate[START_INDEX], candidate_sums)
@@ -151,7 +167,13 @@ def combine_reports(
             result.is_worse_than_start or (len(best_pairs) >= min_group_size and is_regression(best_pairs))
         ):
             accepted_indexes.append(candidate.candidate_index)
-    return FederatedResults(results=tuple(results), accepted_indexes=tuple(accepted_indexes))
+            if len(best_pairs) >= min_group_size and _measure_loss_rise(best_pairs)[0] > MIN_REGRESSION_NATS:
+                undecided_indexes.add(candidate.candidate_index)
+    return FederatedResults(
+        results=tuple(results),
+        accepted_indexes=tuple(accepted_indexes),
+        undecided_indexes=frozenset(undecided_indexes),
+    )
 
 
 def _pair_reports(earlier: _Reports, later: _Reports) -> list[tuple[EvaluationSums, EvaluationSums]]:

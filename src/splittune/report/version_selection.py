@@ -6,7 +6,6 @@ from typing import Literal
 from splittune.config.evaluation import EvaluationSettings
 from splittune.errors import ConfigurationError
 from splittune.evaluation.results import (
-    MAX_REQUIRED_PHONE_COUNT,
     CandidateResult,
     FederatedResults,
     format_version_label,
@@ -45,8 +44,7 @@ class VersionSelection:
     def require_final_evaluation(self, alternative: str) -> None:
         if self.awaits_evaluation:
             raise ConfigurationError(
-                f"{_PENDING_EVALUATION}; keep a shard running until half of them, or "
-                f"{MAX_REQUIRED_PHONE_COUNT}, have (see `status`), or {alternative}"
+                f"{_PENDING_EVALUATION}; keep a shard running until enough of them have, or {alternative}"
             )
 
     def list_warnings(self) -> list[str]:
@@ -81,7 +79,11 @@ def select_version(
     awaits_evaluation = (
         request == "best"
         and status.state is RunState.SEALED
-        and federated.count_awaited_phones(status.version_number, status.phone_stream.version_number) > 0
+        and federated.latest is not None
+        and not federated.is_decided(
+            federated.find_result(status.version_number, status.phone_stream.version_number),
+            ledger.read_activity().evaluating_phone_count,
+        )
     )
     return VersionSelection(
         adapters=adapters,

@@ -158,11 +158,14 @@ def compute_expiry_time(certificate_path: Path, authority_pem: str) -> float:
     certificate, *intermediates = read_certificate_chain(certificate_path)
 
     def compute_path_expiry(subject: x509.Certificate, others: set[x509.Certificate]) -> float:
-        issuer_times = []
+        issuers = set()
         for issuer in () if subject in authorities else others:
-            with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+            with contextlib.suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
                 subject.verify_directly_issued_by(issuer)
-                issuer_times.append(compute_path_expiry(issuer, others - {issuer}))
+                issuers.add(issuer)
+        # OpenSSL uses a served intermediate only if no trusted certificate is an issuer.
+        issuers = issuers.intersection(authorities) or issuers
+        issuer_times = (compute_path_expiry(issuer, others - {issuer}) for issuer in issuers)
         return min(subject.not_valid_after_utc.timestamp(), max(issuer_times, default=math.inf))
 
     return compute_path_expiry(certificate, {*intermediates, *authorities})

@@ -34,6 +34,8 @@ class PreviousRun:
     """The adapters that `export` writes, or None if the next run has an `initial_adapter`."""
     policy: EnrolmentPolicy
     next_run_url: str
+    explicit_file_names: tuple[str | None, ...] = ()
+    """The prior and calibration files that the next run's command names, instead of inheriting them."""
 
     def __post_init__(self) -> None:
         """The next run gets its secrets from the directory, and their validity from the store."""
@@ -88,12 +90,17 @@ class PreviousRun:
                 )
         return self.directory.bundle.inspect_model(settings.name)
 
+    def _has_new_text(self, file_name: str | None, stored_digest: str) -> bool:
+        """An absent file counts as unchanged. A pipe can be read only once, so it has no digest."""
+        is_new_pipe = file_name in self.explicit_file_names and Path(file_name or "").is_fifo()
+        return is_new_pipe or compute_file_digest(file_name) not in ("", stored_digest)
+
     def read_profile(self, settings: RunSettings) -> dict[str, bytes]:
         """Return the profile by its logical name, or nothing if `settings` need another."""
         bundle = self.directory.bundle
         is_reusable = bundle.has_package and settings.codec == self.settings.codec
         digest = self.directory.server_configuration.calibration_digest
-        is_reusable &= not _has_new_text(settings.codec.calibrated.calibration_file, digest)
+        is_reusable &= not self._has_new_text(settings.codec.calibrated.calibration_file, digest)
         return {PROFILE_FILE: bundle.read_profile()} if is_reusable else {}
 
     def read_model_files(self, settings: RunSettings) -> ModelFiles | None:
@@ -101,17 +108,12 @@ class PreviousRun:
         own = self.settings
         is_unchanged = (settings.package, settings.quantizes_weights) == (own.package, own.quantizes_weights)
         prior_digest = self.directory.server_configuration.prior_digest
-        is_unchanged &= not _has_new_text(settings.package.prior_file, prior_digest)
+        is_unchanged &= not self._has_new_text(settings.package.prior_file, prior_digest)
         if not (is_unchanged and self.directory.bundle.has_package):
             return None
         files = self.directory.bundle.files
         contents = {name: files.read_file(name) for name in files.entries if name != PROFILE_FILE}
         return ModelFiles(contents, read_repair(files, self.directory.repair_path))
-
-
-def _has_new_text(file_name: str | None, stored_digest: str) -> bool:
-    """An absent file counts as unchanged. A pipe counts as changed, because it can be read only once."""
-    return Path(file_name or "").is_fifo() or compute_file_digest(file_name) not in ("", stored_digest)
 
 
 def _build_lost_revocation_error(run: RunDirectory, path: Path, action: str) -> ConfigurationError:
