@@ -14,8 +14,11 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.errors import ByteLimitError
 from splittune.files import get_partial_path
+from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.state.directory import PhoneState
 from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
@@ -472,3 +475,93 @@ def test_upgrade_keeps_an_authority_that_the_shipped_file_lacks(app):
     path.write_text(expected := path.read_text() + create_authority()[0])
     list_offered_texts(app, [])
     assert path.read_text() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step that was never sent counts as trained")
+def test_step_that_max_bytes_prevented_is_trained_in_the_next_run(tmp_path, monkeypatch):
+    def exceed_byte_limit(stage):
+        if stage is StepStage.BEFORE_COMMIT:
+            raise ByteLimitError("the request would exceed max_bytes")
+
+    messages = [Message(1, "trained"), Message(2, "unsent"), Message(3, "new")]
+    train = functools.partial(splittune.train_phone, hooks=PhoneHooks(observe_stage=exceed_byte_limit))
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        with monkeypatch.context() as patch:
+            patch.setattr(splittune, "train_phone", train)
+            app.train_when_idle(messages[:2], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+def crash_before_receipt(app, messages):
+    train = functools.partial(splittune.train_phone, hooks=create_crash_hooks(StepStage.COMMITTED))
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle(messages, threading.Event())
+
+
+INCOMPLETE_FILTER_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the phrase filter omits a saved batch without a receipt"
+)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "none",
+        pytest.param("update", marks=INCOMPLETE_FILTER_XFAIL),
+        pytest.param("deletion", marks=INCOMPLETE_FILTER_XFAIL),
+    ],
+)
+def test_phrase_of_a_step_without_a_receipt_is_marked_in_the_next_run(tmp_path, change):
+    messages = [Message(unix_time, "the code of my new locker is 739184") for unix_time in (1, 2)]
+    with start_app(tmp_path) as (app, phone):
+        crash_before_receipt(app, messages[:1])
+        if change == "deletion":
+            del messages[0]
+            app.train_when_idle([], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        if change == "update":
+            app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
+        app.train_when_idle(messages, threading.Event())
+        runtime = splittune.load_phone_runtime(app.directory / "package")
+        (batch,) = PhoneState(phone.directory, runtime).snapshot.batches
+        assert len(batch.repetitions) == len(batch.segments[0]) - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history's commit event is not durable")
+def test_step_that_was_saved_before_a_power_loss_is_trained_in_one_run(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "unanswered"), Message(3, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        history_path = phone.directory / HISTORY_FILE_NAME
+        byte_count = history_path.stat().st_size
+        crash_before_receipt(app, messages[:2])
+        # The history is never synced.
+        os.truncate(history_path, byte_count)
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed installation prevents every session")
+def test_app_follows_the_shards_if_the_shipped_package_is_no_longer_served(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        # The file of an intermediate run, whose package differs from the current one.
+        enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
+        manifest = json.loads(enrolment["manifest"])
+        manifest["run_id"] = manifest["run_id"][::-1]
+        manifest["files"]["model.json"]["digest"] = "0" * 64
+        path = tmp_path / "updated.json"
+        path.write_text(json.dumps(enrolment | {"manifest": json.dumps(manifest)}))
+        dataclasses.replace(app, first_enrolment_path=path).train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.harness.ledger.iterate_updates()} == {1}
