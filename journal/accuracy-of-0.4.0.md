@@ -22,7 +22,7 @@ That is about 235 tokens an epoch for each adapter weight, so they got the coars
 | | default with `data_rich_noise_factor = 1` | 153.85 | | 154.48 | +1.9%, where default has +2.3% |
 
 The data-rich runs do not show a cost below 1%: the pairs range from -1.6% to +3.3%, a standard error of 1.4%. The finer coding took 39% more bytes with seed 501, and
-recovered little, so the default is unchanged. The cause of the spread was not found. One `none` run of seed 502 was stopped for lack of memory, and repeated.
+recovered little, so the default is unchanged. The cause of the spread was not found. One `none` run of seed 502 was stopped to free memory, and repeated.
 
 Not run for lack of time: a third pair on `forum`, distilgpt2 on `languages`, pythia-1b, and a larger data-rich model.
 
