@@ -1,6 +1,7 @@
 """`splittune phone` with a data file that has lost rows."""
 
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -72,3 +73,32 @@ def test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed(p
 
     assert run_command(*arguments).returncode == 2
     assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)
+
+
+def run_enrolled_phone(phone, enrolment_path, data_path, rows):
+    data_path.write_text(f"user,text\n{rows}")
+    return run_command("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure before the download is silent")
+def test_erasure_of_all_text_is_logged_with_an_enrolment_file(phone, tmp_path):
+    for rows in ("ann,hello there\n", ""):
+        result = run_enrolled_phone(phone, phone.harness.run.enrolment_path, tmp_path / "data.csv", rows)
+        result.check_returncode()
+    assert "was erased" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure precedes the check of the run")
+def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
+    data_path, model_name = tmp_path / "data.csv", phone.harness.settings.model.name
+    options = ("--model", model_name, "--codec", "none", "--shard-url", *phone.harness.run.bundle.shard_urls)
+    run_command("init", tmp_path / "other", *options).check_returncode()
+    enrolment_path = phone.harness.run.enrolment_path
+    run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
+    shutil.copytree(tmp_path / "other/phone/files", phone.directory / "package/files", dirs_exist_ok=True)
+
+    result = run_enrolled_phone(phone, tmp_path / "other/enrolment.json", data_path, "bob,goodbye\n")
+
+    if "another run" not in result.stderr:
+        pytest.fail(f"expected a refusal of another run: {result.stderr}")
+    assert phone.has_text_on_disk("hello there")

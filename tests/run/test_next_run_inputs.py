@@ -95,3 +95,16 @@ def test_private_run_needs_its_own_planned_tokens(create_sealed_run):
     assert run.bundle.manifest.settings.training.planned_token_count == 100_000
     with pytest.raises(ConfigurationError, match="--planned-tokens"):
         create_sealed_run()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inherited descriptor path is read again")
+def test_inherited_descriptor_path_is_not_read_if_it_is_now_a_file(create_sealed_run, tmp_path, monkeypatch):
+    read_messages = mock.Mock(return_value=["hello"])
+    monkeypatch.setattr("splittune.codec.weights.builder.read_public_messages", read_messages)
+    (tmp_path / "prior.txt").write_text("hello")
+    (tmp_path / "monthly.sh").write_text("splittune init")
+    with (tmp_path / "prior.txt").open() as prior_file, (tmp_path / "monthly.sh").open() as script_file:
+        create_sealed_run("--prior-file", f"/dev/fd/{prior_file.fileno()}")
+        os.dup2(script_file.fileno(), prior_file.fileno())
+        create_sealed_run()
+    assert read_messages.call_count == 1
