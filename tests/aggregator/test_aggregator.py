@@ -15,6 +15,7 @@ from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, A
 from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSaver
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
+from splittune.protocol.refusals import draw_backoff_seconds
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
@@ -387,6 +388,33 @@ def test_recurring_store_stalls_do_not_prevent_the_end_of_the_cool_down(poll_coo
             poll_cool_down(1)
         assert poll_cool_down(3, is_renewed=False) is RunState.OPEN
     assert RunState.DRAINING in (poll_cool_down(1) for _ in range(17))
+
+
+def poll_until_retry_after_outage(poll_cool_down, outage_seconds):
+    """Return the run's state when the shortest retry hint from the end of a store outage expires."""
+    poll_cool_down(outage_seconds, is_renewed=False)
+    with mock.patch("random.uniform", min):
+        hint_seconds = draw_backoff_seconds(outage_seconds)
+    return [poll_cool_down(1) for _ in range(int(hint_seconds))][-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hint exceeds LAST_UPDATE_TIMEOUT_SECONDS")
+def test_last_phone_update_is_awaited_until_the_retry_hint_of_an_outage_expires(
+    sqlite_ledger, poll_cool_down
+):
+    sqlite_ledger.commit_group("s", [build_update(1)])
+    poll_cool_down(0)
+    assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hint exceeds the remaining idle timeout")
+@pytest.mark.parametrize(("idle_seconds", "outage_seconds"), [(50, 120), (0, 600)])
+def test_cool_down_continues_until_the_retry_hint_of_an_outage_expires(
+    poll_cool_down, idle_seconds, outage_seconds
+):
+    for _ in range(idle_seconds + 1):
+        poll_cool_down(1)
+    assert poll_until_retry_after_outage(poll_cool_down, outage_seconds) is RunState.OPEN
 
 
 def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
