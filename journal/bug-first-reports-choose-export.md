@@ -13,3 +13,5 @@
 - **Test:** `test_late_phone_compares_the_last_version_with_the_best_one_before_it`, and the last four of `tests/evaluation/test_results.py`.
 - **Cost:** More evaluations for a phone that missed candidates or whose text changed, and a later export. If a phone never returns, an
   undecided run needs `--version`.
+- **Fourth tester:** The export now also waits for an undecided baseline, and the limit on a phone's reports allows for all baselines.
+- **Open:** The reports of phones that have since withdrawn count towards the remaining phones.

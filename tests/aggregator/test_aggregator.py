@@ -15,7 +15,7 @@ from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, A
 from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSaver
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
-from splittune.protocol.refusals import draw_backoff_seconds
+from splittune.protocol.refusals import compute_max_backoff_seconds, draw_backoff_seconds
 from splittune.store import schema
 from splittune.store.ledger import Ledger
 from splittune.store.records import RunState, ShardLease, Stream
@@ -370,7 +370,8 @@ def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(
     assert poll_cool_down(0) is RunState.OPEN
     for _ in range(2 * int(TRAINING.round_timeout_seconds)):
         assert poll_cool_down(1, is_renewed=False) is RunState.OPEN
-    assert poll_cool_down(1) is RunState.OPEN
+    for _ in range(1 + int(compute_max_backoff_seconds(2 * TRAINING.round_timeout_seconds))):
+        assert poll_cool_down(1) is RunState.OPEN
     assert RunState.DRAINING in (poll_cool_down(1) for _ in range(int(TRAINING.round_timeout_seconds)))
 
 
@@ -398,7 +399,6 @@ def poll_until_retry_after_outage(poll_cool_down, outage_seconds):
     return [poll_cool_down(1) for _ in range(int(hint_seconds))][-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hint exceeds LAST_UPDATE_TIMEOUT_SECONDS")
 def test_last_phone_update_is_awaited_until_the_retry_hint_of_an_outage_expires(
     sqlite_ledger, poll_cool_down
 ):
@@ -407,7 +407,6 @@ def test_last_phone_update_is_awaited_until_the_retry_hint_of_an_outage_expires(
     assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hint exceeds the remaining idle timeout")
 @pytest.mark.parametrize(("idle_seconds", "outage_seconds"), [(50, 120), (0, 600)])
 def test_cool_down_continues_until_the_retry_hint_of_an_outage_expires(
     poll_cool_down, idle_seconds, outage_seconds

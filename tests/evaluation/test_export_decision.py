@@ -35,7 +35,6 @@ def test_export_does_not_wait_for_fewer_phones_than_min_group_size(ledger):
     assert not select_version(ledger, EvaluationSettings()).awaits_evaluation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the final candidate must be decided")
 def test_export_waits_while_the_final_candidates_baseline_is_undecided(ledger):
     save_losses(ledger, [[4.0] * 21, [3.0] * 21, *[create_noisy_regression(11)[:11]] * 2])
     assert select_version(ledger, EvaluationSettings()).awaits_evaluation
@@ -49,7 +48,6 @@ def test_withdrawal_of_phones_that_have_reported_does_not_decide_the_export(ledg
     assert select_version(ledger, EvaluationSettings()).awaits_evaluation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="baselines exhaust MAX_REPORTS_PER_CANDIDATE")
 def test_phones_with_changing_text_evaluate_the_eighth_candidate_after_most_others_withdrew(ledger):
     save_losses(ledger, [[4.0] * 21])
     for index in range(5, 21):

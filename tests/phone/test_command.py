@@ -80,7 +80,6 @@ def run_enrolled_phone(phone, enrolment_path, data_path, rows):
     return run_command("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure before the download is silent")
 def test_erasure_of_all_text_is_logged_with_an_enrolment_file(phone, tmp_path):
     for rows in ("ann,hello there\n", ""):
         result = run_enrolled_phone(phone, phone.harness.run.enrolment_path, tmp_path / "data.csv", rows)
@@ -88,7 +87,6 @@ def test_erasure_of_all_text_is_logged_with_an_enrolment_file(phone, tmp_path):
     assert "was erased" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure precedes the check of the run")
 def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
     data_path, model_name = tmp_path / "data.csv", phone.harness.settings.model.name
     options = ("--model", model_name, "--codec", "none", "--shard-url", *phone.harness.run.bundle.shard_urls)

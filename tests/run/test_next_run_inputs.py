@@ -97,7 +97,6 @@ def test_private_run_needs_its_own_planned_tokens(create_sealed_run):
         create_sealed_run()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inherited descriptor path is read again")
 def test_inherited_descriptor_path_is_not_read_if_it_is_now_a_file(create_sealed_run, tmp_path, monkeypatch):
     read_messages = mock.Mock(return_value=["hello"])
     monkeypatch.setattr("splittune.codec.weights.builder.read_public_messages", read_messages)

@@ -19,6 +19,7 @@ from splittune.aggregator.service import RETRY_SECONDS, Aggregator
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import SplittuneError, StoreUnavailableError
+from splittune.protocol.refusals import compute_max_backoff_seconds
 from splittune.store.groups import GroupCommit
 from splittune.store.leases import MAX_OBSERVATION_GAP_SECONDS
 from splittune.store.ledger import Ledger
@@ -73,12 +74,14 @@ class AggregatorServer:
         self._combiner = CommitCombiner(ledger, self._announce_groups)
         self._renewal_time = -math.inf
         self._contact_seconds = 0.0
+        self._hint_expiry_time = -math.inf
+        """Until then, phones may wait for a retry hint from the last outage."""
         self._renewal_lock = threading.RLock()
 
     def _get_contact_seconds(self) -> float:
         """Return a monotonic time that advances by at most `MAX_OBSERVATION_GAP_SECONDS` per renewal."""
         with self._renewal_lock:
-            age_seconds = time.monotonic() - self._renewal_time
+            age_seconds = max(time.monotonic() - max(self._renewal_time, self._hint_expiry_time), 0)
             return self._contact_seconds + min(age_seconds, MAX_OBSERVATION_GAP_SECONDS)
 
     def has_store_contact(self) -> bool:
@@ -139,7 +142,11 @@ class AggregatorServer:
             self._feeds[stream].follow_store(number)
         with self._renewal_lock:
             self._contact_seconds = self._get_contact_seconds()
-            self._renewal_time = time.monotonic()
+            now = time.monotonic()
+            if MAX_RENEWAL_AGE_SECONDS < (outage_seconds := now - self._renewal_time) < math.inf:
+                hint_expiry_time = now + compute_max_backoff_seconds(outage_seconds)
+                self._hint_expiry_time = max(self._hint_expiry_time, hint_expiry_time)
+            self._renewal_time = now
 
     def _retry_call(self, call: Callable[[], Result]) -> Result | None:
         """Return the call's result once the store is available, or None once `stop` is set."""

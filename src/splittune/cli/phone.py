@@ -135,19 +135,19 @@ def run_command(arguments: argparse.Namespace) -> None:
     messages = messages_by_user.get(user, [])
     link = create_link(settings.fleet.link, random.Random())
     bundle_directory = arguments.bundle_directory
-    package_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
     if not bundle_directory.is_dir():
-        # The download may fail or be stopped. The session after it reports any error of the erasure.
-        with contextlib.suppress(SplittuneError, OSError):
-            _erase_with_installed_package(arguments, package_directory, messages, messages_by_user)
-    if bundle_directory.is_file():
-        bundle_directory = package_directory
-        download = download_phone_package(
-            arguments.bundle_directory,
-            bundle_directory,
-            timeout_seconds=settings.phone.offline_timeout_seconds,
-            link=link,
-        )
+        bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
+        try:
+            download = download_phone_package(
+                arguments.bundle_directory,
+                bundle_directory,
+                timeout_seconds=settings.phone.offline_timeout_seconds,
+                link=link,
+            )
+        except (SplittuneError, OSError, KeyboardInterrupt):
+            with contextlib.suppress(SplittuneError, OSError):
+                _erase_with_installed_package(arguments, bundle_directory, messages, messages_by_user)
+            raise
         print(f"Downloaded {download.downloaded_bytes:,} bytes to {bundle_directory}", flush=True)
     decoded_directory = arguments.state_dir / DECODED_DIRECTORY_NAME
     runtime = load_phone_runtime(

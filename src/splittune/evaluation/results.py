@@ -84,6 +84,16 @@ class FederatedResults:
             required_count = min(math.ceil(required_count / 2), MAX_REQUIRED_PHONE_COUNT)
         return result.phone_count >= required_count
 
+    def is_export_decided(self, result: CandidateResult | None, max_phone_count: int) -> bool:
+        """Return whether the last version is decided, and no baseline of it may still be a regression."""
+        if result is None:
+            return False
+        indexes = self.undecided_indexes.intersection(
+            self.list_baseline_indexes(result.candidate.candidate_index)
+        )
+        baselines = (item for item in self.results if item.candidate.candidate_index in indexes)
+        return all(self.is_decided(item, max_phone_count) for item in (result, *baselines))
+
     def list_baseline_indexes(self, newest_index: int) -> list[int]:
         """Return the best candidate before the newest, and its predecessors back to a decided one."""
         results = {result.candidate.candidate_index: result for result in self.results}

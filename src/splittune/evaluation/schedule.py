@@ -34,7 +34,9 @@ def select_candidate(
     The newest candidate is compared with the start and with the baselines, so those come first.
     """
     has_newest = any(report.candidate_index == newest_index for report in reports)
-    if has_newest or len(reports) >= MAX_REPORTS_PER_CANDIDATE * (newest_index + 1):
+    # With each candidate, a phone may have to score all earlier ones again.
+    max_count = max(MAX_REPORTS_PER_CANDIDATE, newest_index // 2 + 2)
+    if has_newest or len(reports) >= max_count * (newest_index + 1):
         return None
     reported_indexes = {report.candidate_index for report in reports if report.batch_id == batch_id}
     return min({START_INDEX, *baseline_indexes, newest_index} - reported_indexes)

@@ -65,5 +65,8 @@ def get_refusal_kind(error: BaseException) -> RefusalKind | None:
 
 def draw_backoff_seconds(outage_seconds: float, min_seconds: float = MIN_BACKOFF_SECONDS) -> float:
     """Return a random delay, with which the number of retries is logarithmic in an outage's duration."""
-    max_seconds = min(max(BACKOFF_FRACTION * outage_seconds, min_seconds), MAX_BACKOFF_SECONDS)
-    return random.uniform(0.5, 1.0) * max_seconds
+    return random.uniform(0.5, 1.0) * compute_max_backoff_seconds(outage_seconds, min_seconds)
+
+
+def compute_max_backoff_seconds(outage_seconds: float, min_seconds: float = MIN_BACKOFF_SECONDS) -> float:
+    return min(max(BACKOFF_FRACTION * outage_seconds, min_seconds), MAX_BACKOFF_SECONDS)

@@ -80,7 +80,7 @@ def select_version(
         request == "best"
         and status.state is RunState.SEALED
         and federated.latest is not None
-        and not federated.is_decided(
+        and not federated.is_export_decided(
             federated.find_result(status.version_number, status.phone_stream.version_number),
             ledger.read_activity().evaluating_phone_count,
         )

@@ -91,8 +91,11 @@ class PreviousRun:
         return self.directory.bundle.inspect_model(settings.name)
 
     def _has_new_text(self, file_name: str | None, stored_digest: str) -> bool:
-        """An absent file counts as unchanged. A pipe can be read only once, so it has no digest."""
-        is_new_pipe = file_name in self.explicit_file_names and Path(file_name or "").is_fifo()
+        """An absent file or an inherited descriptor counts as unchanged. A pipe has no digest."""
+        is_explicit = file_name in self.explicit_file_names
+        if not is_explicit and str(file_name).startswith(("/dev/stdin", "/dev/fd/", "/proc/self/fd/")):
+            return False
+        is_new_pipe = is_explicit and Path(file_name or "").is_fifo()
         return is_new_pipe or compute_file_digest(file_name) not in ("", stored_digest)
 
     def read_profile(self, settings: RunSettings) -> dict[str, bytes]:
