@@ -1,5 +1,8 @@
 """A later run weighs a step by the text that no earlier run had, however much of it the model predicts."""
 
+import random
+import string
+
 import pytest
 import torch
 
@@ -9,7 +12,12 @@ from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout, join_rows
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data.batches import tokenize_messages
-from splittune.phone.data.phrase_filter import PhraseFilter, add_filter_hashes, encode_filter_hashes
+from splittune.phone.data.phrase_filter import (
+    PhraseFilter,
+    add_filter_hashes,
+    create_filter_content,
+    encode_filter_hashes,
+)
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.training.head_correction import add_prediction_term
 from splittune.training.update_weight import MIN_REPETITION_WEIGHT, compute_repetition_weight
@@ -74,3 +82,51 @@ def test_short_unmarked_fragments_of_old_text_do_not_count_as_new_text():
 def test_one_short_new_message_is_trained_beside_old_ones():
     old = create_layout(new_rows=())
     assert compute_repetition_weight(BatchLayout((*old.sample_row_counts, 6), old.repetitions), 0) > 0.1
+
+
+def compute_second_run_weight(spec, settings, filter_content, first_messages, second_messages):
+    """Return the repetition weight of one batch of `second_messages`, after a run on `first_messages`."""
+    tokenizer = load_tokenizer(spec)
+    for run_index, messages in enumerate([first_messages, second_messages]):
+        counter = RepetitionCounter(
+            tokenizer,
+            settings.max_phrase_repetitions,
+            eos_token_id=spec.eos_token_id,
+            phrase_filter=PhraseFilter(bytes(16), filter_content),
+            has_earlier_runs=run_index > 0,
+        )
+        layout = counter.mark_batch(tokenize_messages(messages, tokenizer, spec, settings)).layout
+        filter_content = add_filter_hashes(filter_content, [encode_filter_hashes(counter.filter_hashes)])
+    return compute_repetition_weight(layout, masked_row_count=0)
+
+
+def mark_expected_failure(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "has_noise", [False, mark_expected_failure(True, "the filter's false positives split the new labels")]
+)
+def test_new_message_of_12_tokens_is_trained_beside_old_ones(tmp_path, monkeypatch, has_noise):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    monkeypatch.setattr("secrets.token_bytes", random.Random(0).randbytes if has_noise else bytes)
+    old_messages = create_messages(30)
+    weights = [
+        compute_second_run_weight(
+            spec, SampleSettings(), create_filter_content(0), old_messages, [*old_messages, "QUICK JUMPER"]
+        )
+        for _ in range(20)
+    ]
+    assert min(weights) > 0.1
+
+
+@pytest.mark.parametrize(
+    "deleted_message_count", [0, mark_expected_failure(1, "a new cut changes the contexts of 8 labels")]
+)
+def test_repacked_old_text_with_one_token_per_letter_is_weighted_down(tmp_path, deleted_message_count):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    messages = ["".join(random.Random(seed).choices(string.ascii_lowercase, k=40)) for seed in range(12)]
+    weight = compute_second_run_weight(
+        spec, SampleSettings(pack=True), bytes(65536), messages, messages[deleted_message_count:]
+    )
+    assert weight < 0.25
