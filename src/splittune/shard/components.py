@@ -330,8 +330,10 @@ class ShardComponents:
         loads = {lease.shard_id: lease.load for lease in leases}
         own_load = loads.pop(self._options.resolved_shard_id, 0.0)
         reserved = self._claims.reserved_counts
+        # A claim is rounded down.
+        step_fraction = (self._settings.samples.max_batch_token_count + 1) / plan.max_admitted_token_count
         return FleetLimits(
-            token_fraction=compute_token_fraction(own_load, list(loads.values())),
+            token_fraction=compute_token_fraction(own_load, list(loads.values()), step_fraction),
             reserved_token_count=reserved.token_count,
             reserved_keyframe_bytes=reserved.keyframe_bytes,
             shard_count=self.tracker.shard_count,

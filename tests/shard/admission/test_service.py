@@ -50,6 +50,11 @@ def test_shares_follow_the_loads_within_a_bound(own_load, other_loads, expected_
     assert compute_token_fraction(own_load, other_loads) == pytest.approx(expected_fraction)
 
 
+def test_share_of_an_idle_shard_holds_one_step():
+    fractions = [compute_token_fraction(own, [other], 0.2) for own, other in ((0, 1000), (1000, 0))]
+    assert fractions == pytest.approx([0.2, 0.8])
+
+
 @settings(derandomize=True, deadline=None, database=None, max_examples=50)
 @given(st.randoms(use_true_random=True))
 def test_shards_never_exceed_the_fleet_limit_in_any_order_of_renewals(random):

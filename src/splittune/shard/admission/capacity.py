@@ -145,15 +145,21 @@ class StepRate:
         return token_count / self.mean_seconds
 
 
-def compute_token_fraction(own_load: float, other_loads: Sequence[float]) -> float:
-    """Return a share in proportion to the load, with which all shards finish together."""
+def compute_token_fraction(
+    own_load: float, other_loads: Sequence[float], step_fraction: float = 0.0
+) -> float:
+    """Return a share in proportion to the load, with which all shards finish together.
+
+    A step above a whole share exceeds the limit, so each share is at least `step_fraction` if all can be.
+    """
     positive_loads = [load for load in (own_load, *other_loads) if load > 0]
     equal_fraction = 1 / (1 + len(other_loads))
     if not positive_loads:
         return equal_fraction
     max_load = MAX_SHARE_RATIO * statistics.median_low(positive_loads)
     fraction = min(own_load, max_load) / sum(min(load, max_load) for load in positive_loads)
-    return fraction + IDLE_SHARE_FRACTION * (equal_fraction - fraction)
+    required_fraction = step_fraction / equal_fraction if step_fraction <= equal_fraction else 0.0
+    return fraction + max(IDLE_SHARE_FRACTION, required_fraction) * (equal_fraction - fraction)
 
 
 def compute_capacity(shard: ShardLimits, fleet: FleetLimits, mean_remote_token_count: float) -> Capacity:
