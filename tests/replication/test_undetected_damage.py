@@ -335,8 +335,13 @@ def test_damaged_clone_that_was_never_a_voter_clones_the_next_primary(store):
         wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY, 60)
         DAMAGES["zeroed_block"](get_data_path(store, cloned) / relative_path)
         store.kill_member(primary)
+    store.restart_member(primary)
+    store.find_primary()
+    with psycopg.connect(store.url) as connection:
+        assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (ROW_COUNT,)
+    insert_rows(store)
     store.restore_members()
-    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+    assert count_rows_on_members(store) == [2 * ROW_COUNT] * 3
 
 
 @pytest.mark.replicated_store
