@@ -416,6 +416,12 @@ def test_cool_down_continues_until_the_retry_hint_of_an_outage_expires(
     assert poll_until_retry_after_outage(poll_cool_down, outage_seconds) is RunState.OPEN
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage before the first renewal is ignored")
+def test_aggregator_that_starts_during_an_outage_awaits_the_retry_hint(sqlite_ledger, poll_cool_down):
+    sqlite_ledger.commit_group("s", [build_update(1)])
+    assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN
+
+
 def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
     clock = ManualClock()
     stop = threading.Event()

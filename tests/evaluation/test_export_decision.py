@@ -62,3 +62,10 @@ def test_phones_with_changing_text_evaluate_the_eighth_candidate_after_most_othe
                 reports.append(create_report(phone_index, index, 4 - index / 10, batch_id))
                 ledger.save_evaluation_report(reports[-1])
     assert read_federated_results(ledger, EvaluationSettings()).latest.candidate.candidate_index == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undecided baseline requires all phones")
+def test_export_does_not_wait_if_the_final_candidate_is_better_than_all_baselines(ledger):
+    undecided_losses = [2.0] + [3.05] * 19
+    save_losses(ledger, [[4.0] * 21, [3.0] * 21, undecided_losses, [1.5] * 20])
+    assert not select_version(ledger, EvaluationSettings()).awaits_evaluation

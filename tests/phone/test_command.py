@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -100,3 +101,39 @@ def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
     if "another run" not in result.stderr:
         pytest.fail(f"expected a refusal of another run: {result.stderr}")
     assert phone.has_text_on_disk("hello there")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed download erases without a run check")
+def test_failed_download_of_another_run_erases_nothing(phone, tmp_path):
+    data_path, model_name = tmp_path / "data.csv", phone.harness.settings.model.name
+    options = ("--model", model_name, "--codec", "none", "--shard-url", *phone.harness.run.bundle.shard_urls)
+    run_command("init", tmp_path / "other", *options).check_returncode()
+    enrolment_path = phone.harness.run.enrolment_path
+    run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
+    get_partial_path(phone.directory / "package" / "enrolment.secret").mkdir()
+
+    result = run_enrolled_phone(phone, tmp_path / "other/enrolment.json", data_path, "bob,goodbye\n")
+
+    if result.returncode != 2 or "Downloaded" in result.stdout:
+        pytest.fail(f"expected a failed download: {result.stdout}{result.stderr}")
+    assert phone.has_text_on_disk("hello there")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure after a failed download is silent")
+def test_erasure_of_all_text_is_logged_after_a_failed_download(phone, tmp_path):
+    data_path, enrolment_path = tmp_path / "data.csv", phone.harness.run.enrolment_path
+    run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
+    result = run_enrolled_phone(phone, tmp_path / "missing.json", data_path, "")
+    assert "was erased" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error after the download skips the erasure")
+def test_deleted_row_is_erased_if_the_command_fails_after_the_download(phone, tmp_path):
+    data_path, enrolment_path = tmp_path / "data.csv", phone.harness.run.enrolment_path
+    rows = "ann,keep this\nann,delete that one\n"
+    run_enrolled_phone(phone, enrolment_path, data_path, rows).check_returncode()
+    data_path.write_text("user,text\nann,keep this\n")
+    command = build_command("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
+    with Path("/dev/full").open("w") as log_file:
+        subprocess.run(command, stdout=log_file, check=False)
+    assert not phone.has_text_on_disk("delete that one")
