@@ -314,6 +314,14 @@ def test_failed_write_of_the_optimizer_state_is_retried(sqlite_ledger, monkeypat
     assert sqlite_ledger.peek_head(Stream.SHARD).optimizer.momentum.size
 
 
+def start_cool_down(sqlite_ledger, clock):
+    aggregator = create_aggregator(sqlite_ledger, clock)
+    sqlite_ledger.commit_group("s", [build_update()])
+    sqlite_ledger.finish_run()
+    aggregator.poll_ledger()
+    return aggregator
+
+
 def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
     clock = mock.Mock(return_value=0.0)
     stop = threading.Event()
@@ -323,10 +331,7 @@ def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
         stop.set()
         raise StoreUnavailableError("no reply")
 
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    sqlite_ledger.commit_group("s", [build_update()])
-    sqlite_ledger.finish_run()
-    aggregator.poll_ledger()
+    aggregator = start_cool_down(sqlite_ledger, clock)
     states = [sqlite_ledger.read_status().state]
     with mock.patch.object(sqlite_ledger, "peek_backlog", fail_after_outage):
         aggregator.run(stop)
@@ -430,10 +435,7 @@ def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
         stop.set()
         raise StoreUnavailableError("no reply")
 
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    sqlite_ledger.commit_group("s", [build_update()])
-    sqlite_ledger.finish_run()
-    aggregator.poll_ledger()
+    aggregator = start_cool_down(sqlite_ledger, clock)
     clock.seconds += TRAINING.round_timeout_seconds / 2
     with mock.patch.object(sqlite_ledger, "peek_backlog", raise_store_error):
         aggregator.run(stop)

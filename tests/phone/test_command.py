@@ -88,12 +88,18 @@ def test_erasure_of_all_text_is_logged_with_an_enrolment_file(phone, tmp_path):
     assert "was erased" in result.stderr
 
 
-def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
+def train_beside_another_run(phone, tmp_path):
+    """Create the unrelated run `other`, train in the harness's run, and return the data file."""
     data_path, model_name = tmp_path / "data.csv", phone.harness.settings.model.name
     options = ("--model", model_name, "--codec", "none", "--shard-url", *phone.harness.run.bundle.shard_urls)
     run_command("init", tmp_path / "other", *options).check_returncode()
     enrolment_path = phone.harness.run.enrolment_path
     run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
+    return data_path
+
+
+def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
+    data_path = train_beside_another_run(phone, tmp_path)
     shutil.copytree(tmp_path / "other/phone/files", phone.directory / "package/files", dirs_exist_ok=True)
 
     result = run_enrolled_phone(phone, tmp_path / "other/enrolment.json", data_path, "bob,goodbye\n")
@@ -105,11 +111,7 @@ def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed download erases without a run check")
 def test_failed_download_of_another_run_erases_nothing(phone, tmp_path):
-    data_path, model_name = tmp_path / "data.csv", phone.harness.settings.model.name
-    options = ("--model", model_name, "--codec", "none", "--shard-url", *phone.harness.run.bundle.shard_urls)
-    run_command("init", tmp_path / "other", *options).check_returncode()
-    enrolment_path = phone.harness.run.enrolment_path
-    run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
+    data_path = train_beside_another_run(phone, tmp_path)
     get_partial_path(phone.directory / "package" / "enrolment.secret").mkdir()
 
     result = run_enrolled_phone(phone, tmp_path / "other/enrolment.json", data_path, "bob,goodbye\n")

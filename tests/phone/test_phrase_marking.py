@@ -130,8 +130,8 @@ def test_edit_after_a_lost_request_is_not_a_repetition(phone):
     assert get_copy_count(phone) == 0
 
 
-def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
-    messages = ["hello there", "my code is 739184", "yes, my code is 739184"]
+def store_untrained_and_trained_batch(phone, messages):
+    """The first batch has two of the three `messages`."""
     for message_count in (2, 3):
         with pytest.raises(SimulatedCrashError):
             phone.train(messages[:message_count], hooks=create_crash_hooks(StepStage.ADMITTED))
@@ -139,6 +139,11 @@ def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
     # Without its own counts, the later batch is treated as trained.
     del state.snapshot.batch_counts[state.snapshot.batches[1].batch_id]
     state.write_snapshot()
+
+
+def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
+    messages = ["hello there", "my code is 739184", "yes, my code is 739184"]
+    store_untrained_and_trained_batch(phone, messages)
     phone.train(messages[1:])
     assert [bool(batch.repetitions) for batch in read_state(phone).snapshot.batches] == [False, True]
 
@@ -146,13 +151,7 @@ def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trained copy counts although it was masked")
 def test_edited_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
     messages = ["hello there", "so my code is 739184", "yes, my code is 739184"]
-    for message_count in (2, 3):
-        with pytest.raises(SimulatedCrashError):
-            phone.train(messages[:message_count], hooks=create_crash_hooks(StepStage.ADMITTED))
-    state = read_state(phone)
-    # Without its own counts, the later batch is treated as trained.
-    del state.snapshot.batch_counts[state.snapshot.batches[1].batch_id]
-    state.write_snapshot()
+    store_untrained_and_trained_batch(phone, messages)
     messages[1] = "So, my code is 739184"
     phone.train(messages)
     assert get_copy_count(phone) == 0

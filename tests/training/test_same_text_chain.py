@@ -29,20 +29,8 @@ from tests.tiny_models import create_tiny_model
 @pytest.mark.parametrize(("new_message_count", "expected"), [(0, MIN_REPETITION_WEIGHT), (10, 1), (20, 1)])
 def test_second_run_weights_down_only_the_text_of_the_first(tmp_path, is_packed, new_message_count, expected):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
-    tokenizer, settings = load_tokenizer(spec), SampleSettings(pack=is_packed)
-    content = b"\x01" * 65536
-    for run_index, messages in enumerate(
-        [create_messages(20), create_messages(20 + new_message_count)[-20:]]
-    ):
-        counter = RepetitionCounter(
-            tokenizer,
-            settings.max_phrase_repetitions,
-            eos_token_id=spec.eos_token_id,
-            phrase_filter=PhraseFilter(bytes(16), content),
-            has_earlier_runs=run_index > 0,
-        )
-        layout = counter.mark_batch(tokenize_messages(messages, tokenizer, spec, settings)).layout
-        content = add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)])
+    messages = create_messages(20), create_messages(20 + new_message_count)[-20:]
+    layout = mark_second_run(spec, SampleSettings(pack=is_packed), b"\x01" * 65536, *messages)
     weight = compute_repetition_weight(layout, masked_row_count=len(layout.repetitions) // 2)
     assert weight == pytest.approx(expected, rel=0.05)
 
@@ -84,8 +72,8 @@ def test_one_short_new_message_is_trained_beside_old_ones():
     assert compute_repetition_weight(BatchLayout((*old.sample_row_counts, 6), old.repetitions), 0) > 0.1
 
 
-def compute_second_run_weight(spec, settings, filter_content, first_messages, second_messages):
-    """Return the repetition weight of one batch of `second_messages`, after a run on `first_messages`."""
+def mark_second_run(spec, settings, filter_content, first_messages, second_messages):
+    """Return the layout of one batch of `second_messages`, after a run on `first_messages`."""
     tokenizer = load_tokenizer(spec)
     for run_index, messages in enumerate([first_messages, second_messages]):
         counter = RepetitionCounter(
@@ -97,7 +85,11 @@ def compute_second_run_weight(spec, settings, filter_content, first_messages, se
         )
         layout = counter.mark_batch(tokenize_messages(messages, tokenizer, spec, settings)).layout
         filter_content = add_filter_hashes(filter_content, [encode_filter_hashes(counter.filter_hashes)])
-    return compute_repetition_weight(layout, masked_row_count=0)
+    return layout
+
+
+def compute_second_run_weight(*arguments):
+    return compute_repetition_weight(mark_second_run(*arguments), masked_row_count=0)
 
 
 def mark_expected_failure(value, reason):
