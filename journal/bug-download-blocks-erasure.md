@@ -7,3 +7,4 @@
   the installed package. Erasing before every download was undone: it also erased for a call that was then refused, and left no warning.
 - **Test:** `test_download_of_an_installed_package_needs_no_space`, `test_deleted_row_is_erased_if_a_changed_enrolment_file_cannot_be_installed`.
 - **Cost:** None.
+- **Later:** The erasure after a failed download was [replaced](bug-command-erasure-order.md).

@@ -9,6 +9,7 @@ import pytest
 
 from splittune import withdraw_phone
 from splittune.files import get_partial_path
+from splittune.phone.history import HISTORY_FILE_NAME, DatasetEvent, read_history
 from tests.cluster_harness import build_command, run_command
 
 
@@ -109,7 +110,6 @@ def test_refused_enrolment_file_of_another_run_erases_nothing(phone, tmp_path):
     assert phone.has_text_on_disk("hello there")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed download erases without a run check")
 def test_failed_download_of_another_run_erases_nothing(phone, tmp_path):
     data_path = train_beside_another_run(phone, tmp_path)
     get_partial_path(phone.directory / "package" / "enrolment.secret").mkdir()
@@ -121,15 +121,16 @@ def test_failed_download_of_another_run_erases_nothing(phone, tmp_path):
     assert phone.has_text_on_disk("hello there")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the erasure after a failed download is silent")
 def test_erasure_of_all_text_is_logged_after_a_failed_download(phone, tmp_path):
     data_path, enrolment_path = tmp_path / "data.csv", phone.harness.run.enrolment_path
     run_enrolled_phone(phone, enrolment_path, data_path, "ann,hello there\n").check_returncode()
     result = run_enrolled_phone(phone, tmp_path / "missing.json", data_path, "")
     assert "was erased" in result.stderr
+    assert "missing.json does not exist; pass the `phone` directory" in result.stderr
+    events = read_history(phone.directory / HISTORY_FILE_NAME)
+    assert sum(event.deleted_message_count for event in events if isinstance(event, DatasetEvent)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error after the download skips the erasure")
 def test_deleted_row_is_erased_if_the_command_fails_after_the_download(phone, tmp_path):
     data_path, enrolment_path = tmp_path / "data.csv", phone.harness.run.enrolment_path
     rows = "ann,keep this\nann,delete that one\n"
@@ -139,3 +140,22 @@ def test_deleted_row_is_erased_if_the_command_fails_after_the_download(phone, tm
     with Path("/dev/full").open("w") as log_file:
         subprocess.run(command, stdout=log_file, check=False)
     assert not phone.has_text_on_disk("delete that one")
+
+
+def test_deleted_row_is_erased_if_the_token_file_is_missing(phone, tmp_path):
+    phone.train(["keep this", "delete that one"])
+    options = ("--enrolment-token-file", tmp_path / "missing.token")
+    assert run_phone(phone, tmp_path / "data.csv", "ann,keep this\n", *options).returncode == 2
+    assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)
+
+
+@pytest.mark.parametrize("has_user_record", [False, True])
+def test_state_directory_of_another_user_is_refused(phone, tmp_path, has_user_record):
+    path, rows = tmp_path / "data.csv", "ann,hello there\nbob,goodbye\n"
+    if has_user_record:
+        run_phone(phone, path, rows, "--user", "ann").check_returncode()
+    else:
+        phone.train(["hello there"])
+    result = run_phone(phone, path, rows, "--user", "bob")
+    assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
+    assert phone.has_text_on_disk("hello there")

@@ -6,25 +6,28 @@ import functools
 import hashlib
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.config.data import DataFileSettings
-from splittune.errors import DataError, NoMessagesError, SplittuneError
+from splittune.errors import ConfigurationError, DataError, NoMessagesError, SplittuneError
 from splittune.files import read_text_file, replace_file
 from splittune.processes import configure_allocator
 
 if TYPE_CHECKING:
+    from splittune.phone.client.transport import Link
     from splittune.phone.runtime import TextRuntime
 
 PACKAGE_DIRECTORY_NAME = "package"
+_SOURCE_DESCRIPTION = "the `phone` directory written by `init`, or its `enrolment.json`"
 _UNUSED_MODULE_NAMES = ("scipy", "cffi")
 """numba imports these if they are installed, which takes 20 MB. No kernel needs them."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_phone_options(parser, "the `phone` directory written by `init`, or its `enrolment.json`")
+    options.add_phone_options(parser, _SOURCE_DESCRIPTION)
     parser.add_argument("--user", help="whose messages to use, if the file has several users")
     parser.add_argument(
         "--enrolment-token-file", type=Path, metavar="FILE", help="if the run requires tokens"
@@ -51,7 +54,7 @@ def _record_user(state_directory: Path, user: str) -> None:
 def _read_user_messages(
     arguments: argparse.Namespace, settings: DataFileSettings
 ) -> tuple[str, dict[str, list[str]]]:
-    """Return the user's messages, or else all others' if the file has lost the rows of the phone's user."""
+    """Return the phone's user, who may have no row left, and the messages of all users."""
     from splittune.phone.data.reader import normalize_user, read_messages
     from splittune.phone.state.ownership import USER_FILE_NAME, has_phone_state
     from splittune.phone.storage import report_storage_errors
@@ -60,7 +63,8 @@ def _read_user_messages(
     path = arguments.state_dir / USER_FILE_NAME
     with report_storage_errors(arguments.state_dir):
         has_state = has_phone_state(arguments.state_dir)
-        is_stored_user = has_state and (not path.exists() or path.read_bytes() == _digest_user(user))
+        stored_digest = path.read_bytes() if has_state and path.exists() else None
+    is_stored_user = has_state and stored_digest in (None, _digest_user(user))
     try:
         messages = read_messages(arguments.data, settings)
     except NoMessagesError:
@@ -73,52 +77,98 @@ def _read_user_messages(
         raise DataError(
             f"{arguments.data} has {len(messages)} users; name one with --user, such as {min(messages)!r}"
         )
-    return user, {user: messages[user]} if user in messages else messages
+    for other_user in messages.keys() - {user}:
+        if _digest_user(other_user) == stored_digest:
+            raise _build_owner_error(arguments, other_user)
+    return user, messages
+
+
+def _build_owner_error(arguments: argparse.Namespace, owner: str) -> DataError:
+    return DataError(
+        f"--user is {arguments.user!r}, but {arguments.state_dir} holds the messages of {owner!r}; "
+        "pass a separate --state-dir for each user"
+    )
 
 
 def _require_no_other_owner(
-    arguments: argparse.Namespace, messages_by_user: dict[str, list[str]], runtime: "TextRuntime"
+    arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], runtime: "TextRuntime"
 ) -> None:
-    """Without a record of the user, one who has most of the stored tokens shows that `--user` is mistyped."""
+    """Without a record of the user, another who has most of the stored tokens shows a mistyped `--user`."""
     from splittune.phone.data.dataset import list_stored_messages
     from splittune.phone.state.directory import read_stored_batches
     from splittune.phone.state.migration import encode_as_stored
     from splittune.phone.state.ownership import USER_FILE_NAME
-    from splittune.phone.storage import report_storage_errors
 
-    with report_storage_errors(arguments.state_dir):
-        if (arguments.state_dir / USER_FILE_NAME).exists():
-            return
-        batches = read_stored_batches(arguments.state_dir, runtime)
+    if (arguments.state_dir / USER_FILE_NAME).exists():
+        return
+    batches = read_stored_batches(arguments.state_dir, runtime)
     stored = set(list_stored_messages(batches, runtime.spec, runtime.settings.samples))
-    for user, messages in messages_by_user.items() if stored else ():
-        shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
-        if 2 * sum(map(len, shared)) > sum(map(len, stored)):
-            raise DataError(
-                f"{arguments.data} has no rows of --user {arguments.user!r}, and {arguments.state_dir} "
-                f"holds the messages of {user!r}"
-            )
+
+    def is_owner(candidate: str) -> bool:
+        encoded_messages = encode_as_stored(messages_by_user.get(candidate, []), batches, runtime)
+        return 2 * sum(map(len, stored.intersection(map(tuple, encoded_messages)))) > sum(map(len, stored))
+
+    if stored and not is_owner(user):
+        for owner in filter(is_owner, messages_by_user):
+            raise _build_owner_error(arguments, owner)
 
 
-def _erase_with_installed_package(
-    arguments: argparse.Namespace,
-    directory: Path,
-    messages: list[str],
-    messages_by_user: dict[str, list[str]],
+def _erase_deleted_rows(
+    arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], directory: Path
 ) -> None:
+    """Erase with the tokenizer of the package in `directory`, unless the state is another run's or user's."""
     from splittune.phone.runtime import TextRuntime
     from splittune.phone.session.trainer import erase_unlisted_messages
+    from splittune.phone.storage import report_storage_errors
     from splittune.protocol.manifest import read_phone_bundle
 
-    runtime = TextRuntime(read_phone_bundle(directory), arguments.model)
-    if not messages:
-        _require_no_other_owner(arguments, messages_by_user, runtime)
-    erase_unlisted_messages(lambda: runtime, messages, arguments.state_dir)
+    def load_runtime() -> TextRuntime:
+        with report_storage_errors(directory):
+            runtime = TextRuntime(read_phone_bundle(directory), arguments.model)
+        _require_no_other_owner(arguments, user, messages_by_user, runtime)
+        return runtime
+
+    erase_unlisted_messages(load_runtime, messages_by_user.get(user, []), arguments.state_dir)
+
+
+def _prepare_package(
+    arguments: argparse.Namespace, erase_rows: Callable[[Path], None], timeout_seconds: float, link: "Link"
+) -> Path:
+    """Return the package's directory. Call `erase_rows` as soon as any package's tokenizer is available."""
+    from splittune.phone.download import download_phone_package
+    from splittune.phone.state.directory import require_matching_run
+    from splittune.protocol.enrolment_file import read_enrolment_file
+
+    source: Path = arguments.bundle_directory
+    if source.is_dir():
+        erase_rows(source)
+        return source
+    directory: Path = arguments.state_dir / PACKAGE_DIRECTORY_NAME
+
+    def try_erasure() -> bool:
+        with contextlib.suppress(SplittuneError):
+            erase_rows(directory)
+            return True
+        return False
+
+    try:
+        if not source.exists():
+            raise ConfigurationError(f"{source} does not exist; pass {_SOURCE_DESCRIPTION}")
+        enrolment = read_enrolment_file(source)
+    except (SplittuneError, OSError):
+        try_erasure()
+        raise
+    require_matching_run(arguments.state_dir, enrolment.create_bundle(directory))
+    is_erased = try_erasure()
+    download = download_phone_package(enrolment, directory, timeout_seconds=timeout_seconds, link=link)
+    if not is_erased:
+        erase_rows(directory)
+    print(f"Downloaded {download.downloaded_bytes:,} bytes to {directory}", flush=True)
+    return directory
 
 
 def run_command(arguments: argparse.Namespace) -> None:
     settings = options.read_settings(arguments)
-    token = arguments.enrolment_token_file and read_text_file(arguments.enrolment_token_file).strip()
     configure_allocator()
     for name in _UNUSED_MODULE_NAMES:
         # An entry of None makes the import raise ModuleNotFoundError.
@@ -126,7 +176,6 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     import random
 
-    from splittune.phone.download import download_phone_package
     from splittune.phone.runtime import DECODED_DIRECTORY_NAME, load_phone_runtime
     from splittune.phone.session.trainer import train_phone
     from splittune.simulation.link import create_link
@@ -134,21 +183,14 @@ def run_command(arguments: argparse.Namespace) -> None:
     user, messages_by_user = _read_user_messages(arguments, settings.data)
     messages = messages_by_user.get(user, [])
     link = create_link(settings.fleet.link, random.Random())
-    bundle_directory = arguments.bundle_directory
-    if not bundle_directory.is_dir():
-        bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
-        try:
-            download = download_phone_package(
-                arguments.bundle_directory,
-                bundle_directory,
-                timeout_seconds=settings.phone.offline_timeout_seconds,
-                link=link,
-            )
-        except (SplittuneError, OSError, KeyboardInterrupt):
-            with contextlib.suppress(SplittuneError, OSError):
-                _erase_with_installed_package(arguments, bundle_directory, messages, messages_by_user)
-            raise
-        print(f"Downloaded {download.downloaded_bytes:,} bytes to {bundle_directory}", flush=True)
+    bundle_directory = _prepare_package(
+        arguments,
+        functools.partial(_erase_deleted_rows, arguments, user, messages_by_user),
+        settings.phone.offline_timeout_seconds,
+        link,
+    )
+    del messages_by_user
+    token = arguments.enrolment_token_file and read_text_file(arguments.enrolment_token_file).strip()
     decoded_directory = arguments.state_dir / DECODED_DIRECTORY_NAME
     runtime = load_phone_runtime(
         bundle_directory, settings.compute, arguments.model, decoded_directory=decoded_directory
@@ -163,8 +205,6 @@ def run_command(arguments: argparse.Namespace) -> None:
     )
     if messages:
         _record_user(arguments.state_dir, user)
-    else:
-        _require_no_other_owner(arguments, messages_by_user, runtime)
     result = run_session(messages)
     if result.is_evaluating:
         print("This phone evaluates each new version until the run ends, and does not train", flush=True)

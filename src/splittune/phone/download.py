@@ -38,7 +38,7 @@ class DownloadResult:
 
 
 def download_phone_package(
-    enrolment_path: str | Path,
+    enrolment_path: str | Path | EnrolmentFile,
     directory: str | Path,
     *,
     max_bytes: int | None = None,
@@ -61,7 +61,9 @@ def download_phone_package(
     downloader = Downloader(link or Link(), max_bytes, stop_event or threading.Event(), timeout_seconds)
     is_complete = False
     with contextlib.closing(downloader), contextlib.suppress(DownloadStoppedError):
-        if isinstance(enrolment_path, str) and "://" in enrolment_path:
+        if isinstance(enrolment_path, EnrolmentFile):
+            enrolment = enrolment_path
+        elif isinstance(enrolment_path, str) and "://" in enrolment_path:
             enrolment = _fetch_enrolment_file(downloader, enrolment_path, directory)
         else:
             path = parse_path("enrolment_path", enrolment_path)

@@ -18,7 +18,7 @@ from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples, encode_messages
 from splittune.phone.data.dataset import DatasetChange, StoredBatch, apply_messages, find_message_batches
 from splittune.phone.data.reader import clean_message
-from splittune.phone.history import DatasetEvent, ExitEvent
+from splittune.phone.history import HISTORY_FILE_NAME, DatasetEvent, ExitEvent, HistoryWriter
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime, TextRuntime, read_bundle
@@ -127,8 +127,7 @@ def train_phone(
     ):
         progress = context.state.progress
         change = _update_snapshot(context, None if context.state.snapshot.is_run_closed else messages)
-        if messages == [] and change.deleted_message_count:
-            logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
+        _log_full_erasure(messages, change, directory)
         message_batch_ids = _find_message_batches(context, messages or ())
         if record_sent_messages is not None:
             context = _add_commit_hook(context, message_batch_ids, record_sent_messages)
@@ -204,10 +203,23 @@ def erase_unlisted_messages(
             return
         runtime = load_runtime()
         state = PhoneState(directory, runtime)
+        messages = list(messages)
         change = _compute_change(state, messages, runtime)
+        change = replace(change, batches=_list_kept_batches(state, change), added_message_count=0)
         references = BatchReferences(state, runtime.bundle, sys.maxsize)
         with contextlib.closing(references):
-            _apply_change(state, references, replace(change, batches=_list_kept_batches(state, change)))
+            _apply_change(state, references, change)
+        _log_full_erasure(messages, change, directory)
+        if change.deleted_message_count:
+            with contextlib.suppress(OSError):
+                history = HistoryWriter(directory / HISTORY_FILE_NAME, Link(), runtime.bundle.manifest.run_id)
+                with contextlib.closing(history):
+                    history.record_dataset(_build_dataset_event(_plan_batches(change, runtime), change))
+
+
+def _log_full_erasure(messages: Sequence[str] | None, change: DatasetChange, directory: Path) -> None:
+    if messages == [] and change.deleted_message_count:
+        logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
 
 
 def _require_message_list(messages: Sequence[str] | None) -> None:
@@ -321,20 +333,26 @@ def _write_change(state: PhoneState, change: DatasetChange) -> None:
 
 def _plan_steps(context: SessionContext, change: DatasetChange) -> StepPlan:
     settings = context.runtime.settings
-    batches = [
+    batches = _plan_batches(change, context.runtime)
+    context.history.record_dataset(_build_dataset_event(batches, change))
+    return StepPlan(batches, context.state.progress, settings.training.epochs, settings.seed)
+
+
+def _plan_batches(change: DatasetChange, runtime: TextRuntime) -> list[PlannedBatch]:
+    return [
         PlannedBatch(stored=batch, samples=samples)
         for batch in change.batches
-        if (samples := build_samples(batch.segments, context.runtime.spec, settings.samples))
+        if (samples := build_samples(batch.segments, runtime.spec, runtime.settings.samples))
     ]
-    context.history.record_dataset(
-        DatasetEvent(
-            batch_sizes={
-                batch.stored.batch_id.hex(): (len(batch.samples), batch.token_count) for batch in batches
-            },
-            excluded_sample_count=change.excluded_message_count,
-            repeated_token_count=sum(len(batch.repetitions or ()) for batch in change.batches),
-            added_message_count=change.added_message_count,
-            deleted_message_count=change.deleted_message_count,
-        )
+
+
+def _build_dataset_event(batches: Sequence[PlannedBatch], change: DatasetChange) -> DatasetEvent:
+    return DatasetEvent(
+        batch_sizes={
+            batch.stored.batch_id.hex(): (len(batch.samples), batch.token_count) for batch in batches
+        },
+        excluded_sample_count=change.excluded_message_count,
+        repeated_token_count=sum(len(batch.repetitions or ()) for batch in change.batches),
+        added_message_count=change.added_message_count,
+        deleted_message_count=change.deleted_message_count,
     )
-    return StepPlan(batches, context.state.progress, settings.training.epochs, settings.seed)

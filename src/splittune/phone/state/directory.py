@@ -46,6 +46,7 @@ from splittune.phone.state.records import (
 )
 from splittune.phone.state.tombstones import SECTOR_BYTES, erase_in_place, remove_tombstones
 from splittune.phone.state.withdrawals import has_withdrawals
+from splittune.protocol.manifest import PhoneBundle
 
 
 class PhoneState:
@@ -253,6 +254,13 @@ def read_stored_batches(directory: Path, runtime: TextRuntime) -> list[StoredBat
     return _require_snapshot(_read_redo_record(directory) or path.read_bytes(), path, runtime).batches
 
 
+def require_matching_run(directory: Path, bundle: PhoneBundle) -> None:
+    """Refuse the snapshot of an unrelated run without a package. `PhoneState` reports an unreadable one."""
+    data = _read_redo_record(directory) or _read_file(directory / SNAPSHOT_FILE_NAME)
+    if snapshot := decode_record(data, Snapshot, b""):
+        _require_snapshot_run(snapshot, directory, bundle)
+
+
 def _read_redo_record(directory: Path) -> bytes | None:
     """Return the encoded snapshot of an interrupted erasure, which supersedes the snapshot's file."""
     data = _read_file(directory / REDO_FILE_NAME)
@@ -318,9 +326,12 @@ def _require_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot
         raise ConfigurationError(
             f"{path} is corrupt, or not a phone's snapshot; move that file away to join as a new phone"
         )
-    bundle = runtime.bundle
+    _require_snapshot_run(snapshot, path.parent, runtime.bundle)
+    return snapshot
+
+
+def _require_snapshot_run(snapshot: Snapshot, directory: Path, bundle: PhoneBundle) -> None:
     if snapshot.run_id != bundle.run_id and snapshot.run_id.hex() not in bundle.manifest.previous_runs:
         raise ConfigurationError(
-            f"{path.parent} belongs to another run, which this one does not follow; use a new directory"
+            f"{directory} belongs to another run, which this one does not follow; use a new directory"
         )
-    return snapshot
