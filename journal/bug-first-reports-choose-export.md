@@ -14,4 +14,4 @@
 - **Cost:** More evaluations for a phone that missed candidates or whose text changed, and a later export. If a phone never returns, an
   undecided run needs `--version`.
 - **Fourth tester:** The export now also waits for an undecided baseline, and the limit on a phone's reports allows for all baselines.
-- **Open:** The reports of phones that have since withdrawn count towards the remaining phones.
+- **Fifth tester:** See [withdrawn reporters](bug-withdrawn-reports-decide-export.md) and [irrelevant baselines](bug-export-awaits-irrelevant-baseline.md).

@@ -40,7 +40,6 @@ def test_export_waits_while_the_final_candidates_baseline_is_undecided(ledger):
     assert select_version(ledger, EvaluationSettings()).awaits_evaluation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="withdrawn phones' reports fill the quorum")
 def test_withdrawal_of_phones_that_have_reported_does_not_decide_the_export(ledger):
     save_losses(ledger, [[4.0] * 21, [3.0] * 21, create_noisy_regression(11)[:11]])
     for index in range(1, 11):
@@ -64,8 +63,22 @@ def test_phones_with_changing_text_evaluate_the_eighth_candidate_after_most_othe
     assert read_federated_results(ledger, EvaluationSettings()).latest.candidate.candidate_index == 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undecided baseline requires all phones")
 def test_export_does_not_wait_if_the_final_candidate_is_better_than_all_baselines(ledger):
     undecided_losses = [2.0] + [3.05] * 19
     save_losses(ledger, [[4.0] * 21, [3.0] * 21, undecided_losses, [1.5] * 20])
     assert not select_version(ledger, EvaluationSettings()).awaits_evaluation
+
+
+def test_export_does_not_wait_for_phones_that_withdrew_without_a_report(ledger):
+    save_losses(ledger, [[4.0] * 21, [3.0] * 21, create_noisy_regression(11)[:11]])
+    for index in range(5, 21):
+        ledger.withdraw_phone(bytes([index]))
+    assert not select_version(ledger, EvaluationSettings()).awaits_evaluation
+
+
+def test_export_waits_if_few_phones_compared_the_final_candidate_with_an_earlier_baseline(ledger):
+    save_losses(ledger, [[4.0] * 21, [3.0] * 21, [2.0] + [3.05] * 19, [1.5] * 5])
+    for phone_index in range(5, 20):
+        for candidate_index, loss in ((0, 4.0), (2, 3.05), (3, 3.05)):
+            ledger.save_evaluation_report(create_report(phone_index, candidate_index, loss, b"new text"))
+    assert select_version(ledger, EvaluationSettings()).awaits_evaluation

@@ -107,7 +107,7 @@ def verify_run(
         check_visits(rows, settings.training.epochs, findings)
         check_coverage(rows, ledger, findings)
         # A phone that withdraws is revoked, and erases its history.
-        if requires_history and rows.phone_id not in histories and not _is_revoked(ledger, rows.phone_id):
+        if requires_history and rows.phone_id not in histories and not ledger.is_phone_revoked(rows.phone_id):
             description = f"phone {rows.phone_id.hex()} has no history; to check a subset, pass --histories"
             anonymous_count -= 1
             if anonymous_count < 0:
@@ -143,11 +143,6 @@ def _is_skipped(path: Path, ledger: LedgerReader, has_previous_run: bool) -> boo
             return run_id != ledger.run_id
         return has_previous_run and is_foreign_history(path, ledger)
     return False
-
-
-def _is_revoked(ledger: LedgerReader, phone_id: bytes) -> bool:
-    record = ledger.read_phone(phone_id)
-    return record is not None and record.is_revoked
 
 
 def _read_phone_id(path: Path) -> bytes:

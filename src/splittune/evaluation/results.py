@@ -3,8 +3,8 @@
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -43,6 +43,13 @@ class FederatedResults:
     """Of the candidates that became the best, oldest first."""
     undecided_indexes: frozenset[int] = frozenset()
     """Of the accepted candidates whose mean loss rose, but by no more than noise explains."""
+    reporter_ids: Mapping[int, frozenset[bytes]] = field(default_factory=dict, repr=False)
+    """The phones that each result counts, by candidate index."""
+    confirming_phone_counts: Mapping[tuple[int, int], int] = field(default_factory=dict)
+    """Phones that compared an accepted candidate with an earlier one, if their mean loss did not rise.
+
+    The key is the earlier index, then the later one.
+    """
 
     @property
     def best_candidate_index(self) -> int:
@@ -79,20 +86,39 @@ class FederatedResults:
         """Return whether enough phones have evaluated a candidate, out of at most `max_phone_count`."""
         if result is None:
             return False
-        required_count = min(max(item.phone_count for item in self.results), max_phone_count)
-        if result.candidate.candidate_index not in self.undecided_indexes:
-            required_count = min(math.ceil(required_count / 2), MAX_REQUIRED_PHONE_COUNT)
-        return result.phone_count >= required_count
+        is_undecided = result.candidate.candidate_index in self.undecided_indexes
+        return result.phone_count >= self._count_required_phones(max_phone_count, requires_all=is_undecided)
 
-    def is_export_decided(self, result: CandidateResult | None, max_phone_count: int) -> bool:
-        """Return whether the last version is decided, and no baseline of it may still be a regression."""
+    def _count_required_phones(self, max_phone_count: int, *, requires_all: bool) -> int:
+        phone_count = min(max(item.phone_count for item in self.results), max_phone_count)
+        return phone_count if requires_all else min(math.ceil(phone_count / 2), MAX_REQUIRED_PHONE_COUNT)
+
+    def is_export_decided(
+        self, result: CandidateResult | None, unrevoked_phone_count: int, is_revoked: Callable[[bytes], bool]
+    ) -> bool:
+        """Return whether the last version is decided, and no baseline's verdict can change the export."""
         if result is None:
             return False
-        indexes = self.undecided_indexes.intersection(
-            self.list_baseline_indexes(result.candidate.candidate_index)
+
+        def count_possible_reporters(item: CandidateResult) -> int:
+            # A revoked phone's report does not replace the missing report of another phone.
+            reporter_ids = self.reporter_ids[item.candidate.candidate_index]
+            return unrevoked_phone_count + sum(map(is_revoked, reporter_ids))
+
+        max_phone_count = count_possible_reporters(result)
+        if not self.is_decided(result, max_phone_count):
+            return False
+        last_index = result.candidate.candidate_index
+        baseline_indexes = self.list_baseline_indexes(last_index)
+        required_count = self._count_required_phones(max_phone_count, requires_all=False)
+        confirming_counts = (
+            self.confirming_phone_counts.get((index, last_index), 0) for index in baseline_indexes
         )
-        baselines = (item for item in self.results if item.candidate.candidate_index in indexes)
-        return all(self.is_decided(item, max_phone_count) for item in (result, *baselines))
+        return all(count >= required_count for count in confirming_counts) or all(
+            self.is_decided(item, count_possible_reporters(item))
+            for item in self.results
+            if item.candidate.candidate_index in self.undecided_indexes.intersection(baseline_indexes)
+        )
 
     def list_baseline_indexes(self, newest_index: int) -> list[int]:
         """Return the best candidate before the newest, and its predecessors back to a decided one."""
@@ -158,10 +184,20 @@ def combine_reports(
     results = []
     accepted_indexes = [START_INDEX]
     undecided_indexes = set()
+    reporter_ids = {}
+    confirming_phone_counts = {}
     for candidate in candidates:
-        candidate_sums = sums_by_candidate[candidate.candidate_index]
-        start_pairs = _pair_reports(sums_by_candidate[START_INDEX], candidate_sums)
-        if len(start_pairs) < min_group_size:
+        index = candidate.candidate_index
+        pairs_by_index = {
+            earlier_index: _pair_reports(sums_by_candidate[earlier_index], sums_by_candidate[index])
+            for earlier_index in accepted_indexes
+        }
+        comparisons = {
+            earlier_index: list(pairs.values())
+            for earlier_index, pairs in pairs_by_index.items()
+            if len(pairs) >= min_group_size
+        }
+        if (start_pairs := comparisons.get(START_INDEX)) is None:
             continue
         start_total, total = (sum(column, EvaluationSums()) for column in zip(*start_pairs, strict=True))
         result = CandidateResult(
@@ -172,22 +208,26 @@ def combine_reports(
             is_worse_than_start=is_regression(start_pairs),
         )
         results.append(result)
-        best_pairs = _pair_reports(sums_by_candidate[accepted_indexes[-1]], candidate_sums)
-        if not (
-            result.is_worse_than_start or (len(best_pairs) >= min_group_size and is_regression(best_pairs))
-        ):
-            accepted_indexes.append(candidate.candidate_index)
-            if len(best_pairs) >= min_group_size and _measure_loss_rise(best_pairs)[0] > MIN_REGRESSION_NATS:
-                undecided_indexes.add(candidate.candidate_index)
+        reporter_ids[index] = frozenset(pairs_by_index[START_INDEX])
+        best_index = accepted_indexes[-1]
+        best_pairs = comparisons.get(best_index)
+        if result.is_worse_than_start or (best_pairs and is_regression(best_pairs)):
+            continue
+        accepted_indexes.append(index)
+        for earlier_index, pairs in comparisons.items():
+            if _measure_loss_rise(pairs)[0] <= MIN_REGRESSION_NATS:
+                confirming_phone_counts[earlier_index, index] = len(pairs)
+            elif earlier_index == best_index:
+                undecided_indexes.add(index)
     return FederatedResults(
         results=tuple(results),
         accepted_indexes=tuple(accepted_indexes),
         undecided_indexes=frozenset(undecided_indexes),
+        reporter_ids=reporter_ids,
+        confirming_phone_counts=confirming_phone_counts,
     )
 
 
-def _pair_reports(earlier: _Reports, later: _Reports) -> list[tuple[EvaluationSums, EvaluationSums]]:
-    """Return one pair for each phone that evaluated both candidates on the same batch."""
-    return list(
-        {key[0]: (earlier[key], sums) for key, sums in sorted(later.items()) if key in earlier}.values()
-    )
+def _pair_reports(earlier: _Reports, later: _Reports) -> dict[bytes, tuple[EvaluationSums, EvaluationSums]]:
+    """Return one pair for each phone that evaluated both candidates on the same batch, by phone ID."""
+    return {key[0]: (earlier[key], sums) for key, sums in sorted(later.items()) if key in earlier}

@@ -83,6 +83,7 @@ def select_version(
         and not federated.is_export_decided(
             federated.find_result(status.version_number, status.phone_stream.version_number),
             ledger.read_activity().evaluating_phone_count,
+            ledger.is_phone_revoked,
         )
     )
     return VersionSelection(

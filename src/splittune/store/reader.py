@@ -153,6 +153,10 @@ class LedgerReader:
         with self._open_transaction() as transaction:
             return transaction.find_record(phones, PhoneRecord, phone_id=phone_id)
 
+    def is_phone_revoked(self, phone_id: bytes) -> bool:
+        record = self.read_phone(phone_id)
+        return record is not None and record.is_revoked
+
     def read_participation(self, phone_id: bytes) -> Participation:
         with self._open_transaction() as transaction:
             record = transaction.find_record(phones, PhoneRecord, phone_id=phone_id)
