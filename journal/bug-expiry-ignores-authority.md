@@ -9,4 +9,5 @@
 - **Cost:** None.
 - **Second tester:** The first fix crashed a shard whose root is on the curve prime239v1, and preferred a served intermediate to a
   trusted copy that expires earlier. Both are fixed, with tests in the same file.
-- **Open:** An issuer with such a curve, or whose name has another string encoding, is still ignored.
+- **Third fix:** An issuer with such a curve, or whose name has another string encoding, was still ignored. If `cryptography` cannot check
+  the signature, the normalized names and the key identifiers now decide, as in OpenSSL. The last three tests of that file show it.

@@ -55,8 +55,24 @@ def test_trusted_copy_of_an_intermediate_precedes_the_served_one(tmp_path):
     assert round((compute_expiry_time(path, authority_pem) - time.time()) / 86400) == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cryptography cannot verify this issuer")
 def test_expiry_of_an_authority_that_only_openssl_can_verify_counts(tmp_path):
     authority_pem = issue_with_openssl(tmp_path, "root", 10, curve="prime239v1")
     issue_with_openssl(tmp_path, "shard", 300, issuer="root")
+    assert round((compute_expiry_time(tmp_path / "shard.pem", authority_pem) - time.time()) / 86400) == 10
+
+
+def test_unverifiable_authority_with_the_same_name_and_another_key_is_ignored(tmp_path):
+    (tmp_path / "other").mkdir()
+    authority_pem = issue_with_openssl(tmp_path / "other", "root", 300, curve="prime239v1")
+    authority_pem += issue_with_openssl(tmp_path, "root", 10, curve="prime239v1")
+    issue_with_openssl(tmp_path, "shard", 300, issuer="root")
+    assert round((compute_expiry_time(tmp_path / "shard.pem", authority_pem) - time.time()) / 86400) == 10
+
+
+def test_expiry_of_an_authority_whose_name_has_another_encoding_counts(tmp_path):
+    issue_with_openssl(tmp_path, "root", 300)
+    issue_with_openssl(tmp_path, "shard", 300, issuer="root")
+    (tmp_path / "printable.cnf").write_text("[req]\nstring_mask = nombstr\n")
+    command = "openssl req -x509 -key root.key -subj /CN=Root -days 10 -config printable.cnf"
+    authority_pem = subprocess.check_output(command.split(), cwd=tmp_path, text=True)
     assert round((compute_expiry_time(tmp_path / "shard.pem", authority_pem) - time.time()) / 86400) == 10

@@ -158,17 +158,38 @@ def compute_expiry_time(certificate_path: Path, authority_pem: str) -> float:
     certificate, *intermediates = read_certificate_chain(certificate_path)
 
     def compute_path_expiry(subject: x509.Certificate, others: set[x509.Certificate]) -> float:
-        issuers = set()
-        for issuer in () if subject in authorities else others:
-            with contextlib.suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
-                subject.verify_directly_issued_by(issuer)
-                issuers.add(issuer)
+        issuers = {issuer for issuer in others if subject not in authorities and _is_issuer(issuer, subject)}
         # OpenSSL uses a served intermediate only if no trusted certificate is an issuer.
         issuers = issuers.intersection(authorities) or issuers
         issuer_times = (compute_path_expiry(issuer, others - {issuer}) for issuer in issuers)
         return min(subject.not_valid_after_utc.timestamp(), max(issuer_times, default=math.inf))
 
     return compute_path_expiry(certificate, {*intermediates, *authorities})
+
+
+def _is_issuer(issuer: x509.Certificate, subject: x509.Certificate) -> bool:
+    """Where cryptography cannot check the signature, compare names and key identifiers, as OpenSSL does."""
+    with contextlib.suppress(ValueError, TypeError, UnsupportedAlgorithm):
+        try:
+            subject.verify_directly_issued_by(issuer)
+        except InvalidSignature:
+            return False
+        return True
+    try:
+        if _normalize_name(subject.issuer) != _normalize_name(issuer.subject):
+            return False
+    except ValueError:
+        return False
+    with contextlib.suppress(ValueError, x509.ExtensionNotFound, x509.DuplicateExtension):
+        expected = subject.extensions.get_extension_for_class(x509.AuthorityKeyIdentifier).value
+        actual = issuer.extensions.get_extension_for_class(x509.SubjectKeyIdentifier).value
+        return expected.key_identifier in (None, actual.digest)
+    return True
+
+
+def _normalize_name(name: x509.Name) -> list[set[tuple[x509.ObjectIdentifier, str]]]:
+    """OpenSSL ignores a name's string types, letter case and repeated spaces."""
+    return [{(item.oid, " ".join(str(item.value).lower().split())) for item in part} for part in name.rdns]
 
 
 def _check_certificate_file(path: Path) -> None:
