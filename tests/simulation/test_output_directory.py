@@ -105,6 +105,8 @@ def test_finished_simulation_is_not_reported_for_other_inputs(tmp_path, caplog):
     data_path = write_data_file(tmp_path / "train.jsonl", [5, 5])
     prior_path = write_data_file(tmp_path / "prior.jsonl", [50], seed=7)
     values = {"model.name": str(model_directory), "codec.name": "none", "package.prior_file": str(prior_path)}
+    calibration_path = write_data_file(tmp_path / "calibration.jsonl", [50], seed=9)
+    values["codec.calibrated.calibration_file"] = str(calibration_path)
 
     def simulate(link="wifi"):
         settings = splittune.build_settings(SMALL_SETTINGS | values | {"fleet.link": link})
@@ -117,6 +119,9 @@ def test_finished_simulation_is_not_reported_for_other_inputs(tmp_path, caplog):
     assert 'link = "wifi"' in (tmp_path / "run" / "settings.toml").read_text()
     export_adapter(spec, 2 * weights, tmp_path / "initial")
     with pytest.raises(ConfigurationError, match=r"initial adapter .* has changed"):
+        simulate()
+    write_data_file(calibration_path, [50], seed=10)
+    with pytest.raises(ConfigurationError, match="calibration_file"):
         simulate()
     write_data_file(prior_path, [50], seed=8)
     with pytest.raises(ConfigurationError, match="prior_file"):

@@ -32,7 +32,6 @@ _ENTRY_NAMES = (
 )
 """Those that a simulation overwrites. It only appends to logs."""
 _DIGEST_KEY = "the training data's digest"
-_PRIOR_DIGEST_KEY = "the digest of package.prior_file"
 _DERIVED_SETTING_NAMES = (
     "training.planned_token_count",
     "training.differential_privacy.use_planned_token_count",
@@ -93,8 +92,12 @@ def open_run(
         "fleet.mean_messages_per_phone": settings.fleet.mean_messages_per_phone,
         "the initial adapter": initial_adapter and str(initial_adapter.resolve()),
     }
-    if prior_digest := compute_file_digest(settings.package.prior_file):
-        identity[_PRIOR_DIGEST_KEY] = prior_digest
+    for name, file_name in (
+        ("package.prior_file", settings.package.prior_file),
+        ("codec.calibrated.calibration_file", settings.codec.calibrated.calibration_file),
+    ):
+        if digest := compute_file_digest(file_name):
+            identity[f"the digest of {name}"] = digest
     if not run.is_initialized:
         content = json.dumps({"format_version": SIMULATION_FORMAT_VERSION} | identity, indent=2)
         replace_file(directory / IDENTITY_FILE_NAME, content.encode())
@@ -112,7 +115,7 @@ def open_run(
     if settings.training.max_update_norm == original_norm:
         stored["training.max_update_norm"] = original_norm
     for name, value in (identity | flatten_settings(settings.get_run_settings())).items():
-        # Earlier releases stored no digest of the prior file.
+        # Earlier releases stored no digests of those files.
         if stored.get(name, value) != value:
             raise ConfigurationError(
                 f"{name} is {value!r}, but the run in {directory} was created with {stored[name]!r}; "
