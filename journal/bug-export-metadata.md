@@ -12,3 +12,6 @@
 - **Test:** `tests/cli/test_export.py`.
 - **Cost:** An export of an earlier release has no list, so all of its tokenizer files are replaced. With a chat
   template, the caller must pass `split_special_tokens`.
+- **Why the chat template's case stays open:** `apply_chat_template` renders a string and passes it to the same tokenizer. A message with that
+  spelling is the same string, so no setting encodes the two differently. Respelling the special tokens in the vocabulary and the template would,
+  but it breaks every stop string and prompt that names them.

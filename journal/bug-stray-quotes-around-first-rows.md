@@ -8,3 +8,4 @@
 - **Test:** `test_stray_quotes_that_enclose_the_first_rows_of_a_user_are_refused`.
 - **Cost:** A correctly quoted message whose lines look like a later user's rows needs JSON Lines.
 - **Open:** If no enclosed user has another row, the rows are still one message: `test_stray_quotes_that_enclose_only_rows_of_new_users_are_refused`.
+  No reader can fix it: that test's bytes are what `csv.writer` writes for one message of three lines, which `test_csv_round_trip` requires to be read as such.

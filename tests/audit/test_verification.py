@@ -1,6 +1,7 @@
 """Each check of `verify` passes on a correct run, and catches a planted violation."""
 
 import dataclasses
+import json
 import shutil
 
 import numpy as np
@@ -356,10 +357,33 @@ def test_update_after_the_last_step_that_a_phone_sent_is_caught(open_run):
     assert open_run.verify().violation_counts == {Check.SAVED_WAS_SENT: 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies are identified by their first `join`")
 def test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone(run):
     path = run.get_history_path(0)
     (path.parent / "copy").mkdir()
     lines = (line for line in path.read_text().splitlines(keepends=True) if '"join"' not in line)
     (path.parent / "copy" / path.name).write_text("".join(lines))
     assert len(group_record_copies([path.parent])) == 1
+
+
+def test_update_that_either_copy_of_a_history_records_is_checked(run):
+    path = run.get_history_path(0)
+    lines = path.read_text().splitlines(keepends=True)
+    commit_indexes = [index for index, line in enumerate(lines) if '"commit"' in line]
+    (path.parent / "copy").mkdir()
+    for copy_path, index in zip((path, path.parent / "copy" / path.name), commit_indexes, strict=False):
+        copy_path.write_text("".join(lines[:index] + lines[index + 1 :]))
+    findings = run.verify()
+    assert (findings.violation_counts, findings.unrecorded_update_count) == ({}, 0)
+
+
+def test_failed_audit_that_only_an_older_copy_of_the_metrics_records_is_caught(run):
+    for name, sample_time, violation_count in (("backup", 2, 1), ("shard", 3, 0)):
+        samples = (
+            {"time": time, "audits_total": time, "audit_violations_total": count, "audit_max_error": 0.1}
+            for time, count in ((1, 0), (sample_time, violation_count))
+        )
+        (run.directory / name).mkdir()
+        lines = (json.dumps(sample) + "\n" for sample in samples)
+        (run.directory / name / "metrics.jsonl").write_text("".join(lines))
+    findings = run.verify()
+    assert (findings.violation_counts, findings.audited_shard_count) == ({Check.AUDITS_PASSED: 1}, 1)

@@ -256,7 +256,9 @@ def test_report_counts_each_history_of_this_run_once(simulation, operator_direct
     )
     assert summary["uplink_bytes"] == pytest.approx(simulation.summary.uplink_bytes, rel=0.02)
     assert summary["uncompressed_bytes"] < 0.8 * simulation.summary.uncompressed_bytes
-    assert "cover the 1 of" in ReportPage(operator_directory / "report.html").text
+    page_text = ReportPage(operator_directory / "report.html").text
+    assert "cover the 1 of" in page_text
+    assert "Bytes of 1 of 3 phones" in page_text and "Uplink of all phones" in page_text
 
 
 def test_report_with_some_histories_prints_no_saving(simulation, operator_directory, run_cli):
@@ -295,6 +297,22 @@ def test_history_that_lost_lines_between_two_copies_counts_once(
     run_cli("verify", operator_directory, "--histories", simulation.path, tmp_path, expected_status=0)
     run_cli("report", operator_directory, "--histories", simulation.path, tmp_path)
     assert json.loads((operator_directory / "summary.json").read_text())["recorded_phone_count"] == 3
+
+
+def test_copies_with_different_first_joins_count_as_one_phone(
+    simulation, operator_directory, run_cli, tmp_path
+):
+    lines = (simulation.path / "phones" / "000000" / "history.jsonl").read_text().split()
+    events = list(map(json.loads, lines))
+    join = next(event for event in events if event["event"] == "join")
+    later_fields = {"time": events[-1]["time"] + 1, "uplink_bytes": 7}
+    (tmp_path / "history.jsonl").write_text(
+        "".join(json.dumps(event | later_fields) + "\n" for event in (events[0], join))
+    )
+    run_cli("report", operator_directory, "--histories", simulation.path, tmp_path)
+    summary = json.loads((operator_directory / "summary.json").read_text())
+    assert summary["recorded_phone_count"] == 3
+    assert summary["uplink_bytes"] == simulation.summary.uplink_bytes + 14
 
 
 def test_phone_that_never_enrolled_is_not_reported(simulation, operator_directory, run_cli, tmp_path):

@@ -40,6 +40,7 @@ class PhoneChecker:
     findings: Findings
     ledger: LedgerReader
     find_digest: Callable[[Stream, int], bytes | None]
+    _unrecorded_updates: set[str] = field(default_factory=set)
     _attempts: dict[str, _RecordedAttempt] = field(default_factory=dict)
     _commits: dict[str, history.CommitEvent] = field(default_factory=dict)
     _sent_updates: dict[str, history.PhoneUpdateEvent] = field(default_factory=dict)
@@ -65,10 +66,10 @@ class PhoneChecker:
         except (msgspec.ValidationError, ValueError, OSError) as error:
             self.findings.add_violation(Check.HISTORIES_READABLE, f"{path}: {error}")
 
-    def check_updates(self, rows: PhoneRows) -> None:
-        """`rows` were read before the histories."""
+    def check_updates(self, rows: PhoneRows) -> set[str] | None:
+        """Return the updates in gaps, or None without a `join`. `rows` were read before the histories."""
         if self._join is None:
-            return
+            return None
         steps: dict[int, SavedStep] = {step.step_index: step for step in rows.steps}
         if self._join.saved_step_count > len(steps) or dict(self._acknowledged_steps).keys() - steps.keys():
             # In a run that is still training, steps may have been saved after `rows` were read.
@@ -78,6 +79,7 @@ class PhoneChecker:
         self._check_phone_update_origins(rows)
         if self._is_finished and not self._is_run_closed:
             self._check_completeness(self._join, steps.values())
+        return self._unrecorded_updates
 
     def _record_result(self, check: Check, is_satisfied: bool, violation: str) -> None:
         self.findings.item_counts[check] += 1
@@ -259,7 +261,7 @@ class PhoneChecker:
         if is_contradicted:
             self._record_result(Check.SAVED_WAS_SENT, False, f"it never sent {name}")
         else:
-            self.findings.unrecorded_update_count += 1
+            self._unrecorded_updates.add(name)
 
     def _check_phone_update_origins(self, rows: PhoneRows) -> None:
         covered_indexes = {

@@ -66,11 +66,12 @@ def verify_run(
     older_copies = {path: others for path, *others in group_record_copies(directories)}
     for path in older_copies:
         if path.name != HISTORY_FILE_NAME:
-            _check_audits(path, ledger.run_id, settings.codec.error_bound, findings)
+            _check_audits([path, *older_copies[path]], ledger.run_id, settings.codec.error_bound, findings)
         elif _is_skipped(path, ledger, has_previous_run):
             findings.foreign_history_count += 1
         else:
-            histories[_read_phone_id(path)].append(path)
+            phone_ids = map(_read_phone_id, [path, *older_copies[path]])
+            histories[next(filter(None, phone_ids), b"")].append(path)
     # A power loss can leave a history without the event that names its phone.
     anonymous_count = len(histories.get(b"", ()))
     findings.item_counts[Check.NOT_HALTED] = 1
@@ -79,7 +80,7 @@ def verify_run(
     requires_history = bool(histories) and not allows_subset and status.state is RunState.SEALED
     round_checkers = {stream: RoundChecker(ledger, stream, findings) for stream in Stream}
 
-    def check_sequence(rows: PhoneRows, paths: list[Path]) -> None:
+    def check_sequence(rows: PhoneRows, paths: list[Path]) -> set[str] | None:
         checker = PhoneChecker(
             phone_id=rows.phone_id,
             settings=settings,
@@ -89,11 +90,12 @@ def verify_run(
         )
         for path in paths:
             checker.check_history(path)
-        checker.check_updates(rows)
+        return checker.check_updates(rows)
 
     def check_histories(rows: PhoneRows, paths: list[Path]) -> None:
-        for sequence in (paths, *([copy] for path in paths for copy in older_copies[path])):
-            check_sequence(rows, sequence)
+        sequences = (paths, *([copy] for path in paths for copy in older_copies[path]))
+        gaps = [gap for sequence in sequences if (gap := check_sequence(rows, sequence)) is not None]
+        findings.unrecorded_update_count += len(set.intersection(*gaps)) if gaps else 0
         if rows.phone_id:
             findings.phone_count += 1
             findings.covered_phone_count += bool(paths)
@@ -154,12 +156,27 @@ def _read_phone_id(path: Path) -> bytes:
     return b""
 
 
-def _check_audits(path: Path, run_id: bytes, error_bound: float, findings: Findings) -> None:
+def _check_audits(copies: Sequence[Path], run_id: bytes, error_bound: float, findings: Findings) -> None:
+    """`copies` are of one shard's metrics log. An older one may hold the only record of a failed audit."""
+    totals = {path: total for path in copies if (total := _sum_audits(path, run_id))}
+    findings.audited_shard_count += bool(totals)
+    findings.audit_count += max((total.audits_total for total in totals.values()), default=0)
+    findings.item_counts[Check.AUDITS_PASSED] = findings.audit_count
+    for path, total in totals.items():
+        if total.audit_violations_total or total.audit_max_error > error_bound + AUDIT_TOLERANCE:
+            findings.add_violation(
+                Check.AUDITS_PASSED,
+                f"{path}: {total.audit_violations_total} audits failed, and the others reached "
+                f"{total.audit_max_error:.4g}; error_bound is {error_bound:g}",
+            )
+            break
+
+
+def _sum_audits(path: Path, run_id: bytes) -> _AuditMetrics | None:
+    """Return None if the log has no shard's sample of this run."""
     decoder = msgspec.json.Decoder(_AuditMetrics)
     previous_count = 0
-    violation_count = 0
-    max_error = 0.0
-    is_shard = False
+    total = None
     with path.open("rb") as file:
         for line in file:
             # A crash can leave a line incomplete.
@@ -167,17 +184,12 @@ def _check_audits(path: Path, run_id: bytes, error_bound: float, findings: Findi
                 metrics = decoder.decode(line)
                 if metrics.run_tag not in (None, compute_run_tag(run_id)):
                     continue
+                total = total or _AuditMetrics(0, 0, 0.0)
                 has_restarted = metrics.audits_total < previous_count
-                findings.audit_count += metrics.audits_total - (0 if has_restarted else previous_count)
+                total.audits_total += metrics.audits_total - (0 if has_restarted else previous_count)
                 previous_count = metrics.audits_total
-                is_shard = True
-                violation_count = max(violation_count, metrics.audit_violations_total)
-                max_error = max(max_error, metrics.audit_max_error)
-    findings.audited_shard_count += is_shard
-    findings.item_counts[Check.AUDITS_PASSED] = findings.audit_count
-    if violation_count or max_error > error_bound + AUDIT_TOLERANCE:
-        findings.add_violation(
-            Check.AUDITS_PASSED,
-            f"{path}: {violation_count} audits failed, and the others reached {max_error:.4g}; "
-            f"error_bound is {error_bound:g}",
-        )
+                total.audit_violations_total = max(
+                    total.audit_violations_total, metrics.audit_violations_total
+                )
+                total.audit_max_error = max(total.audit_max_error, metrics.audit_max_error)
+    return total

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -27,6 +28,10 @@ from splittune.store.records import Stream
 PACING_COUNTER_NAME = f"refusals_total:{RefusalCode.AHEAD_OF_RUN}"
 """Pacing is scheduling, not overload, so it is shown apart from the other refusals."""
 _TIME_PATTERN = re.compile(rb'"time": ?(\d+\.?\d*)')
+_PHONE_ID_PATTERN = re.compile(rb'"phone_id": ?"(\w+)"')
+_RUN_ID_PATTERN = re.compile(rb'"run_id": ?"(\w+)"')
+_RANDOM_ID_PATTERNS = (re.compile(rb'"batch_sizes": ?\{"'), re.compile(rb'"attempt_id"'))
+_HISTORY_PATTERNS = (_PHONE_ID_PATTERN, _RUN_ID_PATTERN, *_RANDOM_ID_PATTERNS)
 
 
 def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
@@ -43,18 +48,56 @@ def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
 
 def group_record_copies(directories: Iterable[Path]) -> list[list[Path]]:
     """Return the newest copy of each record file, followed by the older ones with lines that it has lost."""
-    paths_by_key = defaultdict[bytes | Path, list[Path]](list)
-    for path in sorted(set(find_record_files(directories))):
-        paths_by_key[_read_identifying_line(path) or path].append(path)
-    return sorted(_order_copies(paths) if len(paths) > 1 else paths for paths in paths_by_key.values())
+    markers_by_path = {path: _read_markers(path) for path in sorted(set(find_record_files(directories)))}
+    phone_ids_by_line = defaultdict[bytes, set[bytes]](set)
+    for markers in markers_by_path.values():
+        for line in markers.lines if markers.phone_id else ():
+            phone_ids_by_line[line].add(markers.phone_id)
+    first_paths: dict[tuple[bytes, bytes], Path] = {}
+    groups_by_path: dict[Path, list[Path]] = {}
+    for path, markers in markers_by_path.items():
+        # A copy that has lost its `join` events belongs to the only phone with which it shares a line.
+        owner_ids = (min(ids) for line in markers.lines if len(ids := phone_ids_by_line[line]) == 1)
+        phone_id = markers.phone_id or next(owner_ids, b"")
+        keys = [(phone_id, line) for line in markers.lines]
+        if phone_id and markers.run_id:
+            keys.append((phone_id, markers.run_id))
+        group = groups_by_path[path] = [path]
+        for key in keys:
+            other = groups_by_path[first_paths.setdefault(key, path)]
+            if other is not group:
+                group += other
+                groups_by_path.update(dict.fromkeys(other, group))
+    groups = (sorted(group) for path, group in groups_by_path.items() if path == group[0])
+    return sorted(_order_copies(paths) if len(paths) > 1 else paths for paths in groups)
 
 
-def _read_identifying_line(path: Path) -> bytes:
-    """Return a history's first `join` or a metrics log's first sample. Later reads report an error."""
-    key = b'"phone_id"' if path.name == HISTORY_FILE_NAME else b'"time"'
+class _Markers(NamedTuple):
+    """What identifies the copies of a record file. An absent ID is empty."""
+
+    phone_id: bytes
+    run_id: bytes
+    lines: list[bytes]
+    """Lines that no other phone or shard writes."""
+
+
+def _read_markers(path: Path) -> _Markers:
+    """Later reads report an error."""
+    patterns = _HISTORY_PATTERNS if path.name == HISTORY_FILE_NAME else (_TIME_PATTERN,)
+    matches: dict[re.Pattern[bytes], re.Match[bytes]] = {}
     with contextlib.suppress(OSError), path.open("rb") as file:
-        return next((line for line in file if key in line), b"")
-    return b""
+        for line in file:
+            for pattern in patterns:
+                if pattern not in matches and (match := pattern.search(line)):
+                    matches[pattern] = match
+            if len(matches) == len(patterns):
+                break
+    phone_match, run_match = matches.get(_PHONE_ID_PATTERN), matches.pop(_RUN_ID_PATTERN, None)
+    return _Markers(
+        phone_id=phone_match[1] if phone_match else b"",
+        run_id=run_match[1] if run_match else b"",
+        lines=[match.string for match in matches.values()],
+    )
 
 
 def _order_copies(paths: list[Path]) -> list[Path]:

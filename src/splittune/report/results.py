@@ -29,7 +29,7 @@ from splittune.report.records import group_record_copies, is_foreign_history, re
 from splittune.report.rounds import summarize_rounds
 from splittune.report.summary import Summary, build_summary
 from splittune.report.timeline import build_timeline
-from splittune.report.traffic import sum_histories
+from splittune.report.traffic import TrafficTotals
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.run.privacy_guarantee import read_privacy_guarantee
@@ -51,7 +51,7 @@ def write_report(
     """Evaluate the adapters that `export` writes, and summarize the records under `record_directories`."""
     settings = run.bundle.manifest.settings
     has_initial_adapter = run.server_configuration.has_initial_adapter
-    record_paths = [copies[0] for copies in group_record_copies(record_directories)]
+    record_copies = group_record_copies(record_directories)
     output_directory.mkdir(parents=True, exist_ok=True)
     suggestions: list[Suggestion] = []
     curve: dict[int, Evaluation] = {}
@@ -81,14 +81,19 @@ def write_report(
                 on_progress("Evaluating", 0.7)
             curve = pending_curve.result()
             suggestions = pending_suggestions.result()
-        history_paths = [
-            path
-            for path in record_paths
-            if path.name == HISTORY_FILE_NAME
-            and read_history_run_id(path) in (None, ledger.run_id)
-            and not is_foreign_history(path, ledger)
+        history_copies = [
+            [
+                path
+                for path in copies
+                if path.name == HISTORY_FILE_NAME
+                and read_history_run_id(path) in (None, ledger.run_id)
+                and not is_foreign_history(path, ledger)
+            ]
+            for copies in record_copies
         ]
-    traffic = sum_histories(history_paths)
+    traffic = TrafficTotals()
+    for copies in filter(None, history_copies):
+        traffic.add_history(*copies)
     traffic.apply_shard_counts(shard_counts)
     summary = build_summary(
         run.bundle, spec, status, traffic, rounds, selection, quality, read_privacy_guarantee(run)
@@ -108,7 +113,7 @@ def write_report(
         suggestions=suggestions,
         traffic=traffic,
         timeline=build_timeline(
-            [path for path in record_paths if path.name == METRICS_FILE_NAME], run.bundle.run_id
+            [path for path, *_ in record_copies if path.name == METRICS_FILE_NAME], run.bundle.run_id
         ),
     )
     replace_file(output_directory / REPORT_FILE_NAME, render_page(data).encode())

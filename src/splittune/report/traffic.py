@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
+import msgspec
+
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import TensorKind
 from splittune.model.spec import ModelSpec
@@ -73,8 +75,15 @@ class TrafficTotals:
             covered_until = max(covered_until, end)
         return total_seconds
 
-    def add_history(self, path: Path) -> None:
+    def add_history(self, path: Path, *older_copies: Path) -> None:
+        """Events that only `older_copies` have count too."""
         events = list(read_history(path))
+        for copy_path in older_copies:
+            known_events = set(map(msgspec.json.encode, events))
+            events += (
+                event for event in read_history(copy_path) if msgspec.json.encode(event) not in known_events
+            )
+            events.sort(key=lambda event: event.time)
         if not any(isinstance(event, JoinEvent | GrantEvent) for event in events):
             # The phone never enrolled, so it is not one of the run's phones.
             return
