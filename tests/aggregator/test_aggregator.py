@@ -345,7 +345,7 @@ def poll_cool_down(sqlite_ledger, monkeypatch):
     clock = ManualClock()
     monkeypatch.setattr(server_module, "time", mock.Mock(monotonic=clock))
     monkeypatch.setattr(server_module, "Aggregator", functools.partial(Aggregator, clock=clock))
-    monkeypatch.setattr(sqlite_ledger, "renew_aggregator_lease", lambda lease: ({}, 1))
+    monkeypatch.setattr(sqlite_ledger, "renew_aggregator_lease", lambda lease, last_contact: ({}, 1, clock()))
 
     async def create_server():
         return server_module.AggregatorServer(
@@ -421,7 +421,6 @@ def test_cool_down_continues_until_the_retry_hint_of_an_outage_expires(
     assert poll_until_retry_after_outage(poll_cool_down, outage_seconds) is RunState.OPEN
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage before the first renewal is ignored")
 def test_aggregator_that_starts_during_an_outage_awaits_the_retry_hint(sqlite_ledger, poll_cool_down):
     sqlite_ledger.commit_group("s", [build_update(1)])
     assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN

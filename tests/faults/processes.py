@@ -175,8 +175,8 @@ def serve_aggregator(observe_stage, run, port, proxy_port):
     observe_call(GroupCommit, "write_updates", after=CommitStage.WRITTEN)
     observe_call(ledger.Ledger, "commit_submissions", after=CommitStage.CONFIRMED)
     renew_lease = ledger.Ledger.renew_aggregator_lease
-    ledger.Ledger.renew_aggregator_lease = lambda self, lease: renew_lease(
-        self, dataclasses.replace(lease, url=f"https://{LOOPBACK_HOST}:{proxy_port}")
+    ledger.Ledger.renew_aggregator_lease = lambda self, lease, last_contact: renew_lease(
+        self, dataclasses.replace(lease, url=f"https://{LOOPBACK_HOST}:{proxy_port}"), last_contact
     )
     run_aggregator(run, address=AggregatorAddress(port=port))
 

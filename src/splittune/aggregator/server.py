@@ -19,11 +19,11 @@ from splittune.aggregator.service import RETRY_SECONDS, Aggregator
 from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import SplittuneError, StoreUnavailableError
-from splittune.protocol.refusals import compute_max_backoff_seconds
+from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, compute_max_backoff_seconds
 from splittune.store.groups import GroupCommit
 from splittune.store.leases import MAX_OBSERVATION_GAP_SECONDS
 from splittune.store.ledger import Ledger
-from splittune.store.records import AggregatorLease, Stream
+from splittune.store.records import AggregatorContact, AggregatorLease, Stream
 from splittune.training.stream_optimizer import StreamOptimizer
 
 RENEWAL_SECONDS = 0.5
@@ -43,6 +43,12 @@ class AggregatorAddress:
     """Default: a free port."""
     listen_host: str | None = None
     """Default: `host`."""
+
+
+def _compute_outage_backoff_seconds(renewal_gap_seconds: float) -> float:
+    """Return the longest retry hint that a phone can have received between two renewals."""
+    is_outage = renewal_gap_seconds > MAX_RENEWAL_AGE_SECONDS
+    return compute_max_backoff_seconds(renewal_gap_seconds) if is_outage else 0.0
 
 
 class AggregatorServer:
@@ -72,7 +78,9 @@ class AggregatorServer:
             for part in parts
         ]
         self._combiner = CommitCombiner(ledger, self._announce_groups)
+        self._start_time = time.monotonic()
         self._renewal_time = -math.inf
+        self._last_contact: AggregatorContact | None = None
         self._contact_seconds = 0.0
         self._hint_expiry_time = -math.inf
         """Until then, phones may wait for a retry hint from the last outage."""
@@ -137,16 +145,35 @@ class AggregatorServer:
             self._ledger.release_aggregator_lease(lease)
 
     def _renew_lease(self, lease: AggregatorLease) -> None:
-        version_numbers, self._combiner.aggregator_count = self._ledger.renew_aggregator_lease(lease)
+        version_numbers, self._combiner.aggregator_count, store_time = self._ledger.renew_aggregator_lease(
+            lease, self._last_contact
+        )
+        if self._last_contact is None:
+            backoff_seconds = self._read_earlier_backoff_seconds(store_time)
+            for committer in self._round_committers:
+                committer.defer_draining(backoff_seconds)
         for stream, number in version_numbers.items():
             self._feeds[stream].follow_store(number)
         with self._renewal_lock:
             self._contact_seconds = self._get_contact_seconds()
             now = time.monotonic()
-            if MAX_RENEWAL_AGE_SECONDS < (outage_seconds := now - self._renewal_time) < math.inf:
-                hint_expiry_time = now + compute_max_backoff_seconds(outage_seconds)
+            if self._last_contact is not None:
+                hint_expiry_time = now + _compute_outage_backoff_seconds(now - self._renewal_time)
                 self._hint_expiry_time = max(self._hint_expiry_time, hint_expiry_time)
             self._renewal_time = now
+        deferral_seconds = (committer.drain_deferral_seconds for committer in self._round_committers)
+        backoff_seconds = max(self._hint_expiry_time - now, *deferral_seconds)
+        self._last_contact = AggregatorContact(renewed_at=store_time, backoff_seconds=backoff_seconds)
+
+    def _read_earlier_backoff_seconds(self, store_time: float) -> float:
+        """Return for how long phones may obey retry hints from before this process's first renewal."""
+        contacts = self._ledger.list_aggregator_contacts()
+        renewal_time = max((contact.renewed_at for contact in contacts), default=store_time)
+        gap_seconds = max(store_time - renewal_time, time.monotonic() - self._start_time)
+        expiry_time = max((item.renewed_at + item.backoff_seconds for item in contacts), default=store_time)
+        # A failover can set the store's clock back.
+        remaining_seconds = min(expiry_time - store_time, MAX_BACKOFF_SECONDS)
+        return max(_compute_outage_backoff_seconds(gap_seconds), remaining_seconds)
 
     def _retry_call(self, call: Callable[[], Result]) -> Result | None:
         """Return the call's result once the store is available, or None once `stop` is set."""

@@ -18,6 +18,7 @@ from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
 from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
 from splittune.monitoring import create_counters
+from splittune.protocol.refusals import compute_max_backoff_seconds
 from splittune.store.column_types import decode_compact_vector
 from splittune.store.ledger import Ledger
 from splittune.store.polling import RoundPace
@@ -109,6 +110,9 @@ class Aggregator:
         self._idle_timer = ConditionTimer(self._get_available_seconds)
         self._last_update_timer = ConditionTimer(self._get_available_seconds)
         self._update_counts = (0, 0)
+        self._pause_start_time = math.inf
+        self._min_drain_time = -math.inf
+        self._drain_time_lock = threading.Lock()
         self._is_standby = False
         self._has_run_ended = False
         self._may_have_detached_groups = True
@@ -127,6 +131,15 @@ class Aggregator:
         for stream in groups.keys() & self._optimizers.keys():
             self._local_sums.append(groups[stream])
             self._has_new_groups.set()
+
+    def defer_draining(self, backoff_seconds: float) -> None:
+        """Start the cool-down's timeouts only after phones have waited for `backoff_seconds`. Thread-safe."""
+        with self._drain_time_lock:
+            self._min_drain_time = max(self._min_drain_time, self._clock() + backoff_seconds)
+
+    @property
+    def drain_deferral_seconds(self) -> float:
+        return max(self._min_drain_time - self._clock(), 0.0)
 
     def run(self, stop: threading.Event) -> None:
         """Commit rounds until the run is sealed or halted, or until `stop` is set."""
@@ -172,6 +185,7 @@ class Aggregator:
                 pass
             self._has_run_ended = self._ledger.seal_run() in final_states
             return False
+        self._follow_pause(backlog.run_state is RunState.PAUSED)
         is_idle = self._is_run_idle(backlog)
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None and not is_draining
         if is_cooling_down and (is_idle or (backlog.progress.is_cooled_down and self._has_last_updates())):
@@ -202,10 +216,16 @@ class Aggregator:
             has_committed |= stream in due_streams
         return has_committed
 
+    def _follow_pause(self, is_paused: bool) -> None:
+        """The hint of `run_paused` grows with the pause's duration, like that of an outage."""
+        self._pause_start_time = min(self._pause_start_time, self._clock()) if is_paused else math.inf
+        if is_paused:
+            self.defer_draining(compute_max_backoff_seconds(self._clock() - self._pause_start_time))
+
     def _is_run_idle(self, backlog: Backlog) -> bool:
-        """Return whether no step was acknowledged for `round_timeout_seconds` outside a paused cool-down."""
+        """Return whether no step was acknowledged for `round_timeout_seconds`, apart from a deferral."""
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None
-        is_suspended = is_cooling_down and backlog.run_state is RunState.PAUSED
+        is_suspended = is_cooling_down and self.drain_deferral_seconds > 0
         if is_suspended or backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
             self._acknowledged_token_count = backlog.progress.acknowledged_token_count
             self._idle_timer.reset()
@@ -215,7 +235,7 @@ class Aggregator:
         """Return whether every step has its phone update, or no further one can be expected."""
         status = self._ledger.read_status()
         update_counts = (status.update_count, status.phone_stream.update_count)
-        if update_counts != self._update_counts:
+        if update_counts != self._update_counts or self.drain_deferral_seconds > 0:
             self._update_counts = update_counts
             self._last_update_timer.reset()
         has_timed_out = self._last_update_timer.has_lasted(True, LAST_UPDATE_TIMEOUT_SECONDS)

@@ -11,8 +11,8 @@ from collections.abc import Callable, Collection
 
 import sqlalchemy as sa
 
-from splittune.store.records import AggregatorLease, ShardClaim, ShardLease
-from splittune.store.schema import aggregator_leases, runs, shard_leases
+from splittune.store.records import AggregatorContact, AggregatorLease, ShardClaim, ShardLease
+from splittune.store.schema import aggregator_contacts, aggregator_leases, runs, shard_leases
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
 
 MAX_OBSERVATION_GAP_SECONDS = 1.25
@@ -132,6 +132,15 @@ def write_aggregator_lease(transaction: RunTransaction, lease: AggregatorLease) 
     transaction.defer_statement(
         statement.on_conflict_do_nothing(), renewal_id=secrets.token_bytes(8), **vars(lease)
     )
+
+
+def write_aggregator_contact(
+    transaction: RunTransaction, lease: AggregatorLease, contact: AggregatorContact
+) -> None:
+    key = {"certificate_digest": lease.certificate_digest}
+    transaction.defer_statement(aggregator_contacts.delete().filter_by(run_id=RUN_ID, **key))
+    statement = transaction.database.build_insert(aggregator_contacts).values(run_id=RUN_ID)
+    transaction.defer_statement(statement.on_conflict_do_nothing(), **key, **vars(contact))
 
 
 def delete_aggregator_lease(transaction: RunTransaction, **key: str | bytes) -> None:

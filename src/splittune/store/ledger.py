@@ -26,12 +26,14 @@ from splittune.store.leases import (
     request_aggregator_leases,
     request_claims,
     request_leases,
+    write_aggregator_contact,
     write_aggregator_lease,
     write_lease,
 )
 from splittune.store.optimizer_states import write_optimizer_state
 from splittune.store.phones import apply_plan, insert_phone, request_phones, write_plan
 from splittune.store.records import (
+    AggregatorContact,
     AggregatorLease,
     PhoneRecord,
     PhoneResumption,
@@ -52,6 +54,7 @@ from splittune.store.rounds import (
     is_deletion_deferred,
 )
 from splittune.store.schema import (
+    aggregator_contacts,
     aggregator_leases,
     phones,
     revocations,
@@ -315,14 +318,27 @@ class Ledger(EvaluationLedger):
             rotations=decode_rotations(transaction.run_row.rotations),
         )
 
-    def renew_aggregator_lease(self, lease: AggregatorLease) -> tuple[dict[Stream, int], int]:
-        """Return the latest version numbers and the number of aggregators. Delete expired leases."""
+    def renew_aggregator_lease(
+        self, lease: AggregatorLease, last_contact: AggregatorContact | None = None
+    ) -> tuple[dict[Stream, int], int, float]:
+        """Return the latest version numbers, the number of aggregators and the store's time.
+
+        Delete expired leases, and record `last_contact`. This renewal may commit without a confirmation.
+        """
         with self._open_transaction(Access.WRITE, defers_reads=True) as transaction:
             expire_copied_leases(transaction)
             write_aggregator_lease(transaction, lease)
+            if last_contact is not None:
+                write_aggregator_contact(transaction, lease, last_contact)
             fetch_leases = request_aggregator_leases(transaction)
+            fetch_time = transaction.defer_statement(sa.select(self._database.current_time))
         self._database.terminate_expired_transactions()
-        return transaction.version_numbers, len(self._expire_leases(aggregator_leases, fetch_leases()))
+        leases = self._expire_leases(aggregator_leases, fetch_leases())
+        return transaction.version_numbers, len(leases), fetch_time()[0][0]
+
+    def list_aggregator_contacts(self) -> list[AggregatorContact]:
+        with self._open_transaction(Access.UNCONFIRMED_READ) as transaction:
+            return transaction.read_records(aggregator_contacts, AggregatorContact)
 
     def release_aggregator_lease(self, lease: AggregatorLease) -> None:
         with self._open_transaction(Access.WRITE) as transaction:

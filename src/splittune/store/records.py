@@ -206,6 +206,16 @@ class AggregatorLease:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AggregatorContact:
+    """A renewal that the store has confirmed to an aggregator."""
+
+    renewed_at: float
+    """On the store's clock."""
+    backoff_seconds: float
+    """From `renewed_at`, the time for which phones may still obey a retry hint of an earlier outage."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class RunView:
     """What a shard learns from renewing its lease. Confirmed by a replicated write."""
 

@@ -24,6 +24,13 @@ MIN_TIMEOUT_SECONDS = 60.0
 Result = TypeVar("Result")
 Summary = dict[str, object]
 
+_TRANSIENT_TABLES = (
+    schema.shard_leases,
+    schema.aggregator_leases,
+    schema.aggregator_contacts,
+    schema.phone_traffic,
+)
+
 
 class StoreCopy:
     """A run's rows in one store, also if the run is closed there."""
@@ -169,7 +176,7 @@ def _read_summary(transaction: RunTransaction) -> Summary:
             rounds, latest_number, rounds.c.stream == stream
         )
     for table in _list_run_tables():
-        if table not in (schema.shard_leases, schema.aggregator_leases, schema.phone_traffic):
+        if table not in _TRANSIENT_TABLES:
             summary[f"row count of {table.name}"] = transaction.read_value(table, sa.func.count())
     return summary
 

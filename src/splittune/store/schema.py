@@ -155,6 +155,13 @@ aggregator_leases = _define_table(
     access_token=sa.Text,
     renewal_id=sa.LargeBinary,
 )
+# One row for each aggregator process. It outlasts the lease, so that a later process learns of an outage.
+aggregator_contacts = _define_table(
+    "aggregator_contacts",
+    {"certificate_digest": sa.LargeBinary},
+    renewed_at=sa.Double,
+    backoff_seconds=sa.Double,
+)
 
 _UPDATE_KEY = {"phone_id": sa.LargeBinary, "step_index": sa.Integer}
 _UPDATE_COLUMNS: dict[str, Any] = {

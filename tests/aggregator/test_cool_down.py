@@ -1,0 +1,109 @@
+"""When a finishing run stops training, and for how long it waits for its phones."""
+
+import asyncio
+import contextlib
+import secrets
+import threading
+from unittest import mock
+
+import pytest
+import sqlalchemy as sa
+
+from splittune.aggregator import server as server_module
+from splittune.aggregator.service import LAST_UPDATE_TIMEOUT_SECONDS, Aggregator
+from splittune.protocol.refusals import compute_max_backoff_seconds
+from splittune.store.records import AggregatorLease, RunState
+from tests.aggregator.test_aggregator import ManualClock
+from tests.ledger_fixtures import (
+    OPTIMIZERS,
+    TRAINING,
+    build_update,
+    ledger,  # noqa: F401
+    quantize,
+    store_settings,  # noqa: F401
+)
+from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+
+# ruff: noqa: F811
+
+OUTAGE_SECONDS = 200
+HINT_SECONDS = int(compute_max_backoff_seconds(OUTAGE_SECONDS))
+
+
+class FinishingRun:
+    """A run after its cool-down that lacks a phone update. Its aggregator and store use one manual clock."""
+
+    def __init__(self, ledger, clock, loop):
+        self._ledger = ledger
+        self._loop = loop
+        self._clock = clock
+        ledger.commit_group("s", [build_update()])
+        ledger.finish_run()
+        ledger.commit_group("s", [build_update(1)])
+        self.restart_aggregator()
+
+    def restart_aggregator(self):
+        async def create_server():
+            return server_module.AggregatorServer(
+                self._ledger, TRAINING, OPTIMIZERS, quantize, threading.Event()
+            )
+
+        self._server = self._loop.run_until_complete(create_server())
+        self._lease = AggregatorLease(url="a", certificate_digest=secrets.token_bytes(8), access_token="a")
+
+    def poll_for_seconds(self, duration_seconds):
+        """Return the run's state afterwards."""
+        for _ in range(int(duration_seconds)):
+            self._clock.seconds += 1
+            with mock.patch.object(self._ledger._database, "current_time", sa.literal(self._clock.seconds)):
+                self._server._renew_lease(self._lease)
+            self._server._round_committers[0].poll_ledger()
+        return self._ledger.read_status().state
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = ManualClock()
+    monkeypatch.setattr(server_module, "time", mock.Mock(monotonic=clock))
+    monkeypatch.setattr(
+        server_module, "Aggregator", lambda *arguments, **keywords: Aggregator(*arguments, clock, **keywords)
+    )
+    return clock
+
+
+@pytest.fixture
+def run(ledger, clock):
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        yield FinishingRun(ledger, clock, loop)
+
+
+def assert_run_drains_after_hint(run, hint_seconds):
+    """The store's record lags the aggregator by up to two renewals."""
+    assert run.poll_for_seconds(hint_seconds + LAST_UPDATE_TIMEOUT_SECONDS - 4) is RunState.OPEN
+    assert run.poll_for_seconds(8) is not RunState.OPEN
+
+
+@pytest.mark.parametrize("restart_seconds", [[0], [10], [0, 10, 10]], ids=["at once", "later", "repeatedly"])
+def test_aggregator_that_starts_after_an_outage_awaits_the_retry_hint(run, clock, restart_seconds):
+    run.poll_for_seconds(2)
+    clock.seconds += OUTAGE_SECONDS
+    for seconds in restart_seconds:
+        run.poll_for_seconds(seconds)
+        run.restart_aggregator()
+    assert_run_drains_after_hint(run, HINT_SECONDS - sum(restart_seconds))
+
+
+def test_restart_without_an_outage_does_not_defer_draining(run):
+    run.poll_for_seconds(2)
+    run.restart_aggregator()
+    assert_run_drains_after_hint(run, 0)
+
+
+@pytest.mark.parametrize("restarts_aggregator", [False, True])
+def test_resumed_run_awaits_the_retry_hint_of_its_pause(run, ledger, restarts_aggregator):
+    ledger.set_run_state(RunState.PAUSED)
+    assert run.poll_for_seconds(OUTAGE_SECONDS) is RunState.PAUSED
+    ledger.set_run_state(RunState.OPEN)
+    if restarts_aggregator:
+        run.restart_aggregator()
+    assert_run_drains_after_hint(run, HINT_SECONDS)
