@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -11,12 +12,18 @@ import sqlalchemy as sa
 
 from splittune.aggregator import server as server_module
 from splittune.aggregator.service import LAST_UPDATE_TIMEOUT_SECONDS, Aggregator
+from splittune.errors import RefusalCode
 from splittune.protocol.refusals import compute_max_backoff_seconds
-from splittune.store.records import AggregatorLease, RunState
+from splittune.store.groups import GroupCommit
+from splittune.store.ledger import Ledger
+from splittune.store.records import AggregatorLease, RunState, SavedPhoneUpdate, SavedStep
 from tests.aggregator.test_aggregator import ManualClock
 from tests.ledger_fixtures import (
     OPTIMIZERS,
+    PHONE_IDS,
+    RUN_ID,
     TRAINING,
+    build_phone_update,
     build_update,
     ledger,  # noqa: F401
     quantize,
@@ -107,3 +114,55 @@ def test_resumed_run_awaits_the_retry_hint_of_its_pause(run, ledger, restarts_ag
     if restarts_aggregator:
         run.restart_aggregator()
     assert_run_drains_after_hint(run, HINT_SECONDS)
+
+
+def commit_initial_steps(ledger):
+    """A cool-down after these steps has 250 tokens, which is two and a half steps."""
+    ledger.commit_group("s", [build_update(0, index) for index in range(50)])
+
+
+def test_steps_in_flight_do_not_exceed_the_cool_down(ledger):
+    commit_initial_steps(ledger)
+    ledger.finish_run()
+    outcomes = ledger.commit_group("s", [build_update(index) for index in range(1, 6)])
+    assert [isinstance(outcome, SavedStep) for outcome in outcomes] == [True, True, False, False, False]
+    assert outcomes[2:] == [RefusalCode.RUN_PAUSED] * 3
+    assert ledger.read_status().progress.is_cooled_down
+    # A step that still fits would otherwise race with draining, and lose its phone update.
+    assert ledger.commit_group("s", [build_update(3, token_count=10)]) == [RefusalCode.RUN_PAUSED]
+    replay, phone_update = ledger.commit_group("s", [build_update(1), build_phone_update(1)])
+    assert replay == outcomes[0] and isinstance(phone_update, SavedPhoneUpdate)
+
+
+def test_concurrent_commits_do_not_exceed_the_cool_down(ledger):
+    commit_initial_steps(ledger)
+    ledger.finish_run()
+    barrier = threading.Barrier(len(PHONE_IDS))
+
+    def commit_step(phone_index):
+        with Ledger(ledger.settings, RUN_ID) as other:
+            other.read_status()
+            barrier.wait()
+            other.commit_group("s", [build_update(phone_index, 50)])
+
+    with ThreadPoolExecutor(len(PHONE_IDS)) as executor:
+        list(executor.map(commit_step, range(len(PHONE_IDS))))
+    assert ledger.read_status().update_count == 52
+
+
+@pytest.mark.replicated_store
+@pytest.mark.parametrize("store_settings", ["postgresql"], indirect=True)
+def test_optimistic_commit_that_began_before_the_cool_down_does_not_exceed_it(ledger, monkeypatch):
+    commit_initial_steps(ledger)
+    read_excerpt = GroupCommit._read_excerpt
+
+    def read_then_finish(*arguments, **keywords):
+        monkeypatch.undo()
+        excerpt = read_excerpt(*arguments, **keywords)
+        with Ledger(ledger.settings, RUN_ID) as other:
+            other.finish_run()
+        return excerpt
+
+    monkeypatch.setattr(GroupCommit, "_read_excerpt", read_then_finish)
+    ledger.commit_group("s", [build_update(index) for index in range(1, 6)])
+    assert ledger.read_status().update_count == 52

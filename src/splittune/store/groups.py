@@ -1,12 +1,15 @@
 """The group commit: the transaction after which updates of both streams are acknowledged."""
 
+import dataclasses
 import math
 import secrets
 from collections.abc import Sequence
 from typing import Any
 
+from splittune.errors import RefusalCode
 from splittune.store import schema
 from splittune.store.column_types import GROUP_ID_BYTES
+from splittune.store.database import WriteConflictError
 from splittune.store.leases import request_expiry_counts
 from splittune.store.optimistic_locking import start_optimistic_reads
 from splittune.store.phones import request_phones, write_phones
@@ -21,16 +24,18 @@ from splittune.store.steps import (
 from splittune.store.submissions import RunConstants, StreamSum, Submission, combine_sums
 from splittune.store.transaction import RunTransaction
 from splittune.store.update_rules import AnyUpdate, LedgerExcerpt, Outcome
+from splittune.training.progress import RunProgress
 
 MAX_COUNTED_STALENESS = 30
 """In rounds. A round's learning rate follows its mean staleness, which one very old update must not set."""
+SERIAL_COOL_DOWN_TOKEN_COUNT = 2**22
+"""A cool-down's last tokens, which need the run's exclusive lock. Concurrent commits hold fewer in total."""
 
 
 class GroupCommit:
     """Submissions that are committed together. The constructor adds their sums, before any lock is held."""
 
-    def __init__(self, run: RunConstants, submissions: Sequence[Submission], *, is_optimistic: bool) -> None:
-        self.is_optimistic = is_optimistic
+    def __init__(self, run: RunConstants, submissions: Sequence[Submission]) -> None:
         self.outcomes: list[list[Outcome | None]] = []
         """For each submission, the result of a `Submit` function. Valid once the transaction is confirmed."""
         self.groups: dict[Stream, tuple[bytes, bytes]] = {}
@@ -40,13 +45,20 @@ class GroupCommit:
         self._candidates = [update for submission in submissions for update in submission.updates]
         self._sums = self._combine_submissions(submissions)
 
-    def write_updates(self, transaction: RunTransaction) -> None:
-        """Store the new updates and their sums. A pessimistic commit needs the run's shared lock."""
+    def write_updates(self, transaction: RunTransaction, shared_lock: bool | None) -> None:
+        """Store the new updates and their sums, or raise WriteConflictError if that needs a stronger lock.
+
+        `shared_lock` is the mode in which the caller holds the run's lock, or None in an optimistic commit.
+        """
+        self.outcomes, self.groups = [], {}
+        is_optimistic = shared_lock is None
         phone_ids = {update.phone_id for update in self._candidates}
-        defer_validation = start_optimistic_reads(transaction, phone_ids) if self.is_optimistic else None
+        defer_validation = start_optimistic_reads(transaction, phone_ids) if is_optimistic else None
         submitter_ids = {submission.shard_id for submission in self._submissions}
         fetch_expiry_counts = request_expiry_counts(transaction, submitter_ids)
-        excerpt = self._read_excerpt(transaction, phone_ids)
+        excerpt = self._read_excerpt(transaction, phone_ids, not is_optimistic)
+        if shared_lock is not False and _is_near_cool_down_end(excerpt.progress):
+            raise WriteConflictError("the end of the cool-down needs the run's exclusive lock")
         expiry_counts = fetch_expiry_counts()
         stored_phones = dict(excerpt.phones)
         halt_reason = None
@@ -62,6 +74,9 @@ class GroupCommit:
             self.outcomes.append(outcomes)
             if is_accepted:
                 accepted.append(submission)
+            elif excerpt.run_state is RunState.OPEN and RefusalCode.RUN_PAUSED in outcomes:
+                excerpt.progress = dataclasses.replace(excerpt.progress, is_cool_down_complete=True)
+                transaction.update_rows(schema.runs, is_cool_down_complete=True)
         sums = self._sums if len(accepted) == len(self._submissions) else self._combine_submissions(accepted)
         shard_ids = ",".join(sorted({submission.shard_id for submission in accepted}))
         rows = {
@@ -85,7 +100,9 @@ class GroupCommit:
             if (sums := [submission.sums[stream] for submission in submissions if stream in submission.sums])
         }
 
-    def _read_excerpt(self, transaction: RunTransaction, phone_ids: set[bytes]) -> LedgerExcerpt:
+    def _read_excerpt(
+        self, transaction: RunTransaction, phone_ids: set[bytes], locks_rows: bool
+    ) -> LedgerExcerpt:
         """Read the candidates' phones, and every saved step and phone update that they refer to."""
         shard_updates = [update for update in self._candidates if isinstance(update, ShardUpdate)]
         covered_keys = {
@@ -101,7 +118,7 @@ class GroupCommit:
             if step is not None
         }
         visit_keys = {(update.phone_id, update.batch_id, update.epoch_index) for update in shard_updates}
-        fetch_phones = request_phones(transaction, phone_ids, locks_rows=not self.is_optimistic)
+        fetch_phones = request_phones(transaction, phone_ids, locks_rows=locks_rows)
         fetch_steps = request_saved_steps(transaction, STEP_KEY, step_keys | covered_keys)
         fetch_visits = request_saved_steps(transaction, VISIT_KEY, visit_keys)
         excerpt = LedgerExcerpt(
@@ -111,6 +128,8 @@ class GroupCommit:
             phones=fetch_phones(),
             max_phone_token_count=transaction.run_row.max_phone_token_count,
         )
+        if shard_updates and transaction.run_row.cool_down_start_token_count is not None:
+            excerpt.progress = transaction.progress
         excerpt.add_steps(fetch_steps() + fetch_visits())
         if excerpt.max_phone_token_count is not None:
             excerpt.unclaimed_phones = find_unclaimed_phones(transaction, list(excerpt.phones))
@@ -156,6 +175,11 @@ class GroupCommit:
             gradient_sum=total.gradient_sum,
         )
         return rows
+
+
+def _is_near_cool_down_end(progress: RunProgress) -> bool:
+    later_token_count = progress.acknowledged_token_count + SERIAL_COOL_DOWN_TOKEN_COUNT
+    return dataclasses.replace(progress, acknowledged_token_count=later_token_count).exceeds_cool_down(0)
 
 
 def _build_update_row(update: AnyUpdate, excerpt: LedgerExcerpt) -> dict[str, Any]:

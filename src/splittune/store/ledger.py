@@ -2,6 +2,7 @@
 
 Group commits hold the run's lock in shared mode, and state changes hold it exclusively. So commits wait for
 each other only over the same phone, and no update is accepted after a pause or the start of draining.
+The last commits of a cool-down also hold it exclusively, so that together they keep to its token limit.
 """
 
 import contextlib
@@ -173,15 +174,16 @@ class Ledger(EvaluationLedger):
 
     def commit_submissions(self, submissions: Sequence[Submission]) -> GroupCommit:
         """Save, with one sum for each stream, every submission whose updates are all new."""
+        commit = GroupCommit(self.run_constants, submissions)
         if self._database.has_concurrent_writes:
-            with contextlib.suppress(WriteConflictError):
-                return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=True))
-        return self._write_group(GroupCommit(self.run_constants, submissions, is_optimistic=False))
+            for shared_lock in (None, True):
+                with contextlib.suppress(WriteConflictError):
+                    return self._write_group(commit, shared_lock)
+        return self._write_group(commit, shared_lock=False)
 
-    def _write_group(self, commit: GroupCommit) -> GroupCommit:
-        shared_lock = None if commit.is_optimistic else True
+    def _write_group(self, commit: GroupCommit, shared_lock: bool | None) -> GroupCommit:
         with self._open_transaction(Access.WRITE, shared_lock=shared_lock, defers_reads=True) as transaction:
-            commit.write_updates(transaction)
+            commit.write_updates(transaction, shared_lock)
         return commit
 
     def commit_round(self, proposal: RoundProposal) -> bool:

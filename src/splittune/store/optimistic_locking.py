@@ -20,7 +20,8 @@ _SELECT_ROW_VERSIONS = sa.text(_ROW_VERSIONS.format(locking=""))
 # SQL has no assertion, so an invalid cast aborts the transaction. The client raises WriteConflictError.
 _VALIDATE_READS = sa.text(
     f"SELECT CAST(CASE WHEN ({_ROW_VERSIONS.format(locking='FOR UPDATE')}) = :row_versions "
-    f"AND (SELECT state FROM runs WHERE run_id = :{RUN_ID.key}) = :run_state "
+    "AND (SELECT state = :run_state AND (cool_down_start_token_count IS NOT NULL) = :is_cooling_down "
+    f"FROM runs WHERE run_id = :{RUN_ID.key}) "
     "THEN '0' ELSE 'write conflict; splittune repeats the transaction' END AS integer)"
 )
 
@@ -36,6 +37,7 @@ def start_optimistic_reads(transaction: RunTransaction, phone_ids: Collection[by
             phone_ids=list(phone_ids),
             row_versions=fetch_rows()[0].row_versions,
             run_state=transaction.run_state.value,
+            is_cooling_down=transaction.run_row.cool_down_start_token_count is not None,
         )
 
     return defer_validation

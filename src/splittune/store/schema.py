@@ -49,7 +49,14 @@ schema_version = sa.Table("schema_version", metadata, sa.Column("version", sa.In
 runs = _define_table(
     "runs",
     {},
-    nullable=["cool_down_start_token_count", "clip_norm", "max_phone_token_count", "rotations", "store_id"],
+    nullable=[
+        "cool_down_start_token_count",
+        "is_cool_down_complete",
+        "clip_norm",
+        "max_phone_token_count",
+        "rotations",
+        "store_id",
+    ],
     state=sa.Text,
     halt_reason=sa.Text,
     epoch_count=sa.Integer,
@@ -58,6 +65,7 @@ runs = _define_table(
     # Versions below this number come from schema version 1. Their digests cover the weights of both streams.
     legacy_version_count=sa.Integer,
     cool_down_start_token_count=sa.BigInteger,
+    is_cool_down_complete=sa.Boolean,
     # Both are null without differential privacy.
     clip_norm=sa.Double,
     max_phone_token_count=sa.BigInteger,

@@ -124,6 +124,7 @@ class RunTransaction:
             acknowledged_token_count=totals.claimed_token_count + totals.unclaimed_shard_token_count,
             phone_count=totals.phone_count,
             cool_down_start_token_count=self.run_row.cool_down_start_token_count,
+            is_cool_down_complete=bool(self.run_row.is_cool_down_complete),
             discounted_token_count=totals.discounted_token_count,
             planned_discounted_token_count=totals.planned_discounted_token_count,
         )

@@ -15,6 +15,7 @@ from splittune.store.records import (
     ShardUpdate,
     Stream,
 )
+from splittune.training.progress import RunProgress
 
 AnyUpdate = ShardUpdate | PhoneUpdate
 Outcome = SavedStep | SavedPhoneUpdate | RefusalCode
@@ -71,6 +72,8 @@ class LedgerExcerpt:
     """Needed only with a participation limit."""
     lease_expiry_count: int | None = None
     """Of the shard whose updates are being decided, or None if its lease has expired."""
+    progress: RunProgress = field(default_factory=RunProgress)
+    """Needed only in a cool-down."""
     accepted_count: int = 0
     _visits: set[tuple[bytes, bytes, int]] = field(default_factory=set)
 
@@ -98,7 +101,8 @@ class LedgerExcerpt:
     def decide_together(self, updates: Sequence[AnyUpdate]) -> tuple[list[Outcome | None], bool]:
         """Accept all of `updates` or none. Return their outcomes, and whether they are accepted.
 
-        If they are not, a new update has no outcome, and neither has a later update of the same phone.
+        If they are not, a new update has no outcome, and neither has a later update of the same phone,
+        nor a step that exceeds the cool-down together with the new ones.
         """
         trial = LedgerExcerpt(**{name: copy.copy(value) for name, value in vars(self).items()})
         outcomes: list[Outcome | None] = []
@@ -109,7 +113,9 @@ class LedgerExcerpt:
             outcomes.append(trial.decide_update(update))
             if trial.accepted_count > previous_count:
                 changed_phone_ids.add(update.phone_id)
-            independent_outcomes.append(None if update.phone_id in changed_phone_ids else outcomes[-1])
+            exceeds_cool_down = outcomes[-1] is RefusalCode.RUN_PAUSED and trial.progress != self.progress
+            is_dependent = exceeds_cool_down or update.phone_id in changed_phone_ids
+            independent_outcomes.append(None if is_dependent else outcomes[-1])
         if trial.accepted_count < self.accepted_count + len(updates):
             return independent_outcomes, False
         vars(self).update(vars(trial))
@@ -135,6 +141,10 @@ class LedgerExcerpt:
             return refusal
         if update.lease_expiry_count not in (None, self.lease_expiry_count):
             return RefusalCode.ATTEMPT_EXPIRED
+        if self.progress.exceeds_cool_down(update.token_count):
+            return RefusalCode.RUN_PAUSED
+        run_token_count = self.progress.acknowledged_token_count + update.token_count
+        self.progress = dataclasses.replace(self.progress, acknowledged_token_count=run_token_count)
         step = SavedStep(
             step_index=update.step_index,
             attempt_id=update.attempt_id,

@@ -16,6 +16,8 @@ class RunProgress:
     phone_count: int = 0
     cool_down_start_token_count: int | None = None
     """`acknowledged_token_count` when the operator asked the run to finish."""
+    is_cool_down_complete: bool = False
+    """Whether the ledger has refused a step that would have exceeded the cool-down's tokens."""
     discounted_token_count: int = 0
     """Of the acknowledged tokens, the part that repetition weights have removed. 0 in a private run."""
     planned_discounted_token_count: int = 0
@@ -50,10 +52,19 @@ class RunProgress:
         start_token_count = self.cool_down_start_token_count
         if start_token_count is None:
             return 0.0
-        if start_token_count == 0:
+        if start_token_count == 0 or self.is_cool_down_complete:
             return 1.0
         done_token_count = max(self.acknowledged_token_count - start_token_count, 0)
         return min(done_token_count / (COOL_DOWN_FRACTION * start_token_count), 1.0)
+
+    def exceeds_cool_down(self, token_count: int) -> bool:
+        """Return whether a step of `token_count` tokens exceeds the cool-down. Its first step never does."""
+        start_token_count = self.cool_down_start_token_count
+        if start_token_count is None:
+            return False
+        done_token_count = self.acknowledged_token_count - start_token_count
+        is_too_large = done_token_count + token_count > COOL_DOWN_FRACTION * start_token_count
+        return self.is_cool_down_complete or (done_token_count > 0 and is_too_large)
 
     @property
     def completed_fraction(self) -> float:
