@@ -14,5 +14,5 @@
 - **Symptom:** With `pg_basebackup` instead of a dump, the same trial still halted the original. The trial's shard also sent phones to the original's shards.
 - **Cause:** A copy of PostgreSQL's data directory has the original's ID, as a standby must.
 - **Fix:** A shard uses a server that it finds at its start, or first sees after an outage, only once that server has renewed its lease. The original's servers never do that in the copy.
-- **Tests:** `tests/end_to_end/test_trial_restore.py` and `test_lease_that_appears_during_an_outage_is_used_only_after_its_renewal`. The first replaces an expected failure that required another ID of a standby, which would expire all leases at each failover.
+- **Tests:** `tests/end_to_end/test_trial_restore.py`, on SQLite and with `pg_basebackup`, and `test_lease_that_appears_during_an_outage_is_used_only_after_its_renewal`. The first replaces an expected failure that required another ID of a standby, which would expire all leases at each failover.
 - **Cost:** For about a second after its start, a shard commits directly and names no fallbacks.
