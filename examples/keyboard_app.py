@@ -6,6 +6,7 @@ import hashlib
 import json
 import logging
 import os
+import random
 import ssl
 import threading
 import time
@@ -25,13 +26,19 @@ The times only identify messages. A wrong clock makes their order meaningless.
 """
 NEXT_USED_TIMES_FILE_NAME = "next-used-times"
 SENT_TIMES_FILE_NAME = "sent-times"
-"""Written before a step can be saved, since a session may end without a result or a receipt."""
+"""What the current run may have trained on. A session can end without a result or a receipt."""
 CUTOFF_FILE_NAMES = {"cutoff-time": USED_TIMES_FILE_NAME, "next-cutoff-time": NEXT_USED_TIMES_FILE_NAME}
 """Earlier versions of the app stored only the newest time of each list."""
 ENROLMENT_FILE_NAME = "current-enrolment.json"
 """Describes the installed run, so that a lost package can be downloaded again."""
 SHIPPED_DIGEST_FILE_NAME = "shipped-enrolment-digest"
 """Of the shipped enrolment file that was last applied. An update of the app may replace that file."""
+RUN_FILE_NAMES = {
+    "authority_pem": "authority.pem",
+    "enrolment_secret": "enrolment.secret",
+    "shard_urls": "shards.txt",
+}
+"""The package's files that an operator may replace during a run, by their key in an enrolment file."""
 ERASURE_FILE_NAMES = ("model.json", "tokenizer.json.xz")
 """The app keeps copies of these files of the package, so that it can erase messages while that is lost."""
 
@@ -127,10 +134,25 @@ class KeyboardApp:
             manifest, run_id = json.loads(shipped["manifest"]), json.loads(installed["manifest"])["run_id"]
             if is_next_run := run_id in manifest.get("previous_runs", ()):
                 on_next_run()
+            if not path.exists():
+                # Release 0.3.0 stored no digest. A difference that an edit explains is no update.
+                shipped |= {key: installed[key] for key in self._list_edited_keys()}
             if shipped != installed and (is_next_run or run_id == manifest["run_id"]):
                 return content
             self._write_file(SHIPPED_DIGEST_FILE_NAME, digest)
         return None
+
+    def _list_edited_keys(self) -> list[str]:
+        """Return the keys of `RUN_FILE_NAMES` whose files changed after the manifest was installed."""
+        if not self._read_run_files():
+            return []
+        package_directory = self.directory / "package"
+        download_time = (package_directory / "manifest.json").stat().st_mtime
+        return [
+            key
+            for key, name in RUN_FILE_NAMES.items()
+            if (package_directory / name).stat().st_mtime > download_time
+        ]
 
     def _read_run_files(self) -> dict[str, Sequence[str]] | None:
         """Return the package's fields of an enrolment file, or None if a file is missing or damaged."""
@@ -165,23 +187,61 @@ class KeyboardApp:
     ) -> splittune.PhoneRuntime | None:
         """Download what is missing or corrupt. Return None if that needs another call."""
         enrolment_path = self._find_enrolment_path()
-        update = self._read_shipped_update(on_next_run=lambda: self._mark_sent_times_as_used(messages))
+        if update := self._read_shipped_update(on_next_run=lambda: self._mark_sent_times_as_used(messages)):
+            self._erase_deleted_messages(enrolment_path, messages)
+            try:
+                if not self._download_package(self.first_enrolment_path, stop_event):
+                    return None
+            except splittune.SplittuneError as error:
+                # The servers may have replaced that package. A session of the installed run names the next.
+                logging.warning("cannot install %s: %s", self.first_enrolment_path, error)
+            else:
+                # Last, so that an interrupted installation is repeated.
+                self._write_file(ENROLMENT_FILE_NAME, update)
+                self._write_file(SHIPPED_DIGEST_FILE_NAME, hashlib.sha256(update).digest())
+        if not self._replace_outdated_package(messages, stop_event):
+            return None
+        enrolment_path = self._find_enrolment_path()
         try:
-            if not update and self._read_run_files():
+            if self._read_run_files():
                 return splittune.load_phone_runtime(self.directory / "package")
         except splittune.SplittuneError as error:
             if error.is_retryable:
                 self._erase_deleted_messages(enrolment_path, messages)
                 raise
         self._erase_deleted_messages(enrolment_path, messages)
-        if not self._download_package(self.first_enrolment_path if update else enrolment_path, stop_event):
+        if not self._download_package(enrolment_path, stop_event):
             return None
-        if update:
-            # Last, so that an interrupted installation is repeated.
-            self._write_file(ENROLMENT_FILE_NAME, update)
-            self._write_file(SHIPPED_DIGEST_FILE_NAME, hashlib.sha256(update).digest())
         self._find_enrolment_path()
         return splittune.load_phone_runtime(self.directory / "package")
+
+    def _replace_outdated_package(self, messages: Sequence[Message], stop_event: threading.Event) -> bool:
+        """Install the shards' run if the state is from a later one. Return False if that needs another call.
+
+        That happens if the shipped file replaces a lost package and its lost enrolment file.
+        """
+        run_id = splittune.read_phone_run_id(self.directory / "state")
+        run_ids = self._list_run_ids()
+        if run_id and run_ids and run_id not in run_ids:
+            # The package supplies the authority and the secret for the second download.
+            path = self._find_enrolment_path()
+            url = random.choice(json.loads(path.read_bytes())["shard_urls"]).rstrip("/")
+            if not all(
+                self._download_package(source, stop_event) for source in (path, f"{url}/enrolment.json")
+            ):
+                return False
+        if run_id in self._list_run_ids()[1:] and (self.directory / SENT_TIMES_FILE_NAME).exists():
+            # The shards have left the state's run, so no session will report its end.
+            self._mark_sent_times_as_used(messages)
+        return True
+
+    def _list_run_ids(self) -> list[str]:
+        """Return the ID of the installed run, then those of its predecessors."""
+        try:
+            manifest = json.loads(json.loads(self._find_enrolment_path().read_bytes())["manifest"])
+            return [manifest["run_id"], *manifest.get("previous_runs", ())]
+        except (OSError, ValueError, TypeError, KeyError):
+            return []
 
     def _erase_deleted_messages(self, enrolment_path: Path, messages: Sequence[Message]) -> None:
         texts = [message.text for message in messages]
@@ -220,13 +280,15 @@ class KeyboardApp:
             self._copy_erasure_files()
         with contextlib.suppress(OSError):
             self._migrate_cutoff_files(messages)
-        used_times = self._read_times(USED_TIMES_FILE_NAME) | self._read_cutoff_times("cutoff-time", messages)
+        try:
+            used_times = self._read_used_times() | self._read_cutoff_times("cutoff-time", messages)
+        except OSError:
+            self._erase_deleted_messages(self._find_enrolment_path(), messages)
+            raise
         new_messages = [message for message in messages if message.unix_time not in used_times]
 
         def record_sent_messages(indexes: Sequence[int]) -> None:
-            sent_times = {new_messages[index].unix_time for index in indexes}
-            if sent_times - (stored_times := self._read_times(SENT_TIMES_FILE_NAME)):
-                self._write_times(SENT_TIMES_FILE_NAME, stored_times | sent_times)
+            self._write_times(SENT_TIMES_FILE_NAME, {new_messages[index].unix_time for index in indexes})
 
         result = splittune.train_phone(
             runtime,
@@ -249,11 +311,13 @@ class KeyboardApp:
             return None
 
     def _mark_sent_times_as_used(self, messages: Sequence[Message]) -> None:
-        """Call if no result will report the phone's progress. All that it may have trained on is used."""
+        """Call at the end of a run or of a phone. Later sessions omit all that it may have trained on."""
         self._migrate_cutoff_files(messages)
         names = (USED_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME, SENT_TIMES_FILE_NAME)
-        self._write_times(NEXT_USED_TIMES_FILE_NAME, set().union(*map(self._read_times, names)))
-        self._mark_times_as_used()
+        used_times: set[float] = set().union(*map(self._read_times, names))
+        for name in (NEXT_USED_TIMES_FILE_NAME, USED_TIMES_FILE_NAME):
+            self._write_times(name, used_times)
+        (self.directory / SENT_TIMES_FILE_NAME).unlink(missing_ok=True)
 
     def _record_result(
         self, result: splittune.PhoneResult, messages: Sequence[Message], new_messages: Sequence[Message]
@@ -261,22 +325,11 @@ class KeyboardApp:
         self._migrate_cutoff_files(messages)
         stored_times = self._read_times(NEXT_USED_TIMES_FILE_NAME)
         untrained_times = {new_messages[index].unix_time for index in result.untrained_message_indexes}
-        sent_times = self._read_times(SENT_TIMES_FILE_NAME)
-        is_erased = result.is_run_closed and len(result.untrained_message_indexes) == len(new_messages)
-        if sent_times and is_erased and result.acknowledged_step_count:
-            # Only the session that erased the text knew its trained messages, and its result was lost.
-            untrained_times -= sent_times
         trained_times = {message.unix_time for message in messages} - (untrained_times - stored_times)
         if trained_times - stored_times:
             self._write_times(NEXT_USED_TIMES_FILE_NAME, trained_times)
         if result.is_run_closed:
-            self._mark_times_as_used()
-
-    def _mark_times_as_used(self) -> None:
-        """Exclude the messages that the phone has trained on from later sessions."""
-        if trained_times := self._read_times(NEXT_USED_TIMES_FILE_NAME):
-            self._write_times(USED_TIMES_FILE_NAME, trained_times)
-        (self.directory / SENT_TIMES_FILE_NAME).unlink(missing_ok=True)
+            self._mark_sent_times_as_used(messages)
 
     def _migrate_cutoff_files(self, messages: Sequence[Message]) -> None:
         for cutoff_file_name, file_name in CUTOFF_FILE_NAMES.items():
@@ -291,22 +344,41 @@ class KeyboardApp:
         used_times: set[float] = set()
         for cutoff_time in self._read_times(file_name):
             used_times = {unix_time for unix_time in times if unix_time <= cutoff_time}
+            write_time = (self.directory / file_name).stat().st_mtime
             if cutoff_time > (now := time.time()):
                 # A future cutoff also covers the messages that were typed after it was written.
-                write_time = (self.directory / file_name).stat().st_mtime
                 used_times = {unix_time for unix_time in used_times if not write_time < unix_time <= now}
                 # If the clock was still ahead then, they follow the last message from that clock.
                 indexes = [index for index, unix_time in enumerate(times) if now < unix_time <= cutoff_time]
                 if write_time > now and indexes:
                     used_times.difference_update(times[indexes[-1] + 1 :])
+            elif cutoff_time in times:
+                # It may have been in the future when it was written.
+                later_times = times[times.index(cutoff_time) + 1 :]
+                used_times -= {unix_time for unix_time in later_times if write_time < unix_time < cutoff_time}
         return used_times
 
+    def _read_used_times(self) -> set[float]:
+        """The other two lists replace a damaged one: the first also has the current run's times."""
+        try:
+            return self._parse_times(USED_TIMES_FILE_NAME)
+        except ValueError:
+            return self._read_times(NEXT_USED_TIMES_FILE_NAME) - self._read_times(SENT_TIMES_FILE_NAME)
+
     def _read_times(self, file_name: str) -> set[float]:
+        try:
+            return self._parse_times(file_name)
+        except ValueError as error:
+            logging.warning("ignoring the damaged %s: %.80s", self.directory / file_name, error)
+            return set()
+
+    def _parse_times(self, file_name: str) -> set[float]:
         path = self.directory / file_name
         return set(map(float, path.read_text().split())) if path.exists() else set()
 
     def _write_times(self, file_name: str, unix_times: set[float]) -> None:
-        self._write_file(file_name, " ".join(map(str, unix_times)).encode())
+        if unix_times != self._read_times(file_name):
+            self._write_file(file_name, " ".join(map(str, unix_times)).encode())
 
     def _write_file(self, file_name: str, content: bytes) -> None:
         partial_path = self.directory / f"{file_name}.partial"

@@ -29,4 +29,8 @@ link can always fall between the two updates.
   a kill would lose both halves instead of one. Without sums, every step would upload an adapter gradient. Neither trains on the
   text in question; they only withhold its receipt. They were not built.
 
+So no protocol trains both halves of every saved step. The phone's gradient is a function of the text and of the cut gradient. Take a
+phone that stops after the shard's commit, before that gradient arrives. If it never returns, or first erases the text, one of the two
+inputs exists nowhere. The shard could only discard its own half too, which turns a partly trained step into an untrained one.
+
 **Tests.** `tests/phone/test_phone_updates.py`, and the promise check `gradients_delivered`.

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from splittune.phone.session.trainer import erase_deleted_messages as erase_deleted_messages
     from splittune.phone.session.trainer import train_phone as train_phone
     from splittune.phone.session.withdrawal import withdraw_phone as withdraw_phone
+    from splittune.phone.state.run_id import read_phone_run_id as read_phone_run_id
     from splittune.report.summary import Summary as Summary
     from splittune.run.enrolment_tokens import issue_enrolment_token as issue_enrolment_token
     from splittune.simulation.simulate import simulate as simulate
@@ -44,6 +45,7 @@ _MODULE_NAMES = {
     "issue_enrolment_token": "run.enrolment_tokens",
     "load_phone_runtime": "phone.runtime",
     "load_settings": "config.loading",
+    "read_phone_run_id": "phone.state.run_id",
     "simulate": "simulation.simulate",
     "train_phone": "phone.session.trainer",
     "withdraw_phone": "phone.session.withdrawal",

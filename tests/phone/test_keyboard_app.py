@@ -14,8 +14,9 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
-from splittune.errors import ByteLimitError
 from splittune.files import get_partial_path
+from splittune.phone.client.byte_budget import ByteBudget
+from splittune.phone.client.transport import Connection, HandshakeError
 from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PhoneState
@@ -248,6 +249,10 @@ def test_shipped_file_replaces_a_damaged_copy(app):
 
 def test_shipped_file_with_another_authority_is_installed(app):
     list_offered_texts(app, [])
+    assert_shipped_authority_is_installed(app)
+
+
+def assert_shipped_authority_is_installed(app):
     enrolment = json.loads(app.first_enrolment_path.read_text())
     enrolment["authority_pem"] += create_authority()[0]
     (path := app.directory / "updated.json").write_text(json.dumps(enrolment))
@@ -267,7 +272,6 @@ def test_shipped_file_of_a_later_run_is_installed_and_that_of_an_earlier_run_is_
             assert (app.directory / "package" / "manifest.json").read_bytes() == run.bundle.manifest_json
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost files name the run")
 def test_lost_package_and_damaged_copy_of_a_later_run_are_replaced(tmp_path):
     with start_app(tmp_path) as (app, phone):
         phone.harness.seal_run()
@@ -279,6 +283,20 @@ def test_lost_package_and_damaged_copy_of_a_later_run_are_replaced(tmp_path):
         for _ in range(2):
             app.train_when_idle([Message(1, "first"), Message(2, "second")], threading.Event())
         assert len({step.batch_id for step in phone.harness.ledger.iterate_updates()}) == 2
+
+
+def test_recovery_of_a_lost_package_into_the_next_run_repeats_no_message(tmp_path):
+    messages = [Message(1, "second run"), Message(2, "third run")]
+    with start_app(tmp_path) as (app, phone):
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages[:1], threading.Event())
+        shutil.rmtree(app.directory / "package")
+        (app.directory / "current-enrolment.json").unlink()
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "third")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.harness.ledger.iterate_updates()} == {1}
 
 
 def test_deleted_message_is_erased_while_the_package_cannot_be_downloaded(app, phone):
@@ -306,6 +324,13 @@ def test_migrated_future_cutoff_skips_no_untrained_message(app, write_time):
         (app.directory / name).write_text("4e9\n")
         os.utime(app.directory / name, (write_time, write_time))
     messages = [Message(100, "old"), Message(4e9, "from a clock that was ahead"), Message(300, "new")]
+    assert list_offered_texts(app, messages) == ["new"]
+
+
+def test_cutoff_that_has_passed_since_it_was_written_skips_no_untrained_message(app):
+    (app.directory / "cutoff-time").write_text("400\n")
+    os.utime(app.directory / "cutoff-time", (200, 200))
+    messages = [Message(100, "old"), Message(400, "ahead"), Message(150, "also old"), Message(300, "new")]
     assert list_offered_texts(app, messages) == ["new"]
 
 
@@ -467,7 +492,6 @@ def test_message_of_an_unanswered_step_is_trained_in_one_run(
         assert {step.sample_count for step in phone.list_saved_steps()} == {expected_count}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no digest of its shipped file")
 def test_upgrade_keeps_an_authority_that_the_shipped_file_lacks(app):
     list_offered_texts(app, [])
     (app.directory / "shipped-enrolment-digest").unlink()
@@ -477,23 +501,107 @@ def test_upgrade_keeps_an_authority_that_the_shipped_file_lacks(app):
     assert path.read_text() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step that was never sent counts as trained")
-def test_step_that_max_bytes_prevented_is_trained_in_the_next_run(tmp_path, monkeypatch):
-    def exceed_byte_limit(stage):
-        if stage is StepStage.BEFORE_COMMIT:
-            raise ByteLimitError("the request would exceed max_bytes")
+def test_upgrade_installs_a_shipped_file_that_no_edit_explains(app):
+    list_offered_texts(app, [])
+    (app.directory / "shipped-enrolment-digest").unlink()
+    assert_shipped_authority_is_installed(app)
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no digest of its shipped file")
+def test_upgrade_installs_a_shipped_authority_that_is_newer_than_an_edited_one(app):
+    list_offered_texts(app, [])
+    (app.directory / "shipped-enrolment-digest").unlink()
+    path = app.directory / "package" / "authority.pem"
+    path.write_text(path.read_text() + create_authority()[0])
+    assert_shipped_authority_is_installed(app)
+
+
+def exhaust_byte_budget(patch):
+    patch.setattr(ByteBudget, "step_bytes", 0)
+
+
+def refuse_connection(patch):
+    """The session ends at the `join` that follows."""
+
+    def fail_request(connection, path, *arguments, **options):
+        raise SimulatedCrashError if path.endswith("/join") else HandshakeError("connection refused")
+
+    patch.setattr(Connection, "post", fail_request)
+
+
+def prevent_last_request(app, messages, inject_fault):
+    def observe_stage(stage):
+        if stage is StepStage.BEFORE_COMMIT:
+            inject_fault(patch)
+
+    train = functools.partial(splittune.train_phone, hooks=PhoneHooks(observe_stage=observe_stage))
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(SimulatedCrashError):
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle(messages, threading.Event())
+
+
+def test_step_that_max_bytes_prevented_is_trained_in_the_next_run(tmp_path):
     messages = [Message(1, "trained"), Message(2, "unsent"), Message(3, "new")]
-    train = functools.partial(splittune.train_phone, hooks=PhoneHooks(observe_stage=exceed_byte_limit))
     with start_app(tmp_path) as (app, phone):
         app.train_when_idle(messages[:1], threading.Event())
-        with monkeypatch.context() as patch:
-            patch.setattr(splittune, "train_phone", train)
-            app.train_when_idle(messages[:2], threading.Event())
+        prevent_last_request(app, messages[:2], exhaust_byte_budget)
         phone.harness.seal_run()
         start_next_run(phone.harness, "second")
         app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+@pytest.mark.parametrize("inject_fault", [exhaust_byte_budget, refuse_connection])
+def test_withdrawal_after_an_unsent_request_skips_no_untrained_message(app, inject_fault):
+    messages = [Message(1, "trained"), Message(2, "unsent")]
+    app.train_when_idle(messages[:1], threading.Event())
+    prevent_last_request(app, messages, inject_fault)
+    assert app.withdraw_user()
+    assert list_offered_texts(app, messages) == ["unsent"]
+
+
+def test_withdrawal_after_a_join_that_omitted_a_step_skips_no_untrained_message(app, monkeypatch):
+    for stage in (StepStage.BEFORE_COMMIT, StepStage.ADMITTED):
+        train = functools.partial(splittune.train_phone, hooks=create_crash_hooks(stage))
+        with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+            patch.setattr(splittune, "train_phone", train)
+            app.train_when_idle([Message(1, "hello")], threading.Event())
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
+def test_step_that_a_paused_run_refused_is_trained_in_the_run_that_an_update_ships(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "refused"), Message(3, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        prevent_last_request(app, messages[:2], lambda _: phone.harness.ledger.set_run_state(RunState.PAUSED))
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
+        assert list_offered_texts(app, messages) == ["refused", "new"]
+
+
+@pytest.mark.parametrize("file_name", ["used-times", "next-used-times", "sent-times"])
+@pytest.mark.parametrize("content", [bytes(8), b"\xff\xfe"], ids=["zeros", "invalid UTF-8"])
+def test_damaged_list_of_times_prevents_no_erasure_and_repeats_no_message(app, phone, file_name, content):
+    phone.directory = app.directory / "state"
+    messages = [Message(1, "previous run"), Message(2, "keep this"), Message(3, "delete that one")]
+    (app.directory / "used-times").write_text("1")
+    app.train_when_idle(messages, threading.Event())
+    (app.directory / file_name).write_bytes(content)
+    app.train_when_idle(messages[:2], threading.Event())
+    assert [phone.has_text_on_disk(message.text) for message in messages] == [False, True, False]
+    assert app.withdraw_user()
+    assert list_offered_texts(app, [*messages[:2], Message(4, "new")]) == ["new"]
+
+
+def test_unreadable_list_of_used_times_prevents_no_erasure(app, phone):
+    phone.directory = app.directory / "state"
+    messages = [Message(1, "keep this"), Message(2, "delete that one")]
+    app.train_when_idle(messages, threading.Event())
+    (app.directory / "used-times").mkdir()
+    assert app.train_when_idle(messages[:1], threading.Event()) == RETRY_DELAY_SECONDS
+    assert [phone.has_text_on_disk(message.text) for message in messages] == [True, False]
 
 
 def crash_before_receipt(app, messages):
@@ -503,19 +611,7 @@ def crash_before_receipt(app, messages):
         app.train_when_idle(messages, threading.Event())
 
 
-INCOMPLETE_FILTER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the phrase filter omits a saved batch without a receipt"
-)
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        "none",
-        pytest.param("update", marks=INCOMPLETE_FILTER_XFAIL),
-        pytest.param("deletion", marks=INCOMPLETE_FILTER_XFAIL),
-    ],
-)
+@pytest.mark.parametrize("change", ["none", "update", "deletion"])
 def test_phrase_of_a_step_without_a_receipt_is_marked_in_the_next_run(tmp_path, change):
     messages = [Message(unix_time, "the code of my new locker is 739184") for unix_time in (1, 2)]
     with start_app(tmp_path) as (app, phone):
@@ -533,7 +629,6 @@ def test_phrase_of_a_step_without_a_receipt_is_marked_in_the_next_run(tmp_path, 
         assert len(batch.repetitions) == len(batch.segments[0]) - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history's commit event is not durable")
 def test_step_that_was_saved_before_a_power_loss_is_trained_in_one_run(tmp_path):
     messages = [Message(1, "trained"), Message(2, "unanswered"), Message(3, "new")]
     with start_app(tmp_path) as (app, phone):
@@ -549,7 +644,6 @@ def test_step_that_was_saved_before_a_power_loss_is_trained_in_one_run(tmp_path)
         assert {step.sample_count for step in phone.list_saved_steps()} == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed installation prevents every session")
 def test_app_follows_the_shards_if_the_shipped_package_is_no_longer_served(tmp_path):
     messages = [Message(1, "trained"), Message(2, "new")]
     with start_app(tmp_path) as (app, phone):

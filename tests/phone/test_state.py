@@ -11,8 +11,9 @@ from splittune.errors import ConfigurationError, DataError
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, PhoneState
-from splittune.phone.state.ownership import REDO_FILE_NAME
-from splittune.phone.state.records import Progress, decode_record, encode_record
+from splittune.phone.state.ownership import REDO_FILE_NAME, SENT_BATCHES_FILE_NAME
+from splittune.phone.state.records import PENDING_CHECKSUM, Progress, decode_record, encode_record
+from splittune.phone.state.withdrawals import prepare_withdrawal
 from splittune.protocol.messages import Enrolment, Receipt
 
 RUN_ID = bytes(16)
@@ -66,6 +67,29 @@ def test_every_flipped_bit_of_a_record_is_detected():
     for bit_index in range(8 * len(data)):
         corrupt = (int.from_bytes(data) ^ (1 << bit_index)).to_bytes(len(data))
         assert decode_record(corrupt, Progress, b"key") is None
+
+
+def test_only_the_snapshot_file_may_have_a_pending_checksum(tmp_path):
+    def replace_checksum(data):
+        return data.replace(msgspec.msgpack.decode(data)["checksum"], PENDING_CHECKSUM)
+
+    assert decode_record(replace_checksum(encode_record(Progress(), b"key")), Progress, b"key") is None
+    expected = open_state(tmp_path).snapshot
+    other_data = encode_record(msgspec.structs.replace(expected, secret=bytes(32)), b"")
+    (tmp_path / REDO_FILE_NAME).write_bytes(replace_checksum(other_data))
+    path = tmp_path / SNAPSHOT_FILE_NAME
+    path.write_bytes(replace_checksum(path.read_bytes()))
+    assert prepare_withdrawal(tmp_path).enrolment_key == expected.enrolment_key
+    assert open_state(tmp_path).snapshot == expected
+
+
+def test_damaged_record_of_sent_batches_counts_every_batch_as_sent(tmp_path):
+    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
+    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
+    open_state(tmp_path).sent_batches.add_batch(batch_ids[0])
+    assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, False]
+    (tmp_path / SENT_BATCHES_FILE_NAME).write_bytes(b"")
+    assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, True]
 
 
 @given(st.binary())

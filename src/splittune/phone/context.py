@@ -27,6 +27,8 @@ class SessionContext:
     client: ShardClient
     workers: Workers
     enrolment_token: str | None = None
+    report_sent_batch: Callable[[bytes], None] = lambda batch_id: None
+    """Called before a batch is added to `state.sent_batches`. An exception prevents its request."""
 
     async def call_shard(
         self,

@@ -20,8 +20,6 @@ class PhoneHooks:
     computation_count: int = 1
     """Computations that may run at once. Each has its own threads and temporary tensors."""
     observe_stage: Callable[[StepStage], None] = lambda stage: None
-    observe_commit: Callable[[bytes], None] = lambda batch_id: None
-    """Called before the first request that can save a step of the batch."""
     observe_samples: Callable[[Sequence[Sample]], None] = lambda samples: None
     """Called with the samples of each admitted attempt."""
     transform_gradient: Callable[[torch.Tensor], torch.Tensor] = lambda gradient: gradient

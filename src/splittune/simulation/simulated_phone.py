@@ -24,7 +24,7 @@ from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
-from splittune.phone.state.records import Snapshot, decode_record
+from splittune.phone.state.records import decode_snapshot_file
 from splittune.processes import release_free_memory
 from splittune.protocol.messages import StepStage
 from splittune.simulation.compute_slots import ComputeSlots
@@ -130,7 +130,7 @@ class SimulatedPhone:
         """Each run starts with the first night."""
         path = self.directory / SNAPSHOT_FILE_NAME
         if (previous_runs := self.runtime.bundle.manifest.previous_runs) and path.exists():
-            snapshot = decode_record(path.read_bytes(), Snapshot, b"")
+            snapshot = decode_snapshot_file(path.read_bytes())
             if snapshot and snapshot.run_id.hex() in previous_runs:
                 for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
                     (self.directory / name).unlink(missing_ok=True)

@@ -16,6 +16,10 @@ MIN_REPLY_BYTES = 512
 """Enough for a refusal, and for the reply to `ping`, `update` or `leave`."""
 
 
+class ReservationError(ByteLimitError):
+    """A request does not fit in the budget, so it was not sent."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Reservation:
     total_bytes: int
@@ -53,7 +57,7 @@ class ByteBudget:
     async def reserve_bytes(
         self, request_bytes: int, max_reply_bytes: int, *, needs_handshake: bool, step_count: int | None
     ) -> Reservation:
-        """Wait until the request fits beside the open ones. Raises ByteLimitError if it never will.
+        """Wait until the request fits beside the open ones. Raises ReservationError if it never will.
 
         The reply gets an equal share among `step_count` steps, or at least half of that share if the open
         requests leave less. None marks a request that may use `control_bytes`.
@@ -63,7 +67,7 @@ class ByteBudget:
         while True:
             spare_bytes = (self._unspent_bytes if step_count is None else self.step_bytes) - fixed_bytes
             if spare_bytes < MIN_REPLY_BYTES:
-                raise ByteLimitError(f"a request of {request_bytes} bytes would exceed max_bytes")
+                raise ReservationError(f"a request of {request_bytes} bytes would exceed max_bytes")
             probe_bytes = min(max_probe_bytes, spare_bytes // 2) if step_count is None else 0
             share_bytes = max((spare_bytes - probe_bytes) // (step_count or 1), MIN_REPLY_BYTES)
             share_bytes = min(share_bytes, self.count_wire_bytes(max_reply_bytes, needs_handshake=False))

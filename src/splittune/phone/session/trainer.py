@@ -28,7 +28,6 @@ from splittune.phone.state.directory import PhoneState, has_unmigrated_text
 from splittune.phone.state.migration import encode_as_stored
 from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME, SNAPSHOT_FILE_NAME
 from splittune.phone.state.references import BatchReferences
-from splittune.phone.state.untrained_counts import mark_unanswered_batches_as_trained
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
 
@@ -81,7 +80,8 @@ def train_phone(
     Messages that are no longer listed are erased before any request is sent. The call blocks until all
     epochs, or `max_epochs` more, are acknowledged. It ends earlier to stay within `max_bytes`, within 1 s of
     `stop_event`, or with `retry_after_seconds`. `enrolment_token` is ignored once the phone is enrolled.
-    `record_sent_messages` gets indexes into `messages` before a request that can complete their first epoch.
+    `record_sent_messages` gets the indexes of all `messages` that this run may have trained on: before a
+    request that adds some, and at the end of the session.
     """
     _require_message_list(messages)
     require_methods("stop_event", stop_event, "is_set")
@@ -129,14 +129,25 @@ def train_phone(
         change = _update_snapshot(context, None if context.state.snapshot.is_run_closed else messages)
         _log_full_erasure(messages, change, directory)
         message_batch_ids = _find_message_batches(context, messages or ())
-        if record_sent_messages is not None:
-            context = _add_commit_hook(context, message_batch_ids, record_sent_messages)
+        if messages is None or context.state.snapshot.is_run_closed:
+            record_sent_messages = None
+
+        def report_sent_messages(next_batch_id: bytes | None = None) -> None:
+            if record_sent_messages is not None:
+                record_sent_messages(_list_sent_indexes(context.state, message_batch_ids, next_batch_id))
+
+        context = replace(context, report_sent_batch=report_sent_messages)
         plan = _plan_steps(context, change)
         session = TrainingSession(context, plan, max_epochs, report_progress)
         is_stopped = stop_event is not None and stop_event.is_set()
         # A phone enrols with its first message.
-        if (plan.batches or progress.enrolment or progress.is_run_closed) and not is_stopped:
-            run_event_loop(session.run_until_stopped, stop_event)
+        try:
+            if (plan.batches or progress.enrolment or progress.is_run_closed) and not is_stopped:
+                run_event_loop(session.run_until_stopped, stop_event)
+        finally:
+            # Full storage must not prevent the erasure of a closed run.
+            with contextlib.suppress(OSError):
+                report_sent_messages()
         if max_bytes and session.byte_limit_error:
             logger.warning(
                 "max_bytes is %d, which allows no progress: %s", max_bytes, session.byte_limit_error
@@ -146,8 +157,6 @@ def train_phone(
         unsaved_step_count = plan.remaining_step_count or progress.cancelled_step_count
         if is_run_closed:
             progress.cancelled_step_count = unsaved_step_count
-            if progress.is_membership_ended:
-                mark_unanswered_batches_as_trained(context.state)
             context.state.write_progress()
             with report_storage_errors(directory):
                 context.state.close_run()
@@ -155,6 +164,10 @@ def train_phone(
             context.references.delete_all_references()
         context.workers.close()
         context.history.record_event(ExitEvent(is_finished=not plan.remaining_step_count))
+        # No `join` will list the unanswered steps of a closed run.
+        is_trained = (
+            context.state.may_be_trained if is_run_closed else progress.saved_epoch_counts.__contains__
+        )
         return PhoneResult(
             acknowledged_step_count=progress.saved_step_count,
             planned_step_count=0
@@ -172,7 +185,7 @@ def train_phone(
             untrained_message_indexes=tuple(
                 index
                 for index, batch_ids in enumerate(message_batch_ids)
-                if batch_ids is None or not batch_ids <= progress.saved_epoch_counts.keys()
+                if batch_ids is None or not all(map(is_trained, batch_ids))
             ),
         )
 
@@ -230,12 +243,12 @@ def _require_message_list(messages: Sequence[str] | None) -> None:
 
 
 def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> Sequence[set[bytes] | None]:
-    """Return each message's batch IDs, or None if it is not stored. Return none if all are trained on."""
+    """Return each message's batch IDs, or None if it is not stored. The sets are empty if all are trained."""
     snapshot = context.state.snapshot
     if snapshot.is_run_closed:
         return [None] * len(messages)
     if all(batch.batch_id in context.state.progress.saved_epoch_counts for batch in snapshot.batches):
-        return []
+        return [set()] * len(messages)
     runtime = context.runtime
     settings = runtime.settings.samples
     encoded_messages = (
@@ -246,26 +259,15 @@ def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> S
         return find_message_batches(snapshot.batches, encoded_messages, runtime.spec, settings)
 
 
-def _add_commit_hook(
-    context: SessionContext,
-    message_batch_ids: Sequence[set[bytes] | None],
-    record_sent_messages: Callable[[Sequence[int]], None],
-) -> SessionContext:
-    unsent_indexes: dict[bytes, list[int]] = {}
-    for index, batch_ids in enumerate(message_batch_ids):
-        for batch_id in batch_ids or ():
-            unsent_indexes.setdefault(batch_id, []).append(index)
-
-    def is_sent(batch_id: bytes) -> bool:
-        return batch_id not in unsent_indexes or batch_id in context.state.progress.saved_epoch_counts
-
-    def observe_commit(batch_id: bytes) -> None:
-        context.hooks.observe_commit(batch_id)
-        indexes = unsent_indexes.pop(batch_id, [])
-        if indexes := [index for index in indexes if all(map(is_sent, message_batch_ids[index] or ()))]:
-            record_sent_messages(indexes)
-
-    return replace(context, hooks=replace(context.hooks, observe_commit=observe_commit))
+def _list_sent_indexes(
+    state: PhoneState, message_batch_ids: Sequence[set[bytes] | None], next_batch_id: bytes | None
+) -> list[int]:
+    """Return the messages of which every part may be trained once `next_batch_id` is sent."""
+    return [
+        index
+        for index, batch_ids in enumerate(message_batch_ids)
+        if batch_ids is not None and all(map(state.may_be_trained, batch_ids - {next_batch_id}))
+    ]
 
 
 def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) -> DatasetChange:

@@ -271,6 +271,7 @@ class TrainingSession:
         )
         # A kill before the event is recorded must not lose the listed steps.
         context.state.write_progress()
+        context.state.sent_batches.record_join(self._progress.saved_epoch_counts)
         context.state.record_role()
         if self._max_epochs is not None:
             plan.limit_epochs(self._max_epochs)

@@ -26,6 +26,7 @@ from splittune.phone.state.ownership import (
     PROGRESS_FILE_NAME,
     REDO_FILE_NAME,
     REFERENCES_DIRECTORY_NAME,
+    SENT_BATCHES_FILE_NAME,
     SNAPSHOT_FILE_NAME,
     delete_nested_files,
     delete_partial_files,
@@ -40,10 +41,12 @@ from splittune.phone.state.records import (
     Progress,
     Snapshot,
     decode_record,
+    decode_snapshot_file,
     encode_record,
     pad_record,
     read_format_version,
 )
+from splittune.phone.state.sent_batches import SentBatchFile
 from splittune.phone.state.tombstones import SECTOR_BYTES, erase_in_place, remove_tombstones
 from splittune.phone.state.withdrawals import has_withdrawals
 from splittune.protocol.manifest import PhoneBundle
@@ -80,6 +83,7 @@ class PhoneState:
         with contextlib.suppress(OSError):
             _allocate_file(self._redo_path, path.stat().st_size)
         self.progress = _read_progress(directory, self.snapshot)
+        self.sent_batches = SentBatchFile(directory, self.snapshot)
         if self.snapshot.run_id != runtime.bundle.run_id:
             self._start_next_run(runtime.bundle.run_id)
         self.progress.is_run_closed |= self.snapshot.is_run_closed
@@ -98,13 +102,17 @@ class PhoneState:
             )
             self.write_erasure()
 
+    def may_be_trained(self, batch_id: bytes) -> bool:
+        """Return whether a step of the batch is acknowledged, or was sent and has no answer yet."""
+        return batch_id in self.progress.saved_epoch_counts or batch_id in self.sent_batches.record.batch_ids
+
     def build_phrase_filter(self, batches: Iterable[StoredBatch]) -> bytes:
-        """Return the snapshot's filter with the phrases of those `batches` that are trained."""
+        """Return the snapshot's filter with the phrases of those `batches` that may be trained."""
         # The next run may get the untrained text again. Without the progress, all text may be trained.
         trained_hashes = (
             batch.filter_hashes
             for batch in batches
-            if self.progress.enrolment is None or batch.batch_id in self.progress.saved_epoch_counts
+            if self.progress.enrolment is None or self.may_be_trained(batch.batch_id)
         )
         return add_filter_hashes(self.snapshot.phrase_filter, trained_hashes)
 
@@ -138,6 +146,7 @@ class PhoneState:
         erase_run_files(self.directory)
         sync_directory(self.directory)
         self.progress = Progress(run_id=run_id)
+        self.sent_batches = SentBatchFile(self.directory, self.snapshot)
         self.snapshot.run_id = run_id
         self.snapshot.is_run_closed = False
         self.write_snapshot()
@@ -215,6 +224,7 @@ class PhoneState:
     def _start_identity(self) -> None:
         """Remove what a lost snapshot left behind. Its history is kept apart, as that of another phone."""
         self._redo_path.unlink(missing_ok=True)
+        (self.directory / SENT_BATCHES_FILE_NAME).unlink(missing_ok=True)
         delete_nested_files(self.directory / REFERENCES_DIRECTORY_NAME)
         history_path = self.directory / HISTORY_FILE_NAME
         if history_path.exists():
@@ -257,7 +267,7 @@ def read_stored_batches(directory: Path, runtime: TextRuntime) -> list[StoredBat
 def require_matching_run(directory: Path, bundle: PhoneBundle) -> None:
     """Refuse the snapshot of an unrelated run without a package. `PhoneState` reports an unreadable one."""
     data = _read_redo_record(directory) or _read_file(directory / SNAPSHOT_FILE_NAME)
-    if snapshot := decode_record(data, Snapshot, b""):
+    if snapshot := decode_snapshot_file(data):
         _require_snapshot_run(snapshot, directory, bundle)
 
 
@@ -315,7 +325,7 @@ def _decode_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot 
     require_supported_format(data, path)
     if read_format_version(data) == 1:
         return convert_snapshot(data, runtime.spec, runtime.settings.samples)
-    if snapshot := decode_record(data, Snapshot, b""):
+    if snapshot := decode_snapshot_file(data):
         remove_tombstones(snapshot, runtime)
     return snapshot
 

@@ -14,6 +14,7 @@ SNAPSHOT_FILE_NAME = "snapshot.msgpack"
 PROGRESS_FILE_NAME = "progress.msgpack"
 ADAPTERS_FILE_NAME = "adapters.msgpack"
 RECORD_FILE_NAMES = (SNAPSHOT_FILE_NAME, PROGRESS_FILE_NAME, ADAPTERS_FILE_NAME)
+SENT_BATCHES_FILE_NAME = "splittune-sent-batches"
 REFERENCES_DIRECTORY_NAME = "references"
 FAILED_ERASURE_FILE_NAME = "splittune-failed-erasure"
 """An empty file that exists while the snapshot holds messages that the user has deleted."""
@@ -83,13 +84,13 @@ def erase_run_files(directory: Path) -> None:
     """Delete every file of the phone except its snapshot. Raises OSError."""
     for name in _NESTED_PATH_PATTERNS:
         delete_nested_files(directory / name)
-    for name in {*_SIGNATURES, FAILED_ERASURE_FILE_NAME} - {SNAPSHOT_FILE_NAME}:
+    for name in {*_SIGNATURES, FAILED_ERASURE_FILE_NAME, SENT_BATCHES_FILE_NAME} - {SNAPSHOT_FILE_NAME}:
         (directory / name).unlink(missing_ok=True)
 
 
 def delete_partial_files(directory: Path) -> None:
     """An interrupted `replace_file` leaves a copy, which may hold a message that was deleted since."""
-    for name in RECORD_FILE_NAMES:
+    for name in (*RECORD_FILE_NAMES, SENT_BATCHES_FILE_NAME):
         (directory / f"{name}.partial").unlink(missing_ok=True)
 
 

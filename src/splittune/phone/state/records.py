@@ -1,5 +1,6 @@
 """The records in a phone's state directory, and their checksummed encoding."""
 
+import contextlib
 import hmac
 import struct
 from typing import TypeVar
@@ -116,6 +117,15 @@ class Progress(msgspec.Struct, kw_only=True):
         return sum(self.saved_epoch_counts.values())
 
 
+class SentBatches(msgspec.Struct, frozen=True, kw_only=True):
+    """Written durably before the first request that can save a step of a batch."""
+
+    batch_ids: frozenset[bytes] = frozenset()
+    """Of the steps that are saved, or were sent since the last `join` and not refused."""
+    omitted_batch_ids: frozenset[bytes] = frozenset()
+    """Of the sent steps that a later `join` did not list. A delayed shard may still save them."""
+
+
 class HeldAdapters(msgspec.Struct, frozen=True, kw_only=True):
     version: VersionStamp
     canonical: bytes
@@ -129,7 +139,7 @@ class PendingWithdrawal(msgspec.Struct, frozen=True, kw_only=True):
     shard_urls: tuple[str, ...] = ()
 
 
-Record = TypeVar("Record", Snapshot, Progress, HeldAdapters, PendingWithdrawal)
+Record = TypeVar("Record", Snapshot, Progress, SentBatches, HeldAdapters, PendingWithdrawal)
 
 
 class Envelope(msgspec.Struct, kw_only=True):
@@ -161,12 +171,21 @@ def decode_record(data: bytes, record_type: type[Record], key: bytes) -> Record 
     """Return None if `data` is corrupt, or was encoded with another key or in another format."""
     try:
         envelope = msgspec.msgpack.decode(data, type=Envelope)
-        is_intact = envelope.checksum in (compute_checksum(envelope.content, key), PENDING_CHECKSUM)
+        is_intact = envelope.checksum == compute_checksum(envelope.content, key)
         if is_intact and envelope.format_version == STATE_FORMAT_VERSION:
             return msgspec.msgpack.decode(envelope.content, type=record_type)
     except DECODE_ERRORS:
         pass
     return None
+
+
+def decode_snapshot_file(data: bytes) -> Snapshot | None:
+    """Also accept the file of an interrupted `erase_in_place`, which has no checksum."""
+    with contextlib.suppress(*DECODE_ERRORS):
+        envelope = msgspec.msgpack.decode(data, type=Envelope)
+        if envelope.checksum == PENDING_CHECKSUM:
+            data = data.replace(PENDING_CHECKSUM, compute_checksum(envelope.content, b""), 1)
+    return decode_record(data, Snapshot, b"")
 
 
 def read_format_version(data: bytes) -> int | None:

@@ -1,13 +1,9 @@
 """Removes the phrase counts of text that was deleted before it was trained on."""
 
-import contextlib
-
 import msgspec
 
-from splittune.errors import DataError, RefusalCode
 from splittune.phone.data.dataset import StoredBatch
 from splittune.phone.data.phrase_counts import PhraseCounts
-from splittune.phone.history import HISTORY_FILE_NAME, CommitEvent, JoinEvent, RefusalEvent, read_history
 from splittune.phone.state.directory import PhoneState
 
 
@@ -28,9 +24,8 @@ def subtract_untrained_counts(state: PhoneState) -> list[StoredBatch]:
         for batch_id, entry in snapshot.batch_counts.items()
         if entry.segment_count != segment_counts.get(batch_id)
     }
-    if not changed_ids:
-        return []
-    untrained_ids = snapshot.batch_counts.keys() - _list_sent_batch_ids(state)
+    sent = state.sent_batches.record
+    untrained_ids = snapshot.batch_counts.keys() - sent.batch_ids - sent.omitted_batch_ids
     if not changed_ids & untrained_ids:
         return []
     counts = PhraseCounts(content=snapshot.phrase_counts)
@@ -44,31 +39,3 @@ def subtract_untrained_counts(state: PhoneState) -> list[StoredBatch]:
         for batch in snapshot.batches
     ]
     return previous_batches
-
-
-def mark_unanswered_batches_as_trained(state: PhoneState) -> None:
-    """Call if no `join` will report whether the steps that were sent since the last one are saved."""
-    with contextlib.suppress(OSError, DataError, ValueError):
-        for batch_id in _group_sent_batch_ids(state)[-1]:
-            state.progress.saved_epoch_counts.setdefault(batch_id, 0)
-
-
-def _list_sent_batch_ids(state: PhoneState) -> set[bytes]:
-    """A delayed shard can save a step after `join` has omitted it."""
-    try:
-        return set().union(*_group_sent_batch_ids(state))
-    except (OSError, DataError, ValueError):
-        return set(state.snapshot.batch_counts)
-
-
-def _group_sent_batch_ids(state: PhoneState) -> list[set[bytes]]:
-    """Each `join` starts a group. Steps that a paused run refused are excluded."""
-    groups: list[set[bytes]] = [set()]
-    for event in read_history(state.directory / HISTORY_FILE_NAME):
-        if isinstance(event, JoinEvent):
-            groups.append(set())
-        elif isinstance(event, CommitEvent):
-            groups[-1].add(bytes.fromhex(event.batch_id))
-        elif isinstance(event, RefusalEvent) and event.code == RefusalCode.RUN_PAUSED:
-            groups[-1].clear()
-    return groups

@@ -21,6 +21,7 @@ from splittune.phone.state.records import (
     Progress,
     Snapshot,
     decode_record,
+    decode_snapshot_file,
     encode_record,
     read_format_version,
 )
@@ -47,7 +48,7 @@ def prepare_withdrawal(directory: Path) -> PendingWithdrawal:
     snapshot = Snapshot(run_id=match[1], secret=match[2])
     progress = decode_record(progress_data, Progress, snapshot.secret)
     # A server also confirms a wrong key. In a corrupt snapshot, the progress file's checksum verifies it.
-    if not (progress or read_format_version(data) == 1 or decode_record(data, Snapshot, b"")):
+    if not (progress or read_format_version(data) == 1 or decode_snapshot_file(data)):
         return PendingWithdrawal()
     return PendingWithdrawal(
         run_id=snapshot.run_id,

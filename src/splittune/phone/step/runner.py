@@ -1,20 +1,26 @@
 """The phone's side of one attempt of a step."""
 
+import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
 import torch
 
 from splittune.codec.frames import read_frame_header
-from splittune.errors import FrameError
+from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.phone.client.byte_budget import ReservationError
+from splittune.phone.client.transport import HandshakeError
 from splittune.phone.context import SessionContext
 from splittune.phone.history import CommitEvent, StepEndEvent
 from splittune.phone.step.admission import AdmittedStep
 from splittune.phone.step.computation import PhoneComputation
 from splittune.protocol.messages import Receipt, StepReply, StepRequest, StepStage, VersionStamp
 from splittune.references.chain import extend_reference
+
+_UNSAVED_REFUSAL_CODES = (RefusalCode.RUN_PAUSED, RefusalCode.RUN_CLOSED, RefusalCode.AHEAD_OF_RUN)
+"""The ledger refuses only an unsaved step with these. Other refusals may follow its commit."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -43,25 +49,27 @@ async def run_attempt(
     hooks.observe_stage(StepStage.ADMITTED)
 
     activation_frame = await compute(computation.run_forward)
-    head_frame = b""
+    hidden_frame = head_frame = b""
     if computation.exchanges_head_tensors:
         reply = await send_request("forward", StepRequest(activation_frame), is_last=False)
         hooks.observe_stage(StepStage.FORWARD_DONE)
+        hidden_frame = reply.frame
         head_frame = await compute(
-            functools.partial(computation.run_head, reply.frame, hooks.transform_gradient)
+            functools.partial(computation.run_head, hidden_frame, hooks.transform_gradient)
         )
-        commit = _record_commit(context, attempt, computation, activation_frame, reply.frame, head_frame)
-    else:
-        commit = _record_commit(context, attempt, computation, activation_frame, b"", b"")
-        reply = await send_request("forward", StepRequest(activation_frame), is_last=True)
-        hooks.observe_stage(StepStage.FORWARD_DONE)
 
     audit_rows = None
-    if reply.receipt is None:
-        if reply.audit_sample_index is not None:
-            audit_rows = computation.encode_audit_rows(reply.audit_sample_index)
-        reply = await send_request("backward", StepRequest(head_frame, audit_rows=audit_rows), is_last=True)
-        hooks.observe_stage(StepStage.BACKWARD_DONE)
+    with _record_sent_batch(context, step.batch_id):
+        commit = _record_commit(context, attempt, computation, activation_frame, hidden_frame, head_frame)
+        if not computation.exchanges_head_tensors:
+            reply = await send_request("forward", StepRequest(activation_frame), is_last=True)
+            hooks.observe_stage(StepStage.FORWARD_DONE)
+        if reply.receipt is None:
+            if reply.audit_sample_index is not None:
+                audit_rows = computation.encode_audit_rows(reply.audit_sample_index)
+            request = StepRequest(head_frame, audit_rows=audit_rows)
+            reply = await send_request("backward", request, is_last=True)
+            hooks.observe_stage(StepStage.BACKWARD_DONE)
     if reply.receipt is None or reply.receipt.step_index != step.index:
         raise FrameError(f"the last reply of step {step.index} does not carry its receipt")
     hooks.observe_stage(StepStage.COMMITTED)
@@ -93,6 +101,23 @@ async def run_attempt(
     )
 
 
+@contextlib.contextmanager
+def _record_sent_batch(context: SessionContext, batch_id: bytes) -> Iterator[None]:
+    """Count the batch as trained from now on, unless the body's error proves that its step is unsaved."""
+    state = context.state
+    if state.may_be_trained(batch_id):
+        yield
+        return
+    context.report_sent_batch(batch_id)
+    state.sent_batches.add_batch(batch_id)
+    try:
+        yield
+    except (ReservationError, HandshakeError, RefusalError) as error:
+        if not isinstance(error, RefusalError) or error.code in _UNSAVED_REFUSAL_CODES:
+            state.sent_batches.remove_batch(batch_id)
+        raise
+
+
 def _record_commit(
     context: SessionContext,
     attempt: AdmittedStep,
@@ -120,7 +145,6 @@ def _record_commit(
         compute_seconds=round(computation.compute_seconds, 4),
         codec_seconds=round(computation.codec_seconds, 4),
     )
-    context.hooks.observe_commit(attempt.step.batch_id)
     context.history.record_event(event)
     context.hooks.observe_stage(StepStage.BEFORE_COMMIT)
     return event
