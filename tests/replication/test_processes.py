@@ -1,3 +1,8 @@
+import shutil
+import signal
+import subprocess
+
+import psutil
 import pytest
 
 from splittune.replication import processes
@@ -27,3 +32,14 @@ def test_member_starts_on_a_build_without_lz4(store, monkeypatch):
     store.restart_member(2)
     store.wait_until_healthy()
     assert run_query(store, 2, "SHOW default_toast_compression") == "pglz"
+
+
+def test_server_with_a_reused_process_id_is_killed(tmp_path, monkeypatch):
+    program = tmp_path / "postgres"
+    program.symlink_to(shutil.which("sleep"))
+    with subprocess.Popen([program, "10"], cwd=tmp_path) as server:
+        (cached,) = (process for process in psutil.process_iter() if process.pid == server.pid)
+        # psutil identifies a process by its ID and its start time.
+        monkeypatch.setattr(cached, "_ident", (server.pid, 1.0))
+        processes.kill_member_processes(tmp_path)
+    assert server.returncode == -signal.SIGKILL

@@ -137,8 +137,10 @@ def _query_postgres_version(program_directory: Path) -> int:
 def find_member_processes(directory: Path) -> list[psutil.Process]:
     """Return the PostgreSQL processes that run in `directory`, including those whose parent has died."""
     processes = []
-    for process in psutil.process_iter():
+    # The cache of `psutil.process_iter` hides a process whose ID belonged to another in the previous call.
+    for process_id in psutil.pids():
         with contextlib.suppress(psutil.Error):
+            process = psutil.Process(process_id)
             if process.name() in _PROGRAM_NAMES and Path(process.cwd()).is_relative_to(directory):
                 processes.append(process)
     return processes
