@@ -545,12 +545,10 @@ def test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up(
     assert state.role is expected
 
 
-@pytest.mark.parametrize(
-    "election_count",
-    [32, pytest.param(33, marks=pytest.mark.xfail(strict=True, reason="the origin has only 32 ancestors"))],
-)
+@pytest.mark.parametrize("election_count", [32, 33, 1000])
 def test_vote_excludes_the_wal_of_terms_without_a_standby(election_count):
     origin = LogOrigin(source_term=Term(1), synced_term=Term(1))
     for index in range(election_count):
         origin = origin.begin_term(Term(2 + index), 900 + index)
     assert MemberState(index=0, incarnation="a", origin=origin, end_lsn=1000).vote_position == (Term(1), 900)
+    assert len(origin.ancestor_terms) == len(origin.ancestor_end_lsns) == 32

@@ -36,7 +36,7 @@ class LogOrigin(msgspec.Struct, frozen=True, kw_only=True):
     confirmed_term: Term = NO_TERM
     """The latest `synced_term` in which a voter set was installed, so that commits were confirmed."""
     ancestor_terms: tuple[Term, ...] = ()
-    """The latest terms whose WAL that of `source_term` continues, in ascending order."""
+    """The latest terms whose WAL that of `source_term` continues, and `synced_term`, in ascending order."""
     ancestor_end_lsns: tuple[int, ...] = ()
     """Where this WAL leaves each of the last `ancestor_terms`. Earlier releases recorded none."""
     confirmed_position: tuple[Term, int] = (NO_TERM, 0)
@@ -58,12 +58,14 @@ class LogOrigin(msgspec.Struct, frozen=True, kw_only=True):
 
     def begin_term(self, term: Term, lsn: int) -> "LogOrigin":
         """Return the origin after a promotion in `term`, with a WAL that ends at `lsn`."""
-        end_lsns = tuple(min(end_lsn, lsn) for end_lsn in (*self.ancestor_end_lsns, lsn))[
-            -MAX_ANCESTOR_COUNT:
-        ]
-        ancestor_terms = (*self.ancestor_terms, self.source_term)[-MAX_ANCESTOR_COUNT:]
+        end_lsns = [min(end_lsn, lsn) for end_lsn in (*self.ancestor_end_lsns, lsn)]
+        terms = [*self.ancestor_terms, self.source_term]
+        if len(terms) > MAX_ANCESTOR_COUNT:
+            # The vote ends where the WAL leaves `synced_term`, and no later ancestor added a commit.
+            index = -MAX_ANCESTOR_COUNT if terms[0] == self.synced_term else -MAX_ANCESTOR_COUNT - 1
+            del terms[index], end_lsns[index : index + 1]
         return msgspec.structs.replace(
-            self, source_term=term, ancestor_terms=ancestor_terms, ancestor_end_lsns=end_lsns
+            self, source_term=term, ancestor_terms=tuple(terms), ancestor_end_lsns=tuple(end_lsns)
         )
 
 
