@@ -7,4 +7,4 @@
 - **Failed attempts:** Another tester showed that skipping all missing oldest files cloned a real loss, and that UTF-8 fails with a `MULE_INTERNAL` database. A third showed that a database whose drop was interrupted must not count, as in PostgreSQL's own truncation.
 - **Tests:** `test_two_old_disks_do_not_replace_a_primary_that_fails_its_check`, `test_commit_log_that_vacuum_truncated_after_the_checkpoint_is_no_damage`, `test_clones_do_not_copy_a_missing_oldest_commit_log`, `test_database_with_an_unusual_encoding_is_checked`.
 - **Cost:** The store waits in more cases.
-- **Open:** A transaction with over 16,000 savepoints can leave a zeroed block, which now costs availability and no data. The ledger uses none. `test_transaction_with_many_savepoints_is_no_damage` is expected to fail. No fix was attempted: after a crash those statuses stay zero for good, and look exactly like a lost block. Without the rule, clones would copy a real loss.
+- **See also** [the zeroed block of many savepoints](bug-savepoints-look-like-zeroed-block.md).

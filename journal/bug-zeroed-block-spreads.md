@@ -58,6 +58,16 @@ No full-page image took part. No setting stops the insert. A cached page is safe
 Stock PostgreSQL has no hook with which a standby could refuse a record, and a standby confirms a record before it replays it.
 A delayed replay would thus leave one copy with the old rows and another with the new ones, at the same addresses.
 
+**Failed attempts** to refuse the write, each with the last page zeroed and with it cut off. The standby kept 904 rows in all eight runs.
+
+| Idea | Why it fails |
+| --- | --- |
+| A unique index, or one on a constant, which gets a second entry for the same row address | PostgreSQL accepts that entry |
+| A constraint that rolls the insert back, for which an explicit rollback stood in | The standby replays `INSERT+INIT` of an aborted transaction too |
+| `synchronous_commit = remote_apply` | The replay initializes the page without reading it, so it cannot fail |
+
+So no check after the insert helps, and no query before it can name the page that it will select.
+
 **Fix, in part.** The standbys are intact until the primary writes to that page, and a page outside the cache is seldom written.
 So each standby repeats its comparison every five minutes, or after 50 times its duration if that is longer. That also finds
 damage under a running standby before it is elected. `test_damage_under_a_serving_primary_is_found_by_a_later_comparison` shows it.
@@ -68,6 +78,3 @@ comparisons during inserts, deletes, vacuums, truncations and drops, none report
 
 **Open.** A write before the next comparison still erases the rows everywhere, and until then the primary's reads lack them.
 `test_file_that_is_truncated_under_the_primary_erases_no_copy` is expected to fail.
-
-So is `test_standby_that_returns_with_an_incorrect_checksum_is_cloned`: the comparison reads only page headers, so a standby
-counts as a copy until something reads its corrupt page. No fix was attempted.

@@ -1,9 +1,12 @@
 """The query for page headers must be cheap with the planner of each supported PostgreSQL version."""
 
+import os
+import re
+
 import psycopg
 import pytest
 
-from splittune.replication.comparison import _read_files, _read_headers
+from splittune.replication.comparison import _HEADERS_QUERY, _read_files, _read_headers
 from splittune.replication.credentials import build_superuser_options
 
 pytestmark = pytest.mark.replicated_store
@@ -18,13 +21,46 @@ def test_page_headers_are_read_without_temporary_files(store):
     assert len(headers[path]) == 12 * page_count
 
 
+def test_no_chunk_is_an_input_of_a_sort_or_an_aggregate(store):
+    """PostgreSQL 16 and later sort all input columns of an ordered aggregate, which 15 has too."""
+    with psycopg.connect(**build_superuser_options(store.members[store.find_primary()])) as connection:
+        query = f"EXPLAIN (VERBOSE, FORMAT JSON) {_HEADERS_QUERY}"
+        (((explanation,),),) = connection.execute(query, [["base/1/1255"], [0]])
+    nodes, columns = [explanation["Plan"]], []
+    for node in nodes:
+        nodes += node.get("Plans", [])
+        if re.search("Aggregate|Sort", node["Node Type"]):
+            columns += [column for child in node["Plans"] for column in child["Output"]]
+    assert columns
+    assert not [column for column in columns if re.fullmatch(r"(\w+\.)?chunk", column)]
+
+
+def test_headers_keep_their_indices_if_a_file_is_truncated_and_extended(store, monkeypatch):
+    member = store.members[store.find_primary()]
+    path = member.directory / "postgres/data/base/1/999999"
+    lsns = [index.to_bytes(8) for index in range(256)]
+
+    def truncate_during_first_chunk(connection, query, parameters):
+        path.write_bytes(b"".join(lsn.ljust(8192, b"\0") for lsn in lsns))
+        if query == _HEADERS_QUERY and parameters[1] == [0]:
+            os.truncate(path, 100 * 8192)
+        return _read_files(connection, query, parameters)
+
+    monkeypatch.setattr("splittune.replication.comparison._read_files", truncate_during_first_chunk)
+    monkeypatch.setattr("splittune.replication.comparison._MAX_CHUNK_COUNT", 1)
+    with psycopg.connect(**build_superuser_options(member), autocommit=True) as connection:
+        headers = _read_headers(connection, ["base/1/999999"])
+    path.unlink()
+    assert headers["base/1/999999"][12 * 128 :] == b"".join(lsn + bytes(4) for lsn in lsns[128:])
+
+
 def test_large_file_is_read_in_several_statements(store, monkeypatch):
     """A standby whose replay waits 20 s for the snapshot of one statement is cloned."""
     byte_counts = []
 
     def record_byte_count(*arguments):
         rows = _read_files(*arguments)
-        byte_counts.append(sum(len(value) for _, value in rows if isinstance(value, bytes)) // 12 * 8192)
+        byte_counts.append(sum(len(value) for *_, value in rows if isinstance(value, bytes)) // 12 * 8192)
         return rows
 
     monkeypatch.setattr("splittune.replication.comparison._read_files", record_byte_count)

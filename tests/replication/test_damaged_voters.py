@@ -1,16 +1,36 @@
-"""A primary and its clone share one damaged block, and both are voters."""
+"""A clone shares its primary's damage, so the intact copy must be compared, elected and kept."""
 
+import contextlib
+import shutil
+
+import psycopg
 import pytest
 
-from splittune.errors import StoreUnavailableError
-from tests.replicated_store_fixture import find_roles
-from tests.replication.member_faults import get_data_path
-from tests.replication.test_undetected_damage import DAMAGES, insert_rows, write_checkpoints
+from splittune.replication.comparison import ComparisonTarget, CopyComparison
+from splittune.replication.records import Role
+from tests.polling import wait_until
+from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
+from tests.replication.member_faults import (
+    get_data_path,
+    list_set_aside_paths,
+    read_own_state,
+    recycle_wal,
+    wait_for_sole_standby,
+)
+from tests.replication.test_failover import find_supervisor
+from tests.replication.test_undetected_damage import (
+    DAMAGES,
+    ROW_COUNT,
+    assert_repair,
+    count_rows_on_members,
+    insert_rows,
+    lag_standby_and_kill_members,
+    write_checkpoints,
+)
 
 pytestmark = pytest.mark.replicated_store
 
 
-@pytest.mark.xfail(strict=False, raises=StoreUnavailableError, reason="the damaged voter can be elected")
 def test_commits_resume_promptly_after_two_primaries_in_a_row_are_damaged(store):
     relative_path = insert_rows(store)
     write_checkpoints(store)
@@ -19,3 +39,103 @@ def test_commits_resume_promptly_after_two_primaries_in_a_row_are_damaged(store)
     store.wipe_member(primary)
     store.restart_member(primary)
     assert store.find_primary(timeout_seconds=30) == intact
+
+
+def test_damaged_voter_with_the_most_wal_votes_for_the_intact_member(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, damaged, intact = find_roles(store)
+    DAMAGES["zeroed_block"](get_data_path(store, damaged) / relative_path)
+    inode = get_data_path(store, damaged).stat().st_ino
+    lag_standby_and_kill_members(store, intact, primary)
+    store.wipe_member(primary)
+    store.restart_member(primary)
+    assert store.find_primary(timeout_seconds=45) == intact
+    assert_repair(store, damaged, inode)
+
+
+def test_clone_that_a_paused_standby_missed_makes_it_compare_its_files(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, paused, cloned = find_roles(store)
+    incarnation = read_own_state(store, primary).incarnation
+    set_aside_paths = list_set_aside_paths(store, cloned)
+    with pause_processes([find_supervisor(store, paused)]):
+        wait_until(lambda: len(read_own_state(store, primary).membership.standbys) == 1)
+        DAMAGES["zeroed_block"](get_data_path(store, primary) / relative_path)
+        # Recycled WAL causes a clone. Unlike a restart of the sole standby, it causes no election.
+        with pause_processes(find_processes(store, cloned, "walreceiver")):
+            senders = f"pg_stat_replication WHERE application_name ^@ 'member{cloned}'"
+            run_query(store, primary, f"SELECT pg_terminate_backend(pid, 5000) FROM {senders}")
+            for query in ("SELECT pg_switch_wal()", "CHECKPOINT") * 2:
+                run_query(store, primary, query)
+            lsn = run_query(store, primary, "SELECT pg_current_wal_lsn()")
+            wait_until(lambda: run_query(store, paused, f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'"))
+            segment = run_query(store, primary, f"SELECT pg_walfile_name('{lsn}')")
+            for path in get_data_path(store, primary).glob("pg_wal/" + "[0-9A-F]" * 24):
+                if path.name[8:] < segment[8:]:
+                    path.unlink()
+        wait_until(lambda: list_set_aside_paths(store, cloned) != set_aside_paths, 60)
+        wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY)
+    wait_until(lambda: read_own_state(store, primary).incarnation != incarnation, 60)
+    store.wait_until_healthy()
+    assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+def test_failed_comparison_after_a_match_is_repeated_soon(store, monkeypatch):
+    primary, standby, _ = find_roles(store)
+    slot_name = run_query(store, standby, "SHOW primary_slot_name")
+    target = ComparisonTarget(store.members[primary].address, slot_name)
+    errors, results = [], []
+
+    def compare_servers(*_):
+        if errors:
+            raise errors.pop()
+        results.append(("", ""))
+        return results[-1]
+
+    monkeypatch.setattr(CopyComparison, "_compare_servers", compare_servers)
+    comparison = CopyComparison(store.members[standby], target, lambda: None)
+    try:
+        wait_until(lambda: comparison.result)
+        errors.append(psycopg.OperationalError("the connection was closed"))
+        comparison.skip_interval()
+        wait_until(lambda: len(results) == 2)
+    finally:
+        comparison.cancel()
+
+
+def create_set_aside_data(store, index, names):
+    directory = store.members[index].directory / "postgres/set-aside"
+    shutil.rmtree(directory, ignore_errors=True)
+    for name in names:
+        (directory / name).mkdir(parents=True)
+
+
+def test_clones_in_one_term_evict_no_data_that_an_election_replaced(store, load):
+    primary, standby, outdated = find_roles(store)
+    names = ["000001-unconfirmed", "000002-unconfirmed", "000003-outdated", "000004-outdated"]
+    create_set_aside_data(store, outdated, names)
+    store.kill_member(outdated)
+    wait_for_sole_standby(store, load, primary)
+    recycle_wal(store, load, primary, standby)
+    store.restore_members()
+    expected = [*names[:2], "000004-outdated", "000005-outdated"]
+    assert [path.name for path in list_set_aside_paths(store, outdated)] == expected
+
+
+def test_restarted_clone_that_was_never_a_voter_is_not_set_aside(store, load):
+    primary, standby, cloned = find_roles(store)
+    with contextlib.closing(psycopg.connect(store.url)) as connection:
+        # This transaction prevents the clone's comparison.
+        connection.execute("CREATE TABLE scratch (value int)")
+        connection.execute("SAVEPOINT point; INSERT INTO scratch VALUES (1);" * 100)
+        store.wipe_member(cloned)
+        store.restart_member(cloned)
+        wait_until(lambda: read_own_state(store, cloned).role is Role.STANDBY, 60)
+        store.kill_member(cloned)
+    inode = get_data_path(store, cloned).stat().st_ino
+    recycle_wal(store, load, primary, standby)
+    store.restore_members()
+    assert get_data_path(store, cloned).stat().st_ino != inode
+    assert list_set_aside_paths(store, cloned) == []

@@ -13,7 +13,7 @@ from splittune.replication.records import Role
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, run_query
-from tests.replication.member_faults import get_data_path, read_own_state
+from tests.replication.member_faults import get_data_path, read_own_state, wait_for_sole_standby
 from tests.replication.test_undetected_damage import (
     ROW_COUNT,
     count_rows_on_members,
@@ -96,6 +96,23 @@ def test_store_restarts_after_a_crash_with_100_open_savepoints():
         for index in range(3):
             store.restart_member(index)
         assert store.find_primary(timeout_seconds=20) in range(3)
+
+
+def test_failover_with_a_clone_and_40000_open_savepoints(store, load):
+    insert_rows(store)
+    primary, standby, empty = find_roles(store)
+    store.wipe_member(empty)
+    wait_for_sole_standby(store, load, primary)
+    with contextlib.closing(psycopg.connect(store.url)) as connection:
+        connection.execute("""
+            DO $$ BEGIN FOR value IN 1..40000 LOOP
+                BEGIN INSERT INTO numbers VALUES (value); EXCEPTION WHEN OTHERS THEN RAISE; END;
+            END LOOP; END $$
+        """)
+        load.wait_for_commits()
+        store.kill_member(primary)
+    store.restart_member(empty)
+    assert store.find_primary() == standby
 
 
 @contextlib.contextmanager

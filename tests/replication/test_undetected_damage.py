@@ -265,8 +265,7 @@ def test_database_with_an_unusual_encoding_is_checked(store, load, encoding):
 
 
 @pytest.mark.replicated_store
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open transaction's status is zero")
-def test_transaction_with_many_savepoints_is_no_damage(store):
+def test_transaction_with_many_savepoints_is_no_damage(store, tmp_path):
     insert_rows(store)
     primary = store.find_primary()
     with psycopg.connect(store.url) as connection:
@@ -277,7 +276,34 @@ def test_transaction_with_many_savepoints_is_no_damage(store):
             END LOOP; END $$
         """)
         run_query(store, primary, "CHECKPOINT")
-        assert not any(find_commit_log_damage(get_data_path(store, primary), first_xid, first_xid + 40000))
+        timestamp_xid = run_query(store, primary, "SELECT oldest_commit_ts_xid FROM pg_control_checkpoint()")
+        data_path = get_data_path(store, primary)
+        xids = (first_xid, first_xid + 40000, int(timestamp_xid))
+        assert not any(find_commit_log_damage(data_path, *xids))
+    run_query(store, primary, "CHECKPOINT")
+    # Now that the savepoints have committed, the same zeros are damage.
+    (tmp_path / "pg_xact").mkdir()
+    statuses = (data_path / "pg_xact/0000").read_bytes()
+    start = first_xid // 4 + 1000
+    (tmp_path / "pg_xact/0000").write_bytes(statuses[:start] + bytes(4096) + statuses[start + 4096 :])
+    (tmp_path / "pg_commit_ts").symlink_to(data_path / "pg_commit_ts")
+    assert any(find_commit_log_damage(tmp_path, *xids))
+
+
+@pytest.mark.parametrize(
+    ("oldest_timestamp_xid", "file_page_count", "is_damaged"),
+    [(3, 32, False), (2**32 - 1000, 32, False), (0, 32, True), (8, 32, True), (3, 20, True)],
+)
+def test_zeroed_commit_log_is_damage_unless_timestamps_were_recorded(
+    tmp_path, oldest_timestamp_xid, file_page_count, is_damaged
+):
+    for path, content in (
+        (tmp_path / "pg_xact/0000", b"\x55" + bytes(4096)),
+        (tmp_path / "pg_commit_ts/0000", (b"\1" * 40).ljust(file_page_count * PAGE_BYTES, b"\0")),
+    ):
+        path.parent.mkdir()
+        path.write_bytes(content)
+    assert any(find_commit_log_damage(tmp_path, 3, 4 * 4097, oldest_timestamp_xid)) == is_damaged
 
 
 def test_commit_log_that_vacuum_truncated_after_the_checkpoint_is_no_damage(tmp_path):
@@ -363,7 +389,7 @@ def test_clone_in_the_same_term_keeps_the_data_that_it_replaces(store, load):
     recycle_wal(store, load, primary, standby)
     store.restore_members()
     names = {path.stat().st_ino: path.name for path in list_set_aside_paths(store, outdated)}
-    assert names.get(inode, "").endswith("unconfirmed")
+    assert names.get(inode, "").endswith("outdated")
 
 
 @pytest.mark.replicated_store
@@ -520,7 +546,6 @@ def test_damage_under_a_serving_primary_is_found_by_a_later_comparison(store, mo
 
 
 @pytest.mark.replicated_store
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison reads only page headers")
 def test_standby_that_returns_with_an_incorrect_checksum_is_cloned(store):
     relative_path = insert_rows(store)
     write_checkpoints(store)

@@ -21,8 +21,10 @@ from psycopg import errors, pq
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import build_superuser_options
+from splittune.replication.data_directory import CORRUPT_PAGE_MESSAGE, DATA_PATH, build_backup_command
 from splittune.replication.page_checksum import PAGE_BYTES, has_valid_checksum
-from splittune.replication.server_configuration import KEEPALIVE_OPTIONS
+from splittune.replication.processes import run_program
+from splittune.replication.server_configuration import KEEPALIVE_OPTIONS, build_replication_options
 
 _POLL_SECONDS = 0.02
 RETRY_SECONDS = 0.5
@@ -33,8 +35,8 @@ MAX_FAILURE_COUNT = 16
 _MAX_PAGE_COUNT = 1000
 """The differences that are kept for each file."""
 _PAGES_PER_FILE = 1 << 17
-_XID_COUNT = 1 << 32
-_XIDS_PER_SEGMENT = 1 << 20
+XID_COUNT = 1 << 32
+XIDS_PER_SEGMENT = 1 << 20
 _PAGE_HEADER = struct.Struct("=III")
 """The two halves of the page's LSN, and the bounds of its free space."""
 _MAX_CHUNK_COUNT = 32
@@ -54,14 +56,14 @@ _CHUNKS_QUERY = r"""
     ORDER BY path, start
 """
 _HEADERS_QUERY = """
-    SELECT path, string_agg(header, '' ORDER BY start, page) FROM (
+    SELECT path, start, string_agg(header, '' ORDER BY page) FROM (
         SELECT path, start, page, substr(chunk, page + 1, 8) || substr(chunk, page + 13, 4) AS header
         FROM unnest(%s::text[], %s::bigint[]) AS chunks (path, start),
             pg_read_binary_file(path, start, 1048576, true) AS chunk,
             generate_series(0, length(chunk) - 8192, 8192) AS page
         -- Without this, PostgreSQL 16 and later sort each page's row with its whole chunk.
         OFFSET 0
-    ) AS headers GROUP BY path
+    ) AS headers GROUP BY path, start ORDER BY path, start
 """
 _CHECKPOINT_QUERY = """
     SELECT (redo_lsn - '0/0')::bigint, oldest_xid::text::bigint, oldest_active_xid::text::bigint
@@ -135,7 +137,9 @@ class CopyComparison:
         self.result: ComparisonResult | None = None
         self.error = ""
         self.failure_count = 0
+        """Since the last result."""
         self._settings = settings
+        self._data_path = settings.directory / DATA_PATH
         self._on_result = on_result
         self._stop = threading.Event()
         self._wakeup = threading.Event()
@@ -159,6 +163,7 @@ class CopyComparison:
             try:
                 with self._connect(is_primary=True) as primary, self._connect(is_primary=False) as standby:
                     self.result = self._compare_servers(primary, standby)
+                self.failure_count = 0
             except InaccessibleFileError as error:
                 damages = (str(error), "") if error.connection is primary else ("", str(error))
                 self.result = ComparisonResult(*damages)
@@ -170,7 +175,12 @@ class CopyComparison:
             interval_seconds = max(
                 _MIN_INTERVAL_SECONDS, (time.monotonic() - start_seconds) / _MAX_DUTY_CYCLE
             )
-            self._wakeup.wait(RETRY_SECONDS if self.result is None else interval_seconds)
+            if self.result is None:
+                interval_seconds = RETRY_SECONDS
+            elif 0 < self.failure_count < MAX_FAILURE_COUNT:
+                # Each attempt can cause a checkpoint on a serving primary.
+                interval_seconds = min(interval_seconds, RETRY_SECONDS * 2**self.failure_count)
+            self._wakeup.wait(interval_seconds)
             self._wakeup.clear()
 
     def _connect(self, *, is_primary: bool) -> psycopg.Connection[Any]:
@@ -207,7 +217,22 @@ class CopyComparison:
             if is_standby:
                 return ComparisonResult(standby_damage=f"{path} {description}")
             return ComparisonResult(primary_damage=f"{path} {description}")
+        # A page that is read while it is written has an incorrect checksum only once.
+        if all(self._has_corrupt_page() for _ in range(1 + _RECHECK_COUNT)):
+            return ComparisonResult(standby_damage=CORRUPT_PAGE_MESSAGE)
         return ComparisonResult()
+
+    def _has_corrupt_page(self) -> bool:
+        """Make the standby's server verify all its checksums, in a backup that it discards."""
+        address = MemberAddress(host="127.0.0.1", port=self._settings.address.port)
+        options = build_replication_options(self._settings, address)
+        command = [*build_backup_command(self._data_path, options), "--target=blackhole", "--wal-method=none"]
+        try:
+            run_program(command, self._settings.directory)
+        except OSError as error:
+            # Other causes, such as an unreadable file of another program, are no damage.
+            return "checksum error occurred" in str(error)
+        return False
 
     def _find_differences(
         self, primary: psycopg.Connection[Any], standby: psycopg.Connection[Any], paths: list[str] | None
@@ -279,8 +304,10 @@ def _read_headers(connection: psycopg.Connection[Any], paths: list[str] | None) 
     headers: dict[str, bytes] = {}
     for index in range(0, len(chunks), _MAX_CHUNK_COUNT):
         columns = [list(column) for column in zip(*chunks[index : index + _MAX_CHUNK_COUNT], strict=True)]
-        for path, chunk_headers in _read_files(connection, _HEADERS_QUERY, columns):
-            headers[path] = headers.get(path, b"") + chunk_headers
+        for path, start, chunk_headers in _read_files(connection, _HEADERS_QUERY, columns):
+            # An earlier chunk is short or absent if the file was truncated, and then extended again.
+            offset = start // PAGE_BYTES * _PAGE_HEADER.size
+            headers[path] = headers.get(path, b"").ljust(offset, b"\0") + chunk_headers
     return headers
 
 
@@ -305,10 +332,10 @@ def _verify_reference_page(reference: psycopg.Connection[Any], difference: Diffe
 
 def list_commit_log_ranges(oldest_xid: int, end_xid: int) -> Iterator[tuple[str, tuple[int, int]]]:
     """Yield the `pg_xact` files and index ranges from `oldest_xid` to `end_xid`, which may have wrapped."""
-    end_xid = oldest_xid + (end_xid - oldest_xid) % _XID_COUNT
-    for first_xid in range(oldest_xid - oldest_xid % _XIDS_PER_SEGMENT, end_xid, _XIDS_PER_SEGMENT):
-        path = f"pg_xact/{first_xid % _XID_COUNT // _XIDS_PER_SEGMENT:04X}"
-        yield path, (max(oldest_xid - first_xid, 0), min(end_xid - first_xid, _XIDS_PER_SEGMENT))
+    end_xid = oldest_xid + (end_xid - oldest_xid) % XID_COUNT
+    for first_xid in range(oldest_xid - oldest_xid % XIDS_PER_SEGMENT, end_xid, XIDS_PER_SEGMENT):
+        path = f"pg_xact/{first_xid % XID_COUNT // XIDS_PER_SEGMENT:04X}"
+        yield path, (max(oldest_xid - first_xid, 0), min(end_xid - first_xid, XIDS_PER_SEGMENT))
 
 
 def _compare_commit_logs(
@@ -318,7 +345,7 @@ def _compare_commit_logs(
     differences = set()
     for path, index_range in list_commit_log_ranges(oldest_xid, end_xid):
         primary_mask, standby_mask = (
-            parse_committed_xids(_read_range(server, path, 0, _XIDS_PER_SEGMENT // 4), *index_range)
+            parse_committed_xids(_read_range(server, path, 0, XIDS_PER_SEGMENT // 4), *index_range)
             for server in (primary, standby)
         )
         # Nearly all transactions commit, so random bytes also lower the count.

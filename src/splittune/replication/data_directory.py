@@ -38,12 +38,16 @@ from splittune.replication.wal import complete_timeline_segments
 
 logger = logging.getLogger(__name__)
 
+CORRUPT_PAGE_MESSAGE = "a page of the data has an incorrect checksum"
+DATA_PATH = "postgres/data"
 ORIGIN_FILE_NAME = "splittune_origin.json"
+_UNUSED_FILE_NAME = "splittune_unused"
 _HISTORIES_FILE_NAME = "splittune_histories.json"
 _MAX_HISTORY_COUNT = 4
 """Promotions, standbys and clones read only the latest history files."""
 _SET_ASIDE_PATH = "postgres/set-aside"
-_MAX_UNCONFIRMED_COPY_COUNT = 2
+_MAX_COPY_COUNTS = {Divergence.UNCONFIRMED: 2, Divergence.OUTDATED: 2}
+"""Separate limits, so that clones within a term evict no data that an election has replaced."""
 _CLONE_RETRY_SECONDS = 3.0
 _Record = TypeVar("_Record", bound=msgspec.Struct)
 
@@ -66,7 +70,7 @@ class DataDirectory:
     def __init__(self, settings: MemberSettings, *, is_damaged: bool = False) -> None:
         self._settings = settings
         self._parent = create_service_directory(settings.directory / "postgres")
-        self.path = self._parent / "data"
+        self.path = settings.directory / DATA_PATH
         self._partial_path = self._parent / "partial"
         self._complete_path = self._parent / "complete"
         self._term_path = self._parent / "term.json"
@@ -78,7 +82,9 @@ class DataDirectory:
         self.page_error = ""
         """Set from the detection of a corrupt page until the data is replaced."""
         self.is_new = False
-        """The data was created, or cloned in its source term, and its server has not been a voter yet."""
+        """The data is unused, and this incarnation has created or cloned it."""
+        self.clone_count = 0
+        """Completed by this incarnation."""
         self.clone_error = ""
         self.clone_failure_count = 0
         """In the current term."""
@@ -96,6 +102,17 @@ class DataDirectory:
     @property
     def is_cloning(self) -> bool:
         return self._clone is not None or time.monotonic() < self._next_clone_seconds
+
+    @property
+    def is_unused(self) -> bool:
+        """The data was created, or cloned in its source term, and its server has not been a voter yet."""
+        return (self.path / _UNUSED_FILE_NAME).exists()
+
+    def mark_used(self) -> None:
+        self.is_new = False
+        if self.is_unused:
+            (self.path / _UNUSED_FILE_NAME).unlink()
+            sync_directory(self.path)
 
     def save_state(self, term: Term, origin: LogOrigin) -> None:
         if term != self.term:
@@ -159,15 +176,8 @@ class DataDirectory:
         if self.is_cloning:
             return
         shutil.rmtree(self._partial_path, ignore_errors=True)
-        command: list[str | Path] = [
-            find_postgres_directory(self.path) / "pg_basebackup",
-            f"--pgdata={self._partial_path}",
-            f"--dbname={psycopg.conninfo.make_conninfo(**connection_options)}",
-            f"--slot={slot_name}",
-            "--checkpoint=fast",
-            "--no-manifest",
-            "--no-password",
-        ]
+        command = build_backup_command(self.path, connection_options)
+        command += [f"--pgdata={self._partial_path}", f"--slot={slot_name}"]
         with self._clone_log_path.open("wb") as log:
             self._clone = (start_program(command, self._parent, stderr=log), origin)
 
@@ -185,6 +195,7 @@ class DataDirectory:
         if not is_source_verified:
             return None
         self._clone = None
+        self.clone_count += 1
         return msgspec.structs.replace(origin, synced_term=origin.source_term)
 
     def postpone_clone(self, error: str) -> None:
@@ -203,6 +214,7 @@ class DataDirectory:
 
     def replace_data(self, origin: LogOrigin, divergence: Divergence) -> None:
         """Install the new data, whose WAL has `origin`. The server must be stopped."""
+        write_service_file(self._partial_path / _UNUSED_FILE_NAME, b"")
         _write_record(self._partial_path / ORIGIN_FILE_NAME, origin)
         self._marker = _read_marker(self._partial_path / "PG_VERSION")
         self._partial_path.rename(self._complete_path)
@@ -225,11 +237,12 @@ class DataDirectory:
             self._complete_path.rename(self.path)
             # The write also synchronizes the directory, and with it the renames.
             _write_record(self._term_path, self.term)
+        shutil.rmtree(deleted_path, ignore_errors=True)
         # Nearly every failover leaves unconfirmed commits, so these copies would fill the disk.
         copies = list_set_aside_data(self._settings.directory)
-        unconfirmed = [path for path in copies if path.name.endswith(Divergence.UNCONFIRMED)]
-        for path in (deleted_path, *unconfirmed[:-_MAX_UNCONFIRMED_COPY_COUNT]):
-            shutil.rmtree(path, ignore_errors=True)
+        for suffix, max_count in _MAX_COPY_COUNTS.items():
+            for path in [path for path in copies if path.name.endswith(suffix)][:-max_count]:
+                shutil.rmtree(path, ignore_errors=True)
 
     def _set_data_aside(self, divergence: Divergence) -> None:
         directory = self._settings.directory
@@ -261,6 +274,16 @@ class DataDirectory:
             origin = LogOrigin(store_id=store_id, source_term=term, synced_term=term)
             _write_record(self.path / ORIGIN_FILE_NAME, origin)
         return msgspec.structs.replace(origin, store_id=origin.store_id or store_id)
+
+
+def build_backup_command(data_path: Path, connection_options: dict[str, Any]) -> list[str | Path]:
+    return [
+        find_postgres_directory(data_path) / "pg_basebackup",
+        f"--dbname={psycopg.conninfo.make_conninfo(**connection_options)}",
+        "--checkpoint=fast",
+        "--no-manifest",
+        "--no-password",
+    ]
 
 
 def list_set_aside_data(directory: Path) -> list[Path]:

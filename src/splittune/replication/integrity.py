@@ -6,6 +6,7 @@ truncates the page. See journal/bug-clone-copies-zeroed-block.md.
 
 import collections
 import itertools
+import re
 import struct
 import threading
 from collections.abc import Callable, Iterator
@@ -18,6 +19,8 @@ from splittune.replication.comparison import (
     DATABASES_QUERY,
     MAX_FAILURE_COUNT,
     RETRY_SECONDS,
+    XID_COUNT,
+    XIDS_PER_SEGMENT,
     connect_to_database,
     list_commit_log_ranges,
 )
@@ -35,7 +38,12 @@ _META_FLAG = 0x08
 _DELETED_FLAGS = 0x14
 _POSTING_LIST_FLAG = 0x2000
 _COMMIT_LOG_BLOCK_BYTES = 4096
-"""A crash leaves far fewer transactions without an outcome than such a block holds."""
+_ZEROED_BLOCK_PATTERN = re.compile(rb"(?<!\0)\0{%d,}" % _COMMIT_LOG_BLOCK_BYTES)
+"""A crash leaves so many transactions without an outcome only if they are savepoints."""
+# The layout is that of PostgreSQL's `commit_ts.c`.
+_TIMESTAMP_BYTES = 10
+_TIMESTAMPS_PER_PAGE = PAGE_BYTES // _TIMESTAMP_BYTES
+_TIMESTAMP_PAGES_PER_FILE = 32
 _FINAL_STATUS_BYTES = bytes(value for value in range(256) if not value & value >> 1 & 0x55)
 """The bytes without the status "sub-committed", which lasts only during a commit."""
 
@@ -44,7 +52,8 @@ _FROZEN_XID_QUERY = """
     ORDER BY age(datfrozenxid) DESC LIMIT 1
 """
 _XID_RANGE_QUERY = """
-    SELECT oldest_xid::text::bigint, split_part(next_xid, ':', 2)::bigint FROM pg_control_checkpoint()
+    SELECT oldest_xid::text::bigint, split_part(next_xid, ':', 2)::bigint, oldest_commit_ts_xid::text::bigint
+    FROM pg_control_checkpoint()
 """
 # A path is NULL if one of the two catalogs lacks a row.
 _INDEXES_QUERY = """
@@ -84,8 +93,8 @@ class IntegrityCheck:
         with self._open_connection() as connection:
             connection.execute("CHECKPOINT")
             # `pg_xact` comes first: with its damage, a read of the catalogs would mark their rows as aborted.
-            ((oldest_xid, end_xid),) = connection.execute(_XID_RANGE_QUERY)
-            yield from find_commit_log_damage(self._data_path, oldest_xid, end_xid)
+            ((oldest_xid, end_xid, oldest_timestamp_xid),) = connection.execute(_XID_RANGE_QUERY)
+            yield from find_commit_log_damage(self._data_path, oldest_xid, end_xid, oldest_timestamp_xid)
             ((frozen_xid,),) = connection.execute(_FROZEN_XID_QUERY)
             for path, _ in list_commit_log_ranges(frozen_xid, end_xid):
                 if not (self._data_path / path).exists():
@@ -152,8 +161,30 @@ def _parse_block_references(page: bytes) -> tuple[set[int], set[int]]:
     return ({right_sibling}, blocks) if flags & _LEAF_FLAG else ({right_sibling, *blocks}, set())
 
 
-def find_commit_log_damage(data_path: Path, oldest_xid: int, end_xid: int) -> Iterator[str]:
-    """Describe each `pg_xact` file that is short, zeroed or invalid between `oldest_xid` and `end_xid`."""
+def _may_have_committed(data_path: Path, xids: range, oldest_timestamp_xid: int) -> bool:
+    """Return False if `pg_commit_ts`, a second record of commits, has no timestamp for any of `xids`."""
+    if not oldest_timestamp_xid or (xids.start - oldest_timestamp_xid) % XID_COUNT >= XID_COUNT // 2:
+        return True
+    for page_number in range(xids.start // _TIMESTAMPS_PER_PAGE, xids[-1] // _TIMESTAMPS_PER_PAGE + 1):
+        file_number, page_index = divmod(page_number, _TIMESTAMP_PAGES_PER_FILE)
+        path = data_path / f"pg_commit_ts/{file_number:04X}"
+        page = path.read_bytes()[page_index * PAGE_BYTES :][:PAGE_BYTES] if path.exists() else b""
+        start, end = (
+            max(xid - page_number * _TIMESTAMPS_PER_PAGE, 0) * _TIMESTAMP_BYTES
+            for xid in (xids.start, xids.stop)
+        )
+        if len(page) < PAGE_BYTES or any(page[start:end]):
+            return True
+    return False
+
+
+def find_commit_log_damage(
+    data_path: Path, oldest_xid: int, end_xid: int, oldest_timestamp_xid: int = 0
+) -> Iterator[str]:
+    """Describe each `pg_xact` file that is short, zeroed or invalid between `oldest_xid` and `end_xid`.
+
+    Commits have a timestamp from `oldest_timestamp_xid` on, or never if it is zero.
+    """
     # Vacuum deletes the oldest files, and a standby's `oldest_xid` follows only at a later checkpoint.
     ranges = itertools.dropwhile(
         lambda item: not (data_path / item[0]).exists(), list_commit_log_ranges(oldest_xid, end_xid)
@@ -162,6 +193,12 @@ def find_commit_log_damage(data_path: Path, oldest_xid: int, end_xid: int) -> It
         # A byte holds four transactions.
         start, end = start_index // 4 // _COMMIT_LOG_BLOCK_BYTES * _COMMIT_LOG_BLOCK_BYTES, end_index // 4
         statuses = (data_path / path).read_bytes()[start:end]
-        is_invalid = bytes(_COMMIT_LOG_BLOCK_BYTES) in statuses or statuses.strip(_FINAL_STATUS_BYTES)
-        if is_invalid or len(statuses) < end - start:
+        first_xid = int(Path(path).name, 16) * XIDS_PER_SEGMENT + 4 * start
+        is_zeroed = any(
+            _may_have_committed(
+                data_path, range(first_xid + 4 * run.start(), first_xid + 4 * run.end()), oldest_timestamp_xid
+            )
+            for run in _ZEROED_BLOCK_PATTERN.finditer(statuses)
+        )
+        if is_zeroed or statuses.strip(_FINAL_STATUS_BYTES) or len(statuses) < end - start:
             yield f"{path} lacks the outcome of transactions"

@@ -129,6 +129,8 @@ class Divergence(enum.StrEnum):
     """What a member's data may hold that the primary lacks."""
 
     NONE = "none"
+    OUTDATED = "outdated"
+    """No other commit, but possibly the intact copy of a damaged page."""
     UNCONFIRMED = "unconfirmed"
     UNKNOWN = "unknown"
 
@@ -166,6 +168,8 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """Unset on a standby whose files have matched its primary's, and on a primary that may be cloned."""
     primary_damage: str = ""
     """What the files of the primary of `term` lack, as a standby or that primary has found."""
+    clone_count: int = 0
+    """Of this incarnation, including one that runs. Unlike the role, it shows a clone that a peer missed."""
     suspected_membership: Membership | None = None
     """The membership under which this member's probes of the primary keep failing."""
     server_version: int | None = None

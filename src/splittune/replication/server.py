@@ -18,7 +18,7 @@ import psycopg
 from splittune.config.replicated_store import MEMBER_COUNT, MemberSettings
 from splittune.replication import rule
 from splittune.replication.credentials import CLIENT_DATABASE
-from splittune.replication.data_directory import DamagedDataError, DataDirectory
+from splittune.replication.data_directory import CORRUPT_PAGE_MESSAGE, DamagedDataError, DataDirectory
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.postmaster import Postmaster
 from splittune.replication.processes import find_postgres_version
@@ -109,6 +109,8 @@ class Server:
         self.version = find_postgres_version(self.data.path)
         self.has_started = False
         """Whether the latest server of this incarnation accepted a connection."""
+        self.reported_damage = ""
+        """What a standby has found that the data lacks."""
         self._settings = settings
         self._postmaster: Postmaster | None = None
         self._is_primary = False
@@ -269,7 +271,7 @@ class Server:
         row = postmaster.run_query(_PRIMARY_QUERY)
         has_corrupt_pages = row.has_corrupt_pages or postmaster.has_failed_clone
         if has_corrupt_pages:
-            self.data.page_error = "a page of the data has an incorrect checksum"
+            self.data.page_error = CORRUPT_PAGE_MESSAGE
             # Without a counted standby, this disk may be needed for a quorum.
             if row.confirmed_lsn:
                 raise DamagedDataError(self.data.page_error)
@@ -369,7 +371,7 @@ class Server:
         if self._divergence is None:
             self._divergence = rule.assess_divergence(state, self._last_status.end_lsn, primary)
             # A former voter may have the last intact copy of a page, which repeated clones must not evict.
-            if self._divergence is Divergence.NONE and not self.data.is_new:
-                self._divergence = Divergence.UNCONFIRMED
+            if self._divergence is Divergence.NONE and not self.data.is_unused:
+                self._divergence = Divergence.OUTDATED
         options = build_replication_options(self._settings, self._settings.members[primary.index])
         self.data.start_clone(options, get_slot_name(state.term, state.index), primary.origin)

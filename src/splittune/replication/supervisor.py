@@ -26,7 +26,7 @@ from splittune.replication.processes import (
     kill_member_processes,
     require_service_access,
 )
-from splittune.replication.records import NO_TERM, LogOrigin, Membership, MemberState, Role
+from splittune.replication.records import NO_TERM, Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
 from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
@@ -58,12 +58,27 @@ def run_member(settings: MemberSettings, stop: threading.Event) -> None:
         _Supervisor(settings, write_tls_files(settings), stop).run_incarnations()
 
 
+def _reject_damaged_data(server: Server, state: MemberState, peer_states: list[MemberState]) -> None:
+    """Raise DamagedDataError if a standby has found damage, before this member serves or replicates.
+
+    A new primary first resigns and votes. As a second empty disk, it would leave the intact member no quorum.
+    """
+    is_primary = state.role is Role.PRIMARY
+    for peer in peer_states:
+        if is_primary and peer.term == state.term and peer.primary_damage:
+            server.reported_damage = peer.primary_damage
+    is_in_use = state.membership.is_established if is_primary else state.role in (Role.STANDBY, Role.CLONING)
+    if server.reported_damage and is_in_use:
+        raise DamagedDataError(server.reported_damage)
+
+
 def _verify_primary(server: Server, state: MemberState, peer_states: list[MemberState]) -> MemberState:
     """Check a new primary that a peer clones. If it fails, it waits for a member with all its WAL."""
     if state.membership.is_established:
         return replace(state, is_unverified=False)
     peers = [peer for peer in peer_states if peer.term == state.term]
-    damage = server.poll_integrity_check(may_start=any(peer.role is Role.CLONING for peer in peers))
+    is_cloned = any(peer.role is Role.CLONING for peer in peers)
+    damage = server.reported_damage or server.poll_integrity_check(may_start=is_cloned)
     if not damage:
         return replace(state, is_unverified=damage is None)
     return replace(state, is_unverified=True, primary_damage=damage, last_error=damage)
@@ -83,8 +98,8 @@ class _Supervisor:
         self._diagnosis = FailureDiagnosis(settings, self._watchdog.record_progress)
         self._server: Server | None = None
         self._comparison: CopyComparison | None = None
-        self._last_clones: dict[int, tuple[str, LogOrigin]] = {}
-        """By peer index: its incarnation and origin, which the retries of a failed clone do not change."""
+        self._clone_counts: dict[str, int] = {}
+        """The highest of each peer's incarnation, which the retries of a failed clone do not change."""
         self._state = self._create_incarnation("")
 
     def run_incarnations(self) -> None:
@@ -163,7 +178,7 @@ class _Supervisor:
         has_new_source = state.origin.source_term != server.data.origin.source_term
         if state.is_voter or (has_new_source and state.origin.synced_term != NO_TERM):
             self._diagnosis.record_success()
-            server.data.is_new = False
+            server.data.mark_used()
         last_error = "" if state.is_voter else server.data.clone_error or state.last_error
         last_error = last_error or server.data.page_error
         state = replace(state, last_error=last_error, probe_error=self._probe.get_error())
@@ -172,6 +187,8 @@ class _Supervisor:
             logger.warning("forcing an election among %s", ", ".join(sorted(forced_incarnations)))
             state = force_membership(previous, forced_incarnations)
         primary = next((peer for peer in peer_states if peer.incarnation == state.term.candidate), None)
+        state = replace(state, clone_count=server.data.clone_count + (state.role is Role.CLONING))
+        _reject_damaged_data(server, state, peer_states)
         state = self._verify_files(state, primary, peer_states)
         if state.role is Role.PRIMARY:
             state = _verify_primary(server, state, peer_states)
@@ -189,8 +206,11 @@ class _Supervisor:
     ) -> MemberState:
         """Compare a standby once in each term. Raises DamagedDataError if this member lacks data."""
         for peer in peer_states:
-            if state.role is Role.PRIMARY and peer.term == state.term and peer.primary_damage:
-                raise DamagedDataError(peer.primary_damage)
+            if peer.clone_count > self._clone_counts.get(peer.incarnation, 0):
+                self._clone_counts[peer.incarnation] = peer.clone_count
+                # A clone copies the primary's damage, so only this member can still detect it.
+                if self._comparison:
+                    self._comparison.skip_interval()
         if state.role is not Role.STANDBY or state.origin.synced_term != state.term:
             has_matched = self._comparison and self._comparison.result == ComparisonResult()
             if not has_matched or state.origin.synced_term != state.term:
@@ -202,12 +222,6 @@ class _Supervisor:
         address = self._settings.members[primary.index]
         self._select_comparison(ComparisonTarget(address, get_slot_name(state.term, state.index)))
         assert self._comparison is not None
-        # A clone copies the primary's damage, so only this member can still detect it.
-        for peer in peer_states:
-            clone = (peer.incarnation, peer.origin)
-            if peer.role is Role.CLONING and self._last_clones.get(peer.index) != clone:
-                self._last_clones[peer.index] = clone
-                self._comparison.skip_interval()
         if (result := self._comparison.result) is None:
             return replace(state, is_unverified=True, last_error=self._comparison.error or state.last_error)
         if result.standby_damage:
