@@ -15,9 +15,10 @@ from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
+    MAX_KNOWN_PHRASE_LOSS,
     add_prediction_term,
     correct_head_gradient,
-    select_unknown_phrases,
+    sum_phrase_losses,
 )
 from tests.tiny_models import create_random_samples, create_tiny_model
 
@@ -109,7 +110,7 @@ def test_repeated_label_is_trained_on_only_if_the_model_predicts_it(tmp_path):
 def test_phrase_of_individually_likely_tokens_is_unknown():
     rows = torch.tensor([1, 2, 3, 5, 7, 8])
     losses = torch.tensor([2.3, 2.3, 0.1, 2.3, 1.0, 1.0])
-    assert select_unknown_phrases(rows, losses).tolist() == [1, 2, 3]
+    assert rows[sum_phrase_losses(rows, losses) > MAX_KNOWN_PHRASE_LOSS].tolist() == [1, 2, 3]
 
 
 def test_omitted_first_labels_are_not_in_the_gradient(tmp_path):

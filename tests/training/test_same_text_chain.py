@@ -8,15 +8,22 @@ import torch
 
 from splittune.config.data import SampleSettings
 from splittune.config.model import ComputeSettings, ModelSettings
-from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout, join_rows, split_layout, split_rows
+from splittune.model.batch import (
+    EARLIER_RUN_COPY_COUNT,
+    BatchLayout,
+    build_token_batch,
+    join_rows,
+    split_layout,
+    split_rows,
+)
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model, load_tokenizer
-from splittune.phone.data.batches import tokenize_messages
+from splittune.phone.data.batches import build_samples, encode_messages
+from splittune.phone.data.dataset import apply_messages, mark_repetitions
 from splittune.phone.data.phrase_filter import (
     PhraseFilter,
     add_filter_hashes,
     create_filter_content,
-    encode_filter_hashes,
 )
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.training.head_correction import add_prediction_term
@@ -30,7 +37,7 @@ from tests.tiny_models import create_tiny_model
 def test_second_run_weights_down_only_the_text_of_the_first(tmp_path, is_packed, new_message_count, expected):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     messages = create_messages(20), create_messages(20 + new_message_count)[-20:]
-    layout = mark_second_run(spec, SampleSettings(pack=is_packed), b"\x01" * 65536, *messages)
+    (layout,) = mark_second_run(spec, SampleSettings(pack=is_packed), b"\x01" * 65536, *messages)
     weight = compute_repetition_weight(layout, masked_row_count=len(layout.repetitions) // 2)
     assert weight == pytest.approx(expected, rel=0.05)
 
@@ -61,64 +68,100 @@ def test_few_new_messages_are_trained_without_the_old_ones_of_their_step(tmp_pat
     assert weights[:541].max() < 0.1
 
 
-def test_short_unmarked_fragments_of_old_text_do_not_count_as_new_text():
-    layout = create_layout(new_rows=[row for row in range(577) if 1 <= row % 54 <= 3])
-    assert compute_repetition_weight(layout, 0) < 0.1
+def test_single_unmarked_labels_do_not_count_as_new_text():
+    """In packed old text, they are the first labels of messages. Rows 9 and 10 are in different samples."""
+    layout = create_layout(new_rows=[9, 10, *range(12, 577, 2)])
+    assert compute_repetition_weight(layout, 0) == MIN_REPETITION_WEIGHT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its marks equal those of repacked old text")
-def test_one_short_new_message_is_trained_beside_old_ones():
+@pytest.mark.parametrize("omitted_label_count", [0, 20])
+def test_one_short_new_message_is_trained_beside_old_ones(omitted_label_count):
     old = create_layout(new_rows=())
-    assert compute_repetition_weight(BatchLayout((*old.sample_row_counts, 6), old.repetitions), 0) > 0.1
+    layout = BatchLayout((*old.sample_row_counts, 6), old.repetitions, omitted_label_count)
+    assert compute_repetition_weight(layout, 0) > 0.1
 
 
-def mark_second_run(spec, settings, filter_content, first_messages, second_messages):
-    """Return the layout of one batch of `second_messages`, after a run on `first_messages`."""
+def create_second_run_marker(spec, settings, filter_content, first_messages):
+    """Return the batches of a first run, and a function that marks batches in the run after it."""
     tokenizer = load_tokenizer(spec)
-    for run_index, messages in enumerate([first_messages, second_messages]):
+
+    def mark_batches(batches, has_earlier_runs=True):
         counter = RepetitionCounter(
             tokenizer,
             settings.max_phrase_repetitions,
             eos_token_id=spec.eos_token_id,
             phrase_filter=PhraseFilter(bytes(16), filter_content),
-            has_earlier_runs=run_index > 0,
+            has_earlier_runs=has_earlier_runs,
         )
-        layout = counter.mark_batch(tokenize_messages(messages, tokenizer, spec, settings)).layout
-        filter_content = add_filter_hashes(filter_content, [encode_filter_hashes(counter.filter_hashes)])
-    return layout
+        return list(mark_repetitions(batches, counter, spec, settings))
+
+    batches = mark_batches(create_batches(spec, settings, first_messages), has_earlier_runs=False)
+    filter_content = add_filter_hashes(filter_content, [batch.filter_hashes for batch in batches])
+    return batches, mark_batches
 
 
-def compute_second_run_weight(*arguments):
-    return compute_repetition_weight(mark_second_run(*arguments), masked_row_count=0)
+def create_batches(spec, settings, messages):
+    encoded = encode_messages(messages, load_tokenizer(spec), spec, settings)
+    return apply_messages([], encoded, spec, settings).batches
 
 
-def mark_expected_failure(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def mark_second_run(spec, settings, filter_content, first_messages, second_messages):
+    """Return the layouts of `second_messages`, after a run on `first_messages`."""
+    _, mark_batches = create_second_run_marker(spec, settings, filter_content, first_messages)
+    return [
+        build_token_batch(
+            build_samples(batch.segments, spec, settings), batch.repetitions, batch.omitted_label_indices
+        ).layout
+        for batch in mark_batches(create_batches(spec, settings, second_messages))
+    ]
 
 
-@pytest.mark.parametrize(
-    "has_noise", [False, mark_expected_failure(True, "the filter's false positives split the new labels")]
-)
-def test_new_message_of_12_tokens_is_trained_beside_old_ones(tmp_path, monkeypatch, has_noise):
+def compute_second_run_weights(*arguments):
+    return [compute_repetition_weight(layout, masked_row_count=0) for layout in mark_second_run(*arguments)]
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_new_message_of_12_tokens_is_trained_beside_old_ones(tmp_path, monkeypatch, has_noise, is_packed):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     monkeypatch.setattr("secrets.token_bytes", random.Random(0).randbytes if has_noise else bytes)
     old_messages = create_messages(30)
-    weights = [
-        compute_second_run_weight(
-            spec, SampleSettings(), create_filter_content(0), old_messages, [*old_messages, "QUICK JUMPER"]
+    for _ in range(20):
+        (weight,) = compute_second_run_weights(
+            spec,
+            SampleSettings(pack=is_packed),
+            create_filter_content(0),
+            old_messages,
+            [*old_messages, "QUICK JUMPER"],
         )
-        for _ in range(20)
-    ]
-    assert min(weights) > 0.1
+        assert weight > 0.1
 
 
-@pytest.mark.parametrize(
-    "deleted_message_count", [0, mark_expected_failure(1, "a new cut changes the contexts of 8 labels")]
-)
-def test_repacked_old_text_with_one_token_per_letter_is_weighted_down(tmp_path, deleted_message_count):
+def create_random_messages(count):
+    """They have about one token per letter, and numbers that a cut can divide."""
+    alphabet = string.ascii_lowercase + string.digits
+    return ["".join(random.Random(seed).choices(alphabet, k=1 + seed * 7 % 40)) for seed in range(count)]
+
+
+@pytest.mark.parametrize("deleted_message_count", range(4))
+@pytest.mark.parametrize("batches_per_count", [2, 64])
+def test_repacked_old_text_with_one_token_per_letter_is_weighted_down(
+    tmp_path, monkeypatch, deleted_message_count, batches_per_count
+):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
-    messages = ["".join(random.Random(seed).choices(string.ascii_lowercase, k=40)) for seed in range(12)]
-    weight = compute_second_run_weight(
-        spec, SampleSettings(pack=True), bytes(65536), messages, messages[deleted_message_count:]
+    monkeypatch.setattr("splittune.phone.data.dataset.BATCHES_PER_COUNT", batches_per_count)
+    messages = create_random_messages(100)
+    settings = SampleSettings(pack=True, batch_token_count=256)
+    weights = compute_second_run_weights(
+        spec, settings, bytes(1 << 18), messages, messages[deleted_message_count:]
     )
-    assert weight < 0.25
+    assert len(weights) > 4 and set(weights) == {MIN_REPETITION_WEIGHT}
+
+
+def test_recount_without_the_preceding_batch_keeps_the_filter_hashes(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    settings = SampleSettings(pack=True, batch_token_count=256)
+    batches, mark_batches = create_second_run_marker(spec, settings, bytes(1024), create_random_messages(100))
+    assert [batch.filter_hashes for batch in mark_batches(batches[1::2])] == [
+        batch.filter_hashes for batch in batches[1::2]
+    ]

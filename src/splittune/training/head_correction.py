@@ -13,7 +13,7 @@ from splittune.codec.interface import StepCoder, TensorKind
 from splittune.errors import FrameError
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.model.head import OutputHead
-from splittune.training.update_weight import compute_row_scales
+from splittune.training.update_weight import scale_old_rows
 
 MAX_KNOWN_PHRASE_LOSS = 4.0
 """In nats. A phone's further copies of a phrase are trained on only if the model already predicts it this
@@ -93,26 +93,22 @@ def add_prediction_term(
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
         losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
         is_earlier = copy_counts == EARLIER_RUN_COPY_COUNT
-        is_masked = torch.isin(rows, select_unknown_phrases(rows, losses))
+        phrase_losses = sum_phrase_losses(rows, losses)
+        is_masked = phrase_losses > MAX_KNOWN_PHRASE_LOSS
         is_masked &= ~(is_earlier & (losses <= MAX_KNOWN_LABEL_LOSS))
         gradient[rows[is_masked]] = 0
         masked_row_count = int(is_masked.sum())
         # Training only on the labels that the model predicts would make it overconfident.
         is_censored = is_masked & is_earlier
-        min_losses = MAX_KNOWN_PHRASE_LOSS - _sum_phrase_losses(rows, losses) + losses
+        min_losses = MAX_KNOWN_PHRASE_LOSS - phrase_losses + losses
         gradient[rows[is_censored]] = exact_head.estimate_censored_gradient(
             final_hidden[rows[is_censored]], min_losses[is_censored].clamp_(min=MAX_KNOWN_LABEL_LOSS)
         )
-    gradient *= torch.from_numpy(compute_row_scales(layout)).to(gradient.device)[:, None]
+    scale_old_rows(gradient, layout)
     return CorrectedGradient(gradient, loss_sum, masked_row_count)
 
 
-def select_unknown_phrases(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
-    """Return the runs of consecutive `rows` whose `losses` sum to more than `MAX_KNOWN_PHRASE_LOSS`."""
-    return rows[_sum_phrase_losses(rows, losses) > MAX_KNOWN_PHRASE_LOSS]
-
-
-def _sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
+def sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
     """Return, for each row, the total loss of its run of consecutive `rows`."""
     phrase_indices = (rows.diff(prepend=rows[:1]) > 1).cumsum(0)
     return torch.bincount(phrase_indices, losses)[phrase_indices]

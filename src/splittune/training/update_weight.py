@@ -7,6 +7,7 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+import torch
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import FrameError
@@ -29,8 +30,6 @@ FULL_WEIGHT_TRAINED_FRACTION = 0.25
 MIN_REPETITION_WEIGHT = 0.005
 NEW_TEXT_WEIGHT_EXPONENT = 2 / 3
 """Replaces the square for the new text in a step that has mostly text of an earlier run."""
-MIN_NEW_TEXT_LABEL_COUNT = 8
-"""Consecutive new labels. Shorter sequences also arise where packing cuts old text at a new position."""
 SHARE_WINDOW_LENGTH = 64
 MAX_PHONE_SHARE = 0.1
 """Of the run's tokens during the shard's last `SHARE_WINDOW_LENGTH` updates."""
@@ -54,32 +53,22 @@ class _PhoneNorm(NamedTuple):
 
 def compute_repetition_weight(layout: BatchLayout, masked_row_count: int) -> float:
     """The phrase limit masks repeated rows, and the optimizer would scale what is left to a full step."""
-    old_indices = np.flatnonzero(_mask_old_labels(layout))
-    trained_count = _count_other_labels(layout, max(masked_row_count, len(old_indices)))
-    new_lengths = np.diff(old_indices, prepend=-1, append=layout.token_count) - 1
-    if len(old_indices) and new_lengths.max() >= MIN_NEW_TEXT_LABEL_COUNT:
-        return _weigh_labels(layout, trained_count, NEW_TEXT_WEIGHT_EXPONENT)
-    return _weigh_labels(layout, trained_count)
+    if _has_earlier_phrases(layout):
+        # Training again on the known labels of old text only overfits (journal/bug-same-text-chain.md).
+        return _weigh_labels(layout, _count_new_labels(layout), NEW_TEXT_WEIGHT_EXPONENT)
+    return _weigh_labels(layout, max(layout.token_count - masked_row_count - layout.omitted_label_count, 0))
 
 
-def compute_row_scales(layout: BatchLayout) -> np.ndarray:
-    """Return the float32 factor of each row of a head gradient.
+def scale_old_rows(gradient: torch.Tensor, layout: BatchLayout) -> None:
+    """Scale a head gradient in place, so that only its new text has the full `compute_repetition_weight`.
 
-    The old labels of a step keep the quadratic weight if its new text raises `compute_repetition_weight`
-    (journal/bug-new-messages-beside-old.md). Row 0 then sums mostly old labels.
+    The old labels keep the quadratic weight (journal/bug-new-messages-beside-old.md), and so does row 0,
+    which then sums mostly old labels.
     """
     step = layout.parent or layout
-    scales = np.ones(layout.row_count, np.float32)
-    if old_count := int(_mask_old_labels(step).sum()):
-        first_indices = np.cumsum([0, *layout.sample_row_counts[:-1]]) + np.arange(layout.sample_count)
-        is_old = np.append(True, np.delete(_mask_old_labels(layout), first_indices))
-        old_weight = _weigh_labels(step, _count_other_labels(step, old_count))
-        scales[is_old] = old_weight / compute_repetition_weight(step, old_count)
-    return scales
-
-
-def _count_other_labels(layout: BatchLayout, repeated_count: int) -> int:
-    return max(layout.token_count - repeated_count - layout.omitted_label_count, 0)
+    if _has_earlier_phrases(step):
+        scale = _weigh_labels(step, _count_new_labels(step)) / compute_repetition_weight(step, 0)
+        gradient[np.append(0, 1 + np.flatnonzero(~_mask_new_rows(layout)))] *= scale
 
 
 def _weigh_labels(layout: BatchLayout, label_count: int, exponent: float = 2) -> float:
@@ -87,18 +76,29 @@ def _weigh_labels(layout: BatchLayout, label_count: int, exponent: float = 2) ->
     return min(max(math.pow(ratio, exponent), MIN_REPETITION_WEIGHT), 1.0)
 
 
-def _mask_old_labels(layout: BatchLayout) -> np.ndarray:
-    """Return which labels are repeated, masked or not, in a step with phrases of an earlier run.
+def _has_earlier_phrases(layout: BatchLayout) -> bool:
+    return any(count == EARLIER_RUN_COPY_COUNT for _, count in layout.repetitions)
 
-    Training again on the known labels of old text only overfits (journal/bug-same-text-chain.md).
+
+def _count_new_labels(layout: BatchLayout) -> int:
+    """A sample's first label has no row, and is new if any row of the sample is."""
+    is_new = _mask_new_rows(layout)
+    first_label_count = int(
+        np.logical_or.reduceat(is_new, np.cumsum([0, *layout.sample_row_counts[:-1]])).sum()
+    )
+    return int(is_new.sum()) + min(first_label_count, layout.first_label_count)
+
+
+def _mask_new_rows(layout: BatchLayout) -> np.ndarray:
+    """Return which rows after row 0 are unmarked, and not alone between the marks and ends of their sample.
+
+    The phrase filter has no false negatives, so an old message has a mark on every label but its first.
     """
-    is_old = np.zeros(layout.token_count, bool)
-    if any(count == EARLIER_RUN_COPY_COUNT for _, count in (layout.parent or layout).repetitions):
-        rows = np.array([row for row, _ in layout.repetitions], np.int64)
-        is_old[rows + np.cumsum(layout.sample_row_counts).searchsorted(rows)] = True
-        # A message's first label has no mark, so a single label between two repeated ones counts too.
-        is_old[1:-1] |= is_old[:-2] & is_old[2:]
-    return is_old
+    is_unmarked = np.ones(layout.row_count - 1, bool)
+    is_unmarked[[row - 1 for row, _ in layout.repetitions]] = False
+    is_pair = is_unmarked[:-1] & is_unmarked[1:]
+    is_pair[np.cumsum(layout.sample_row_counts)[:-1] - 1] = False
+    return np.append(is_pair, False) | np.append(False, is_pair)
 
 
 def count_discounted_tokens(token_count: int, repetition_weight: float) -> int:

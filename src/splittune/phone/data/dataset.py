@@ -97,10 +97,11 @@ def mark_repetitions(
     batches: Sequence[StoredBatch], counter: RepetitionCounter, spec: SequenceSpec, settings: SampleSettings
 ) -> Iterator[StoredBatch]:
     """Count the batches, and yield each with `repetitions`. Those that it already has are kept."""
-    for start in range(0, len(batches), BATCHES_PER_COUNT):
-        group = batches[start : start + BATCHES_PER_COUNT]
+    for group, preceding_ids in _group_batches(batches):
         batch_samples = [build_samples(batch.segments, spec, settings) for batch in group]
-        copy_counts = counter.count_copies(list(itertools.chain.from_iterable(batch_samples)))
+        copy_counts = counter.count_copies(
+            list(itertools.chain.from_iterable(batch_samples)), preceding_ids if settings.pack else None
+        )
         hashes = counter.filter_hashes
         for batch, samples in zip(group, batch_samples, strict=True):
             batch_counts, copy_counts = np.split(copy_counts, [sum(len(sample) - 1 for sample in samples)])
@@ -113,8 +114,17 @@ def mark_repetitions(
                 batch,
                 repetitions=repetitions,
                 omitted_label_indices=omitted_indices,
-                filter_hashes=encode_filter_hashes(batch_hashes),
+                # A recount may lack the batch in which this one's first message starts.
+                filter_hashes=batch.filter_hashes or encode_filter_hashes(batch_hashes),
             )
+
+
+def _group_batches(batches: Sequence[StoredBatch]) -> Iterator[tuple[list[StoredBatch], list[int]]]:
+    """Yield consecutive batches of one cohort, and the segment of that cohort that precedes them."""
+    for _, group in itertools.groupby(batches, lambda batch: batch.cohort_index):
+        cohort = list(group)
+        for start in range(0, len(cohort), BATCHES_PER_COUNT):
+            yield cohort[start : start + BATCHES_PER_COUNT], cohort[start - 1].segments[-1] if start else []
 
 
 def keep_lower_marks(

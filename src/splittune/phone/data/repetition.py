@@ -72,12 +72,15 @@ class RepetitionCounter:
         """Count one batch."""
         return self.mark_batch(samples).layout.repetitions
 
-    def count_copies(self, samples: Sequence[Sequence[int]]) -> np.ndarray:
+    def count_copies(
+        self, samples: Sequence[Sequence[int]], preceding_ids: Sequence[int] | None = None
+    ) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
         It says how often the token has already followed a context of which it is the usual continuation.
         `EARLIER_RUN_COPY_COUNT` is the only larger value.
         A number needs no such share. Any other first token of a message has no context, and counts 0.
+        With `preceding_ids`, the samples are packed, and continue the token stream that ends with those.
         """
         lengths = np.array(list(map(len, samples)), np.int64)
         if not (self._max_repetition_count and samples):
@@ -87,10 +90,7 @@ class RepetitionCounter:
         is_bos[lengths.cumsum() - lengths] = True
         is_start = is_bos | (token_ids == self._eos_token_id)
         is_first = np.roll(is_start, 1) & ~is_bos
-        distinct_ids, text_indices = np.unique(token_ids, return_inverse=True)
-        texts = list(map(self._decode_token, distinct_ids.tolist()))
-        widths = np.array(list(map(_measure_text, texts)))[text_indices]
-        is_number = np.array([text.strip().isdigit() for text in texts])[text_indices]
+        texts, widths, is_number = self._describe_tokens(token_ids)
 
         # A message has the same contexts after EOS as after BOS.
         context_ids = np.where(is_start, token_ids[0], token_ids)
@@ -109,14 +109,19 @@ class RepetitionCounter:
         np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
         is_earlier = np.zeros(len(all_indices), bool)
         if self._phrase_filter is not None:
-            is_code = _mask_codes([texts[index] for index in text_indices], is_number)
-            contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, is_code, all_indices)
-            phrases = np.column_stack([contexts, token_ids[all_indices]])
+            stream_ids, is_stream_bos = token_ids, is_bos
+            if preceding_ids is not None:
+                # The next run cuts the stream at other positions, and must find the same phrases.
+                stream_ids = np.append(
+                    np.array([samples[0][0], *preceding_ids], np.uint64), token_ids[~is_bos]
+                )
+                is_stream_bos = np.arange(len(stream_ids)) == 0
+            phrases = self._build_filter_phrases(stream_ids, is_stream_bos)[-len(all_indices) :]
             if self._has_earlier_runs:
                 is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
             self.filter_hashes = self._phrase_filter.hash_phrases(phrases)
         if self._has_uncounted_messages:
-            copy_counts += _mask_long_numbers([texts[index] for index in text_indices])
+            copy_counts += _mask_long_numbers(texts)
         # A short code has only one or two tokens to learn, so a few copies could give it away.
         copy_counts[is_number & (copy_counts > 0)] = self._max_repetition_count
 
@@ -130,6 +135,24 @@ class RepetitionCounter:
         )
         copy_counts[first_indices] *= is_number[first_indices]
         return copy_counts
+
+    def _describe_tokens(self, token_ids: np.ndarray) -> tuple[list[str], np.ndarray, np.ndarray]:
+        """Return each token's text, its width, and whether it is a number."""
+        distinct_ids, text_indices = np.unique(token_ids, return_inverse=True)
+        texts = list(map(self._decode_token, distinct_ids.tolist()))
+        widths = np.array(list(map(_measure_text, texts)))[text_indices]
+        is_number = np.array([text.strip().isdigit() for text in texts])[text_indices]
+        return [texts[index] for index in text_indices], widths, is_number
+
+    def _build_filter_phrases(self, token_ids: np.ndarray, is_bos: np.ndarray) -> np.ndarray:
+        """Return the hash of the context and the label, for each token that is not BOS."""
+        is_start = is_bos | (token_ids == self._eos_token_id)
+        texts, widths, is_number = self._describe_tokens(token_ids)
+        context_ids = np.where(is_start, token_ids[0], token_ids)
+        label_indices = np.flatnonzero(~is_bos)
+        is_code = _mask_codes(texts, is_number)
+        contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, is_code, label_indices)
+        return np.column_stack([contexts, token_ids[label_indices]])
 
     def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:
         """Return which `phrases` the filter had before this run, and record the others."""
