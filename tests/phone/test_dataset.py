@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from splittune.config.data import SampleSettings
 from splittune.phone.data.batches import build_samples, group_samples
-from splittune.phone.data.dataset import apply_messages
+from splittune.phone.data.dataset import apply_messages, find_message_batches, keep_lower_marks
 
 BOS, EOS = range(2)
 SPEC = SimpleNamespace(bos_token_id=BOS, eos_token_id=EOS)
@@ -93,3 +93,27 @@ def test_edited_long_message_is_counted_once(edited_index):
     assert (change.added_message_count, change.deleted_message_count) == (1, 2)
     assert [segment for batch in change.batches for segment in batch.segments] == parts
     assert apply_messages(change.batches, parts, SPEC, settings).batches == change.batches
+
+
+PACKED_SETTINGS = SampleSettings(pack=True, max_sample_tokens=8, batch_token_count=8)
+
+
+def create_batch_of_one_token(message):
+    """Return two batches, of which the first holds only the first token of `message`."""
+    messages = [[2] * 6 + [EOS], message, [3] * (8 - len(message)) + [EOS]]
+    batches = apply_messages([], messages, SPEC, PACKED_SETTINGS).batches
+    batches = apply_messages(batches, [message], SPEC, PACKED_SETTINGS).batches
+    assert [batch.segments for batch in batches] == [[message[:1]], [message[1:]]]
+    return batches
+
+
+def test_batch_of_one_token_can_be_recounted():
+    batch = msgspec.structs.replace(create_batch_of_one_token([4, 5, EOS])[0], repetitions=())
+    assert keep_lower_marks(batch, batch, SPEC, PACKED_SETTINGS) == batch
+
+
+@pytest.mark.parametrize(("message", "expected_indices"), [([4, 5, EOS], [1]), ([4, EOS], [0, 1])])
+def test_batch_of_one_token_keeps_a_message_untrained_only_if_it_has_no_sample(message, expected_indices):
+    batches = create_batch_of_one_token(message)
+    expected_ids = {batches[index].batch_id for index in expected_indices}
+    assert find_message_batches(batches, [[message]], SPEC, PACKED_SETTINGS) == [expected_ids]

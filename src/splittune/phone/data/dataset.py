@@ -146,6 +146,8 @@ def keep_lower_marks(
 
 def _expand_marks(batch: StoredBatch, spec: SequenceSpec, settings: SampleSettings) -> np.ndarray:
     samples = build_samples(batch.segments, spec, settings)
+    if not samples:
+        return np.zeros(0, np.int64)
     marked = build_token_batch(samples, batch.repetitions or (), batch.omitted_label_indices)
     return expand_repetitions(marked, settings.max_phrase_repetitions)
 
@@ -188,11 +190,17 @@ def find_message_batches(
     spec: SequenceSpec,
     settings: SampleSettings,
 ) -> list[set[bytes]]:
-    """Return the IDs of the batches that hold each message, which is a list of its encoded parts."""
+    """Return the IDs of the batches that hold each message, which is a list of its encoded parts.
+
+    A deletion can leave a packed batch with one token, which is no sample. Such a batch is never trained on,
+    and is listed only if no other batch holds a part of the message.
+    """
+    empty_ids = {batch.batch_id for batch in batches if not build_samples(batch.segments, spec, settings)}
     copies: dict[tuple[int, ...], deque[set[bytes]]] = defaultdict(deque)
     for parts in _iterate_messages(batches, spec, settings):
         tokens = tuple(token_id for _, segment in parts for token_id in segment)
-        copies[tokens].append({batches[batch_index].batch_id for batch_index, _ in parts})
+        batch_ids = {batches[batch_index].batch_id for batch_index, _ in parts}
+        copies[tokens].append(batch_ids - empty_ids or batch_ids)
     return [
         {batch_id for part in map(tuple, message) if copies[part] for batch_id in copies[part].popleft()}
         for message in messages
