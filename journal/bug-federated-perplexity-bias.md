@@ -2,6 +2,7 @@
 
 - **Found** by a developer (a model). With `--prior-file`, a trained pythia-1b read 1.5% high. A tiny model with much
   more noise read 0.1% low at the start, and 2.6% and 2.9% low after training, in two runs.
+  Without `--prior-file`, later runs read 0.4% to 1.4% high, where the manual showed only one run within 0.2%.
 - **Cause:** The shard subtracts one constant, which `init` measures without adapters. The real difference depends on
   the adapters and on the users' tokens.
 - **Fix:** None. The error has either sign, so neither another factor nor a divergence measured for each candidate

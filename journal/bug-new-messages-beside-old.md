@@ -2,10 +2,9 @@
 
 - **Found by** an independent tester (a model): after `init --after`, phones passed their old messages and 3 to 5 new ones. The perplexity of the new messages' domain fell by 2% to 4%, and by 12% to 30% with the new messages alone.
 - **Cause:** A regression of the [fix for chains on the same text](bug-same-text-chain.md). Its quadratic weight applied to the whole step, new labels included.
-- **Fix:** If such a step has 8 consecutive new labels, its weight has the exponent 2/3. The shard scales the head gradient of the old labels and of row 0, so they keep the quadratic weight.
+- **Fix:** If such a step has [new labels](bug-old-text-misclassified.md), its weight has the exponent 2/3. The shard scales the head gradient of the old labels and of row 0, so they keep the quadratic weight.
 - **Test:** `test_few_new_messages_are_trained_without_the_old_ones_of_their_step`.
 - **Cost:** A first run is unchanged. A mixed run can move further than one on the new messages alone: with 40 phones it was 6% better on the new domain and 6% worse on the old one.
-- **Open:** A batch without 8 consecutive new labels keeps the quadratic weight (`test_one_short_new_message_is_trained_beside_old_ones`). Of 20 chat batches, that applied to 12 with one new message, 4 with two and 2 with three. The marks cannot tell such text from old text that packing cuts at new positions, which had up to 7 consecutive unmarked labels, and up to 129 in a batch.
 
 Held-out perplexity of the new domain / of the old one, with pythia-14m, one real run each:
 

@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model): each `init --after` run ended 3% to 11% worse, and 12 runs doubled the perplexity. Such chains also decoded up to 2 of 24 secrets.
 - **Cause:** A later run trains on those labels of an earlier run that the model predicts. They are over a quarter of an old text's labels, so its steps kept the full weight. The optimizer normalizes every step, so the model overfitted those labels at the full rate.
-- **Fix:** In a step with a phrase of an earlier run, the repetition weight counts only new labels. A single label between two repeated ones is not new, since a message's first label has no mark.
+- **Fix:** In a step with a phrase of an earlier run, the repetition weight counts only new labels. A single label between two repeated ones [is not new](bug-old-text-misclassified.md), since a message's first label has no mark.
 - **Test:** `test_second_run_weights_down_only_the_text_of_the_first`.
 - **Cost:** A first run is unchanged. A later step with under a quarter of new labels is weighted down, its new labels included: to about 0.2 with a tenth of new messages. That was not measured in a data-rich run. A run of such steps has the lower limits on tokens in flight of a short run.
 - **Open:** A private run ignores these weights, and a run with new phone state [has no marks](bug-second-run-on-the-same-text.md).
