@@ -1,18 +1,22 @@
 """A fleet's state directory after a change of the data, and in the next run."""
 
 import contextlib
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
+from splittune.phone.history import JoinEvent
 from splittune.phone.runtime import load_phone_runtime
+from splittune.phone.state.directory import read_stored_batches
 from splittune.simulation import assignment
 from splittune.simulation.population import Population
 from splittune.simulation.simulated_phone import PhoneKey, SessionEnd, SimulatedPhone
-from tests.cluster_harness import create_messages, start_harness
+from tests.cluster_harness import create_messages, read_events, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
+from tests.polling import wait_until
 
 
 def create_population(users, message_count=8, **settings):
@@ -66,3 +70,39 @@ def test_next_run_starts_with_the_first_night(tmp_path):
         harness.seal_run()
         start_next_run(harness, "second")
         assert count_trained_samples() == expected_count
+
+
+def test_removed_users_are_erased_and_evaluating_users_keep_their_phones(tmp_path):
+    def run_fleet(users, evaluating_users):
+        """Return the text that each phone stores. The open run keeps the evaluating phones waiting."""
+        options = ["--state-dir", harness.phones_directory]
+        for option, names in (("--data", users), ("--eval-data", evaluating_users)):
+            path = tmp_path / f"{option.lstrip('-')}.csv"
+            path.write_text("user,text\n" + "".join(f"{name},{name}\n" for name in names))
+            options += [option, path]
+        start_time = time.time()
+        harness.cluster.start_process("fleet", ["fleet", harness.run.phone_path, *options])
+
+        def count_joined_phones():
+            events = read_events(harness.phones_directory, JoinEvent)
+            return len({event.phone_id for event in events if event.time > start_time})
+
+        wait_until(lambda: count_joined_phones() == len(users) + len(evaluating_users))
+        process = harness.cluster.processes.pop("fleet")
+        process.terminate()
+        process.wait()
+        return {path.name: read_text(path) for path in harness.phones_directory.glob("*0000*")}
+
+    def read_text(directory):
+        batches = read_stored_batches(directory, harness.runtime)
+        decode_tokens = harness.runtime.tokenizer.decode
+        return "".join(decode_tokens(segment[:-1]) for batch in batches for segment in batch.segments).strip()
+
+    with start_harness(tmp_path, {"training.epochs": 1, "codec.name": "none"}) as harness:
+        run_fleet(["ann", "bob"], ["cy", "dan"])
+        assert run_fleet(["ann"], ["dan"]) == {
+            "000000": "ann",
+            "000001": "",
+            "evaluating-000000": "",
+            "evaluating-000001": "dan",
+        }

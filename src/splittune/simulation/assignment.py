@@ -1,9 +1,10 @@
 """The stored assignment of a fleet's users to its phones."""
 
+import contextlib
 import fcntl
 import hashlib
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -13,13 +14,19 @@ from splittune.files import DECODE_ERRORS, replace_file
 from splittune.simulation.population import Population
 
 
+@contextlib.contextmanager
+def lock_assignment(directory: Path) -> Iterator[None]:
+    """The parts of a fleet may share `directory`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "assignment.lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
 def register_assignment(directory: Path, run_id: bytes, population: Population) -> None:
     """Store each user's phones. Raise if they changed, since another phone would train the text again."""
     path = directory / f"assignment-{run_id.hex()}.json"
-    directory.mkdir(parents=True, exist_ok=True)
-    # The parts of a fleet may share `directory`.
-    with (directory / "assignment.lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with lock_assignment(directory):
         stored = _read_assignment(path)
         for user, phones in population.describe_assignment().items():
             stored_phones = stored.setdefault(_hash_user(user), phones)
@@ -30,6 +37,18 @@ def register_assignment(directory: Path, run_id: bytes, population: Population) 
                     "and add new users at its end; with nights above 1, also keep each phone's message count"
                 )
         replace_file(path, msgspec.json.encode(stored))
+
+
+def assign_evaluating_directories(directory: Path, population: Population) -> list[int]:
+    """Return the directory index of each user's phone. A user keeps it in any order, and in later runs."""
+    path = directory / "assignment-evaluating.json"
+    with lock_assignment(directory):
+        stored = _read_assignment(path)
+        users = map(_hash_user, population.describe_assignment())
+        indexes = [int(stored.setdefault(user, str(len(stored)))) for user in users]
+        if indexes:
+            replace_file(path, msgspec.json.encode(stored))
+    return indexes
 
 
 def require_same_owners(directory: Path, previous_run_ids: Iterable[str], population: Population) -> None:

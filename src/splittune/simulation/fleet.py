@@ -21,7 +21,12 @@ from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue
-from splittune.simulation.assignment import register_assignment, require_same_owners
+from splittune.simulation.assignment import (
+    assign_evaluating_directories,
+    lock_assignment,
+    register_assignment,
+    require_same_owners,
+)
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.population import Population
@@ -31,6 +36,8 @@ from splittune.simulation.simulated_phone import (
     SessionEnd,
     SessionOutcome,
     SimulatedPhone,
+    erase_phone_text,
+    list_phone_keys,
 )
 from splittune.simulation.worker_pool import ProcessPool, WorkerExit
 
@@ -71,6 +78,7 @@ class Fleet:
         self._slots = ComputeSlots(directory, settings)
         self._message_count = sum(map(population.count_messages, range(population.phone_count)))
         self._crash_counts = Counter[PhoneKey]()
+        self._evaluating_directory_indexes: list[int] = []
 
     def run_phones(
         self, phone_indexes: Sequence[int], evaluating_indexes: Sequence[int] = ()
@@ -78,6 +86,10 @@ class Fleet:
         """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
         require_same_owners(self._directory, self._runtime.bundle.manifest.previous_runs, self._population)
         register_assignment(self._directory, self._runtime.bundle.run_id, self._population)
+        self._evaluating_directory_indexes = assign_evaluating_directories(
+            self._directory, self._evaluating_population
+        )
+        self._erase_removed_users()
         self._prepare_fork()
         slot_count = self._settings.active_phones
         order = random.Random(self._runtime.settings.seed).sample(phone_indexes, len(phone_indexes))
@@ -109,6 +121,19 @@ class Fleet:
         self._write_status(training)
         return state_counts
 
+    def _erase_removed_users(self) -> None:
+        """No session runs for a phone whose user has no row left. A load test's phones have no users."""
+        evaluating_indexes = set(self._evaluating_directory_indexes)
+        has_users = self._settings.mean_messages_per_phone is None
+        with lock_assignment(self._directory):
+            for key in list_phone_keys(self._directory):
+                if key.is_evaluating:
+                    is_removed = bool(evaluating_indexes) and key.index not in evaluating_indexes
+                else:
+                    is_removed = has_users and key.index >= self._population.phone_count
+                if is_removed:
+                    erase_phone_text(key.get_directory(self._directory), self._runtime)
+
     def _write_status(self, training: ArrivalQueue) -> None:
         status = FleetStatus(active_phone_count=training.active_count, is_training_finished=training.is_empty)
         write_fleet_status(self._directory, status)
@@ -116,9 +141,10 @@ class Fleet:
     def _run_session(self, key: PhoneKey) -> SessionOutcome:
         """Runs in a worker process."""
         torch.set_num_threads(1)
+        directory_index = self._evaluating_directory_indexes[key.index] if key.is_evaluating else key.index
         phone = SimulatedPhone(
             key=key,
-            directory=key.get_directory(self._directory),
+            directory=PhoneKey(directory_index, key.is_evaluating).get_directory(self._directory),
             runtime=self._runtime,
             population=self._evaluating_population if key.is_evaluating else self._population,
             settings=self._settings,

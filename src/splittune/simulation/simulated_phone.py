@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import random
+import re
 import shutil
 import threading
 import time
@@ -22,7 +23,7 @@ from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.session.trainer import train_phone
+from splittune.phone.session.trainer import erase_unlisted_messages, train_phone
 from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
 from splittune.phone.state.records import decode_snapshot_file
 from splittune.processes import release_free_memory
@@ -50,6 +51,26 @@ class PhoneKey(msgspec.Struct, frozen=True):
 
     def get_directory(self, fleet_directory: Path) -> Path:
         return fleet_directory / f"{'evaluating-' * self.is_evaluating}{self.index:06d}"
+
+
+def list_phone_keys(fleet_directory: Path) -> list[PhoneKey]:
+    matches = (re.fullmatch(r"(evaluating-)?(\d{6,})", path.name) for path in fleet_directory.iterdir())
+    return [PhoneKey(int(match[2]), bool(match[1])) for match in matches if match]
+
+
+def erase_phone_text(directory: Path, runtime: PhoneRuntime) -> None:
+    _delete_previous_run_state(directory, runtime)
+    erase_unlisted_messages(lambda: runtime, [], directory)
+
+
+def _delete_previous_run_state(directory: Path, runtime: PhoneRuntime) -> None:
+    """Each run starts with the first night."""
+    path = directory / SNAPSHOT_FILE_NAME
+    if (previous_runs := runtime.bundle.manifest.previous_runs) and path.exists():
+        snapshot = decode_snapshot_file(path.read_bytes())
+        if snapshot and snapshot.run_id.hex() in previous_runs:
+            for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
+                (directory / name).unlink(missing_ok=True)
 
 
 class SessionEnd(enum.StrEnum):
@@ -91,7 +112,7 @@ class SimulatedPhone:
     computation_count: int = 1
 
     def run_session(self) -> SessionOutcome:
-        self._delete_previous_run_state()
+        _delete_previous_run_state(self.directory, self.runtime)
         has_dropped_out = (self.directory / _DROPOUT_FILE_NAME).exists()
         if has_dropped_out and self._create_random("abandon").random() < self.settings.abandon_fraction:
             return SessionOutcome(SessionEnd.ABANDONED)
@@ -125,15 +146,6 @@ class SimulatedPhone:
         if result.retry_after_seconds is None:
             self._write_night_index(night_index + 1)
         return SessionOutcome(SessionEnd.SUSPENDED, result.retry_after_seconds or 0.0)
-
-    def _delete_previous_run_state(self) -> None:
-        """Each run starts with the first night."""
-        path = self.directory / SNAPSHOT_FILE_NAME
-        if (previous_runs := self.runtime.bundle.manifest.previous_runs) and path.exists():
-            snapshot = decode_snapshot_file(path.read_bytes())
-            if snapshot and snapshot.run_id.hex() in previous_runs:
-                for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
-                    (self.directory / name).unlink(missing_ok=True)
 
     def _download_package(self, link: Link) -> None:
         """Download and check the package once. The copy is deleted, since all phones share one runtime."""
