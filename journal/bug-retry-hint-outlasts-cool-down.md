@@ -14,6 +14,7 @@
 - **Fix:** Each renewal stores the time of the previous confirmed one, on the store's clock, and the remaining hint. A new aggregator
   reads these rows once, and defers draining. A renewal cannot store its own time, because it may commit without a confirmation.
   The rows are not part of the leases, which are deleted when they expire. A pause defers draining in the same way.
+- **Result:** After an outage of 200 s, with hints of 25 to 50 s, a new aggregator drained the run after 66 s instead of 16 s (one run each).
 - **Not changed:** Failed polls still stop the timers. That covers rounds that fail while renewals succeed.
   The deferral does not stop the timeout of private rounds, which would stall each resumed run.
 - **Tests:** `test_aggregator_that_starts_during_an_outage_awaits_the_retry_hint` and `tests/aggregator/test_cool_down.py`.

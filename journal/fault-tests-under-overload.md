@@ -24,3 +24,7 @@ replays up to three saved steps whose replies it has missed, and only the receip
 
 The partitioned shard's share and claims cost little: a build that ignores them had a mean of 5.6 s instead of 5.9 s, in ten runs each.
 Nothing was changed, so the test needs two cores.
+
+Two runs on three shared cores of an overloaded machine took 17.6 and 18.6 s. Their eight phones were refused 3.8 to 4.6 s after the
+partition, skipped the hint, had joined the other shard at 4.8 to 6.0 s, and had its first grant at 5.2 to 7.0 s. The remaining 5 to 12 s were the steps
+themselves, since that shard then computed the pipelines of four phones at once.

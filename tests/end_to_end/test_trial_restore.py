@@ -1,6 +1,7 @@
 """A trial restore from a physical backup, beside the running original."""
 
 import json
+import re
 import shutil
 import signal
 import sqlite3
@@ -12,6 +13,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.replication.processes import (
     create_service_directory,
     find_postgres_directory,
@@ -21,11 +23,12 @@ from splittune.replication.processes import (
 from splittune.run.directory import RunDirectory
 from splittune.simulation.local_cluster import reserve_shard_urls
 from splittune.store.records import RunState
-from tests.cluster_harness import start_harness
+from tests.cluster_harness import run_command, start_harness
 from tests.end_to_end.manual_phone import ManualPhone, retry_refused
 from tests.faults.proxy import reserve_port
 from tests.faults.test_store_rollback import copy_database
 from tests.polling import wait_until
+from tests.tiny_models import create_tiny_model
 
 RELEASE_CLAIMS = "UPDATE shard_leases SET claimed_token_count = 0, claimed_phone_count = 0"
 
@@ -101,3 +104,16 @@ def test_trial_restore_uses_no_server_of_the_original(tmp_path, store, server_ro
                     retry_refused(phone.run_step)
                     assert ledger.read_status().update_count == 1
         assert harness.ledger.read_status().state is RunState.OPEN
+
+
+def test_manual_procedure_sends_trial_phones_only_to_trial_shards(tmp_path):
+    manual = (Path(__file__).parents[2] / "docs/operating/operations.md").read_text()
+    procedure = manual.partition("for a trial restore")[2].partition("\n#")[0]
+    trial = RunDirectory(tmp_path / "trial")
+    model_directory = create_tiny_model("gpt_neox", tmp_path / "model")
+    options = ["--model", model_directory, "--codec", "none", "--shard-url", "https://127.0.0.1:2"]
+    run_command("init", trial.path, *options).check_returncode()
+    (trial.phone_path / "shards.txt").write_text("https://127.0.0.1:1\n")
+    for action in re.findall(r"`splittune admin trial (\S+)`", procedure):
+        run_command("admin", trial.path, action).check_returncode()
+    assert read_enrolment_file(trial.enrolment_path).shard_urls == ("https://127.0.0.1:1",)
