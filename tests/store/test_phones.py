@@ -90,6 +90,14 @@ def test_traffic_is_summed_over_shard_processes_and_a_repeated_write_counts_once
     assert (activity.active_phone_count, activity.tokens_per_second) == (1, 0)
 
 
+def test_traffic_omits_phones_that_were_only_refused_or_withdrawn(ledger):
+    ledger.commit_group("s", [build_update(0, 0)])
+    for phone_id in (PHONE_IDS[0], b"never enrolled"):
+        ledger.withdraw_phone(phone_id)
+    ledger.write_traffic(b"a", {PHONE_IDS[0]: (100, 100), b"never enrolled": (7, 7)})
+    assert [phone.uplink_bytes for phone in ledger.read_traffic()] == [100]
+
+
 def test_next_run_inherits_a_revocation_before_or_after_a_withdrawal(ledger):
     ledger.revoke_phone(PHONE_IDS[0])
     for phone_id in PHONE_IDS[:3]:

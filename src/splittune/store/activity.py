@@ -56,7 +56,9 @@ _IS_SAME_PHONE = (phone_traffic.c.run_id == phones.c.run_id) & (phone_traffic.c.
 
 def read_traffic(transaction: RunTransaction) -> list[PhoneTraffic]:
     sums = (sa.func.sum(phone_traffic.c.uplink_bytes), sa.func.sum(phone_traffic.c.downlink_bytes))
-    query = transaction.select_rows(phones, [phones.c.is_evaluating, *sums], _IS_SAME_PHONE)
+    # An inherited revocation or a withdrawal also gives a row to a phone that never enrolled in this run.
+    has_participated = ~phones.c.is_revoked | phones.c.is_evaluating | (phones.c.step_count > 0)
+    query = transaction.select_rows(phones, [phones.c.is_evaluating, *sums], _IS_SAME_PHONE, has_participated)
     rows = transaction.connection.execute(query.group_by(phones.c.phone_id, phones.c.is_evaluating))
     return [
         PhoneTraffic(is_evaluating=role, uplink_bytes=int(counts[0]), downlink_bytes=int(counts[1]))
