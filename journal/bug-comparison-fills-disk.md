@@ -5,5 +5,5 @@
 - **Cause:** From version 16, the planner sorts an ordered aggregate's input before it computes the argument. Each 8 kB page was sorted with
   its whole chunk of 1 MiB, in temporary files.
 - **Fix:** A subquery with `OFFSET 0` extracts the headers first. `enable_presorted_aggregate = off` also works, but version 15 rejects it.
-- **Test:** `test_page_headers_are_read_without_temporary_files`. It fails without the fix only if PostgreSQL 16 or later is first on `PATH`. `test_no_chunk_is_an_input_of_a_sort_or_an_aggregate` reads the plan, and fails on 15 too.
+- **Test:** `test_page_headers_are_read_without_temporary_files`. Since the query groups several files, version 15 sorts too, so the test also fails there without `OFFSET 0`.
 - **Cost:** None measured.

@@ -4,5 +4,6 @@
 - **Cause:** Savepoints that are open at a crash keep the status zero for good, so 16,384 of them look like a zeroed block of `pg_xact`.
 - **Fix:** Members run with `track_commit_timestamp`, which records each commit a second time, in `pg_commit_ts`. Zeros are no damage if that record covers them and has no commit either.
 - **Rejected:** Excusing the range of open transactions would also excuse real damage there, and each member would have to remember it.
-- **Tests:** `test_transaction_with_many_savepoints_is_no_damage`, `test_zeroed_commit_log_is_damage_unless_timestamps_were_recorded` and `test_failover_with_a_clone_and_40000_open_savepoints`.
+- **Tests:** `test_transaction_with_many_savepoints_is_no_damage`, `test_zeroed_commit_log_is_damage_unless_timestamps_were_recorded` and `test_failover_with_a_clone_and_100000_open_savepoints`.
+- **Upgrade:** Three rolling restarts under load, which turned the setting on, off and on, lost no commit.
 - **Cost:** 10 bytes of disk for each transaction, until vacuum freezes it after at most 200 million. The check misses a zeroed block if the timestamps of the same transactions are zeroed too. Transactions from before the first primary with this setting are judged as before.

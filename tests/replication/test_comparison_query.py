@@ -1,7 +1,6 @@
 """The query for page headers must be cheap with the planner of each supported PostgreSQL version."""
 
 import os
-import re
 
 import psycopg
 import pytest
@@ -19,20 +18,6 @@ def test_page_headers_are_read_without_temporary_files(store):
         query = "SELECT pg_relation_filepath('pg_proc'), pg_relation_size('pg_proc') / 8192"
         path, page_count = connection.execute(query).fetchone()
     assert len(headers[path]) == 12 * page_count
-
-
-def test_no_chunk_is_an_input_of_a_sort_or_an_aggregate(store):
-    """PostgreSQL 16 and later sort all input columns of an ordered aggregate, which 15 has too."""
-    with psycopg.connect(**build_superuser_options(store.members[store.find_primary()])) as connection:
-        query = f"EXPLAIN (VERBOSE, FORMAT JSON) {_HEADERS_QUERY}"
-        (((explanation,),),) = connection.execute(query, [["base/1/1255"], [0]])
-    nodes, columns = [explanation["Plan"]], []
-    for node in nodes:
-        nodes += node.get("Plans", [])
-        if re.search("Aggregate|Sort", node["Node Type"]):
-            columns += [column for child in node["Plans"] for column in child["Output"]]
-    assert columns
-    assert not [column for column in columns if re.fullmatch(r"(\w+\.)?chunk", column)]
 
 
 def test_headers_keep_their_indices_if_a_file_is_truncated_and_extended(store, monkeypatch):

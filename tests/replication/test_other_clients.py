@@ -11,6 +11,7 @@ from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.records import Role
 from splittune.simulation.replicated_store import ReplicatedStore
+from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, run_query
 from tests.replication.member_faults import get_data_path, read_own_state, wait_for_sole_standby
@@ -98,18 +99,20 @@ def test_store_restarts_after_a_crash_with_100_open_savepoints():
         assert store.find_primary(timeout_seconds=20) in range(3)
 
 
-def test_failover_with_a_clone_and_40000_open_savepoints(store, load):
+def test_failover_with_a_clone_and_100000_open_savepoints(store):
     insert_rows(store)
     primary, standby, empty = find_roles(store)
     store.wipe_member(empty)
-    wait_for_sole_standby(store, load, primary)
+    with CommitLoad(store.url) as load:
+        wait_for_sole_standby(store, load, primary)
     with contextlib.closing(psycopg.connect(store.url)) as connection:
+        # A block of `pg_xact` stays zero only if it lies between two commits of the members' probes.
         connection.execute("""
-            DO $$ BEGIN FOR value IN 1..40000 LOOP
+            DO $$ BEGIN FOR value IN 1..100000 LOOP
                 BEGIN INSERT INTO numbers VALUES (value); EXCEPTION WHEN OTHERS THEN RAISE; END;
             END LOOP; END $$
         """)
-        load.wait_for_commits()
+        run_query(store, primary, "SELECT pg_logical_emit_message(true, 'test', '')")
         store.kill_member(primary)
     store.restart_member(empty)
     assert store.find_primary() == standby
