@@ -105,6 +105,8 @@ class KeyboardApp:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             yield
         finally:
+            # A process that was forked meanwhile may keep the descriptor open.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
             os.close(descriptor)
 
     def _find_enrolment_path(self) -> Path:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -37,6 +38,8 @@ def lock_phone_directory(directory: Path) -> Iterator[None]:
             descriptor = os.open(directory, os.O_RDONLY)
             stack.callback(os.close, descriptor)
             lock_descriptor(descriptor, f"another download or session uses {directory}")
+            # Closing would not release the lock if a process that was forked meanwhile has the descriptor.
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
         yield
 
 
