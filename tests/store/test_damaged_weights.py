@@ -13,6 +13,7 @@ from splittune.store.database import Access
 from splittune.store.records import Stream
 from tests.ledger_fixtures import (
     VALUE_COUNT,
+    build_phone_update,
     build_update,
     execute_statement,
     propose_round,
@@ -98,3 +99,14 @@ def test_damaged_pending_average_weight_is_refused_until_a_round_restarts_it(sql
         sqlite_ledger.read_adapters()
     commit_rounds(sqlite_ledger, [5])
     assert not count_violations(sqlite_ledger)
+
+
+def test_version_whose_phone_weights_an_earlier_release_pruned_is_skipped(sqlite_ledger):
+    for index in range(2):
+        sqlite_ledger.commit_group("s", [build_update(0, index), build_phone_update(0, (index,))])
+        for stream in (Stream.PHONE, Stream.SHARD):
+            assert sqlite_ledger.commit_round(propose_round(sqlite_ledger, stream=stream))
+    statement = schema.versions.delete().filter_by(stream=Stream.PHONE, number=1)
+    execute_statement(sqlite_ledger.settings, statement)
+    assert sqlite_ledger.find_adapters(1) is None
+    assert sqlite_ledger.list_exportable_versions() == [0, 2]

@@ -21,14 +21,14 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.run.directory import RunDirectory
     from splittune.run.privacy_guarantee import read_privacy_guarantee
     from splittune.store.activity import ACTIVE_WINDOW_SECONDS
-    from splittune.store.records import RunState, Stream
+    from splittune.store.records import RunState
     from splittune.training.progress import COOL_DOWN_FRACTION, estimate_run_length
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
         status = ledger.read_status()
         activity = ledger.read_activity()
-        retained_versions = ledger.list_retained_versions(Stream.SHARD)
+        retained_versions = ledger.list_exportable_versions()
         federated = read_federated_results(ledger, run.bundle.manifest.settings.evaluation)
     guarantee = read_privacy_guarantee(run)
     manifest = run.bundle.manifest

@@ -25,7 +25,6 @@ from splittune.report.evaluation import Evaluator
 from splittune.report.overlap import measure_overlap
 from splittune.run.directory import RunDirectory
 from splittune.store.ledger import Ledger
-from splittune.store.records import Stream
 
 HELD_OUT_FILE_NAME = "held_out.jsonl"
 TRAINING_TEXT_PATH = Path("simulated-text", "training.jsonl")
@@ -109,7 +108,7 @@ def evaluate_versions(
 ) -> dict[int, Evaluation]:
     """Evaluate a few evenly spaced versions on a few batches, so that the cost does not grow with the run."""
     subset = _select_evenly(batches, max(1, round(CURVE_TOKEN_COUNT / batches[0].layout.token_count)))
-    retained = [number for number in ledger.list_retained_versions(Stream.SHARD) if number <= last_number]
+    retained = [number for number in ledger.list_exportable_versions() if number <= last_number]
     numbers = {
         min(retained, key=lambda number: abs(number - target))
         for target in np.linspace(0, last_number, CURVE_VERSION_COUNT)

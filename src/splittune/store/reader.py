@@ -53,6 +53,7 @@ from splittune.store.versions import (
     compute_content_digest,
     find_version,
     find_version_digest,
+    list_exportable_versions,
     list_incomplete_versions,
     list_retained_versions,
     read_average,
@@ -227,9 +228,9 @@ class LedgerReader:
             return read_full_adapters(transaction, number)
 
     def find_adapters(self, number: int) -> FullAdapters | None:
-        """Like `read_adapters`, but return None if the shard version is not retained."""
+        """Like `read_adapters`, but return None if the shard version or its phone version is not retained."""
         with self._open_transaction(is_bulk=True) as transaction:
-            is_retained = number in list_retained_versions(transaction, Stream.SHARD)
+            is_retained = number in list_exportable_versions(transaction)
             return read_full_adapters(transaction, number) if is_retained else None
 
     def read_average(self, stream: Stream) -> np.ndarray:
@@ -244,6 +245,10 @@ class LedgerReader:
     def list_retained_versions(self, stream: Stream) -> list[int]:
         with self._open_transaction() as transaction:
             return list_retained_versions(transaction, stream)
+
+    def list_exportable_versions(self) -> list[int]:
+        with self._open_transaction() as transaction:
+            return list_exportable_versions(transaction)
 
     def list_incomplete_versions(self) -> list[int]:
         with self._open_transaction() as transaction:

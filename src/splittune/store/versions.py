@@ -137,6 +137,12 @@ def list_incomplete_versions(transaction: RunTransaction) -> list[int]:
     )
 
 
+def list_exportable_versions(transaction: RunTransaction) -> list[int]:
+    """Release 0.3.0 could prune the phone version of a retained shard version."""
+    retained_numbers = set(list_retained_versions(transaction, Stream.SHARD))
+    return sorted(retained_numbers.difference(list_incomplete_versions(transaction)))
+
+
 def find_version_digest(transaction: RunTransaction, stream: Stream, number: int) -> bytes | None:
     return transaction.execute_statement(_SELECT_DIGEST, stream=stream, number=number).scalar()
 
