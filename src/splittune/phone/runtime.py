@@ -1,5 +1,6 @@
 """The model, codec and tokenizer of a run. Simulated phones share one copy."""
 
+import gc
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -89,6 +90,8 @@ def load_phone_runtime(
     for name, value in (("model_name", model_name), ("decoded_directory", decoded_directory)):
         if value is not None:
             parse_path(name, value)
+    # An ended session's reference cycles, such as its exceptions' tracebacks, still hold its runtime.
+    gc.collect()
     with report_storage_errors(directory):
         bundle = read_phone_bundle(directory)
         return PhoneRuntime(
