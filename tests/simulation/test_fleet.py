@@ -1,8 +1,10 @@
 import os
+import re
 import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 from splittune.phone.history import JoinEvent, RefusalEvent
@@ -189,3 +191,29 @@ def test_parts_of_a_fleet_can_write_their_status_at_once(tmp_path, monkeypatch):
     write_fleet_status(tmp_path, FleetStatus(active_phone_count=3))
     monkeypatch.undo()
     assert read_fleet_status(tmp_path).active_phone_count == 3
+
+
+def test_parts_that_share_a_state_directory_both_download_and_train(tmp_path):
+    data_path = write_data_file(tmp_path / "messages.jsonl", [3, 4])
+    with start_harness(tmp_path, {"training.epochs": 1, "codec.name": "none"}) as harness:
+        options = ["--data", data_path, "--state-dir", harness.phones_directory]
+        processes = harness.cluster.processes
+        # The first download lasts until the second part has reached its own.
+        shard = psutil.Process(processes["shard-0"].pid)
+        shard.suspend()
+        try:
+            for name in ("0", "1"):
+                command = ["fleet", harness.run.enrolment_path, *options, "--part", f"{name}/2"]
+                harness.cluster.start_process(name, command)
+            parts = [processes["0"], processes["1"]]
+            wait_until(
+                lambda: any(part.poll() is not None or is_waiting_for_lock(part.pid) for part in parts)
+            )
+        finally:
+            shard.resume()
+        assert [part.wait() for part in parts] == [0, 0]
+        assert harness.ledger.read_status().sample_count == 7
+
+
+def is_waiting_for_lock(process_id):
+    return re.search(rf"-> FLOCK +\w+ +WRITE +{process_id} ", Path("/proc/locks").read_text())

@@ -45,6 +45,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package
     from splittune.phone.runtime import load_phone_runtime
+    from splittune.simulation.assignment import lock_assignment
     from splittune.simulation.corpus import read_corpus
     from splittune.simulation.fleet import Fleet
     from splittune.simulation.population import Population
@@ -65,9 +66,10 @@ def run_command(arguments: argparse.Namespace) -> None:
     enrolment_path = bundle_directory if bundle_directory.is_file() else None
     if enrolment_path:
         bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
-        download_phone_package(
-            enrolment_path, bundle_directory, timeout_seconds=settings.phone.offline_timeout_seconds
-        )
+        with lock_assignment(arguments.state_dir):
+            download_phone_package(
+                enrolment_path, bundle_directory, timeout_seconds=settings.phone.offline_timeout_seconds
+            )
     runtime = load_phone_runtime(bundle_directory, compute, arguments.model, expands_weights=True)
     fleet = Fleet(
         runtime, population, arguments.state_dir, settings.fleet, settings.phone, evaluating, enrolment_path
