@@ -43,7 +43,10 @@ def test_second_run_on_the_same_text_is_no_worse_than_its_start(base_settings, t
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the package's loss is measured before training"
 )
-def test_federated_perplexity_with_a_prior_file_is_within_one_percent(base_settings, tmp_path, monkeypatch):
+@pytest.mark.parametrize(("has_prior_file", "max_error"), [(True, 0.01), (False, 0.002)])
+def test_federated_perplexity_is_close_to_that_of_stock_peft(
+    base_settings, tmp_path, monkeypatch, has_prior_file, max_error
+):
     """The tiny model needs much more noise than a real one to get a comparable error."""
     monkeypatch.setattr(builder, "MIN_COMPRESSED_VALUE_COUNT", 0)
     monkeypatch.setattr(calibration, "_NOISE_NATS_PER_VALUE", 1e-9)
@@ -53,8 +56,10 @@ def test_federated_perplexity_with_a_prior_file_is_within_one_percent(base_setti
     held_out_path.write_text(
         "".join(json.dumps(row | {"user": index % 6}) + "\n" for index, row in enumerate(rows))
     )
-    package = {"quantize": True, "noise_factor": 1000, "prior_file": str(example.TRAIN_PATH)}
+    package = {"quantize": True, "noise_factor": 1000}
+    if has_prior_file:
+        package["prior_file"] = str(example.TRAIN_PATH)
     values = {"package": package, "cluster.evaluating_phones": 6, "training.epochs": 2}
     settings = splittune.build_settings(values, base_settings)
     splittune.simulate(example.TRAIN_PATH, tmp_path / "run", settings, evaluation_data=held_out_path)
-    assert abs(measure_run(RunDirectory(tmp_path / "run"))["candidates"][-1]["error"]) < 0.01
+    assert abs(measure_run(RunDirectory(tmp_path / "run"))["candidates"][-1]["error"]) < max_error
