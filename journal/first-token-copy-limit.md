@@ -28,6 +28,20 @@ The first fix also omitted any first token after four copies of its whole messag
 undone. The exception for known phrases would need the shard to separate the labels of row 0, which is to reconstruct tokens. So a message that is
 one word of the vocabulary has no limit: `test_message_of_one_token_has_a_copy_limit` is expected to fail.
 
+## Failed attempts for later runs
+
+[Over 12 runs](accuracy-of-0.4.0.md#twelve-successive-runs), the exposure of whole messages grew. Two rules were tried that leave a first run unchanged, each in one real chain of
+pythia-14m with 8 phones. In each run, a phone had 60 new chat messages and 15 of 16 shared everyday ones, and four phones typed a secret 10 times.
+
+| First label of a message that an earlier run had | Gain of a secret's first token in nats: run 1, run 12 | Perplexity of the everyday messages: run 1, run 12 |
+| --- | --- | --- |
+| Trained, as it is now | 0.9, 1.0 | 47, 33 |
+| Omitted | 1.0, 0.6 | 52, 86 |
+| Omitted after one copy in each run | 0.9, 0.7 | 49, 42 |
+
+Chat perplexity ended at 63 in all three. Both rules cost the everyday messages more than they take from the secret, so neither was kept.
+An exception for likely tokens, which the phone could compute, would not help: the everyday first tokens had a loss of 8.6 nats, and the secrets' had 7.6.
+
 ## Tests and cost
 
 `tests/phone/test_repetition.py` (the last four), `test_phrase_marking.py` (first labels, and release 0.2.0), and
