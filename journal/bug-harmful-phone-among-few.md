@@ -6,7 +6,8 @@
   those vanish once the model knows a repetitive phone's text. A loss spike costs at most one update.
 - **Tests:** `test_harmful_phone_among_at_most_four_is_weighted_down`, and the two tests after it.
 - **Result:** With 4 phones of pythia-14m and three seeds, a phone that multiplies its gradients by -100 gave a held-out perplexity of 76.9 to 79.3 before, and 68.9 to 70.6 now.
-- **Cost:** With a factor of +100, that phone's direction is useful, and discarding it is 2% worse: 69.1 to 70.1, for 67.7 to 69.0. In 205 updates of real pythia-14m runs, an honest phone reached at most 2.6 times that norm. Those runs had mixed languages,
+- **Cost:** With a factor of +100, that phone's direction is useful, and discarding it is 2% worse: 69.1 to 70.1, for 67.7 to 69.0.
+  In 205 updates of real pythia-14m runs, an honest phone reached at most 2.6 times that norm. Those runs had mixed languages,
   a phone with one word, or two phones that repeat one message.
 
 ## Open

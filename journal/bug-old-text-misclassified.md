@@ -18,6 +18,7 @@ Held-out perplexity in real chains of pythia-14m, one each:
 | Text of each later run | Phones and runs | Before: first run, last run | Fixed |
 | --- | --- | --- | --- |
 | The same packed Arabic, less one message | 6 and 4 | 34.81, 35.12 | 35.14, 35.14 |
+| The same, with another seed | 6 and 5 | 35.69, 36.40 | 35.77, 35.77 |
 | The same packed chat, less one message | 6 and 3 | | 76.90, 76.90 |
 | 66 old messages and one of under 40 characters from a new domain: that domain | 12 and 2 | 334, 331 | 332, 312 |
 | The old domain in those runs | | 67.4, 67.3 | 66.7, 66.6 |
