@@ -148,10 +148,39 @@ def test_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
     assert [bool(batch.repetitions) for batch in read_state(phone).snapshot.batches] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trained copy counts although it was masked")
 def test_edited_first_copy_stays_unmarked_after_a_later_copy_is_trained(phone):
     messages = ["hello there", "so my code is 739184", "yes, my code is 739184"]
     store_untrained_and_trained_batch(phone, messages)
     messages[1] = "So, my code is 739184"
+    phone.train(messages)
+    assert get_copy_count(phone) == 0
+
+
+def test_only_one_later_copy_replaces_a_deleted_first_copy(phone):
+    messages = ["hello there", "so my code is 739184", "yes, my code is 739184"]
+    store_untrained_and_trained_batch(phone, messages)
+    del messages[1]
+    phone.train(messages)
+    copy_counts = []
+    for _ in range(3):
+        # The second and third call also delete the previous call's copy.
+        phone.train([*messages, f"{len(copy_counts) * 'oh '}yes, my code is 739184"])
+        copy_counts.append(get_copy_count(phone))
+    assert copy_counts == [0, 4, 4]
+
+
+def test_edit_into_a_trained_first_copy_is_a_repetition(phone):
+    messages = ["hello there", "my code is 555555", "yes, my code is 739184"]
+    store_untrained_and_trained_batch(phone, messages)
+    messages[1] = "my code is 739184"
+    phone.train(messages)
+    assert get_copy_count(phone) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trained batch keeps its marks")
+def test_trained_copy_is_unmarked_after_the_deletion_of_the_first_copy(phone):
+    messages = ["hello there", "so my code is 739184", "yes, my code is 739184"]
+    store_untrained_and_trained_batch(phone, messages)
+    del messages[1]
     phone.train(messages)
     assert get_copy_count(phone) == 0

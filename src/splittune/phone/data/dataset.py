@@ -127,6 +127,17 @@ def _group_batches(batches: Sequence[StoredBatch]) -> Iterator[tuple[list[Stored
             yield cohort[start : start + BATCHES_PER_COUNT], cohort[start - 1].segments[-1] if start else []
 
 
+def count_marked_copies(
+    batches: Iterable[StoredBatch], counter: RepetitionCounter, spec: SequenceSpec, settings: SampleSettings
+) -> None:
+    """Count only the tokens that are marked as repeating a phrase of this run."""
+    for batch in batches:
+        if batch.repetitions or batch.omitted_label_indices:
+            marks = _expand_marks(batch, spec, settings)
+            samples = build_samples(batch.segments, spec, settings)
+            counter.count_copies(samples, label_mask=(marks > 0) & (marks != EARLIER_RUN_COPY_COUNT))
+
+
 def keep_lower_marks(
     batch: StoredBatch, previous: StoredBatch, spec: SequenceSpec, settings: SampleSettings
 ) -> StoredBatch:

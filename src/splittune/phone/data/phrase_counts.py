@@ -29,8 +29,15 @@ class PhraseCounts:
         return self._hashes.tobytes() + self._counts.tobytes()
 
     def contains_phrases(self, phrases: np.ndarray) -> np.ndarray:
+        return self.get_counts(phrases) > 0
+
+    def get_counts(self, phrases: np.ndarray) -> np.ndarray:
         hashes = hash_phrases(self._key, phrases)
-        return self._hashes.searchsorted(hashes) < self._hashes.searchsorted(hashes, side="right")
+        indices = self._hashes.searchsorted(hashes)
+        is_stored = indices < self._hashes.searchsorted(hashes, side="right")
+        counts = np.zeros(len(hashes), _COUNT_TYPE)
+        counts[is_stored] = self._counts[indices[is_stored]]
+        return counts
 
     def subtract_tables(self, contents: Iterable[bytes]) -> None:
         """`contents` are results of `encode_table` for phrases that this table has counted too."""

@@ -46,11 +46,13 @@ class RepetitionCounter:
         has_uncounted_messages: bool = False,
         phrase_filter: PhraseFilter | None = None,
         has_earlier_runs: bool = False,
+        marked_counts: PhraseCounts | None = None,
     ) -> None:
         """`eos_token_id` separates the messages of a packed sample.
 
         With `has_uncounted_messages`, any long number may repeat one that `counts` lacks. With
-        `has_earlier_runs`, the phrases in `phrase_filter` are past the limit.
+        `has_earlier_runs`, the phrases in `phrase_filter` are past the limit. `marked_counts` has those
+        copies in `counts` that were marked. A phrase without any other copy is a first copy again.
         """
         self.filter_hashes = np.zeros(0, np.uint32)
         """With `phrase_filter`, one for each count of the latest `count_copies`."""
@@ -60,6 +62,7 @@ class RepetitionCounter:
         self._has_uncounted_messages = has_uncounted_messages
         self._phrase_filter = phrase_filter
         self._has_earlier_runs = has_earlier_runs
+        self._marked_counts = marked_counts
         self._decode_token = functools.cache(lambda token_id: tokenizer.decode([token_id]))
 
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
@@ -73,7 +76,11 @@ class RepetitionCounter:
         return self.mark_batch(samples).layout.repetitions
 
     def count_copies(
-        self, samples: Sequence[Sequence[int]], preceding_ids: Sequence[int] | None = None
+        self,
+        samples: Sequence[Sequence[int]],
+        preceding_ids: Sequence[int] | None = None,
+        *,
+        label_mask: np.ndarray | None = None,
     ) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
@@ -81,6 +88,7 @@ class RepetitionCounter:
         `EARLIER_RUN_COPY_COUNT` is the only larger value.
         A number needs no such share. Any other first token of a message has no context, and counts 0.
         With `preceding_ids`, the samples are packed, and continue the token stream that ends with those.
+        `label_mask` has the result's shape, and selects the tokens that are counted.
         """
         lengths = np.array(list(map(len, samples)), np.int64)
         if not (self._max_repetition_count and samples):
@@ -95,12 +103,16 @@ class RepetitionCounter:
         # A message has the same contexts after EOS as after BOS.
         context_ids = np.where(is_start, token_ids[0], token_ids)
         all_indices = np.flatnonzero(~is_bos)
+        selected_indices = all_indices if label_mask is None else all_indices[label_mask]
         label_indices, contexts = _hash_contexts(
-            context_ids, widths, is_start, all_indices, np.array(CONTEXT_WIDTHS)
+            context_ids, widths, is_start, selected_indices, np.array(CONTEXT_WIDTHS)
         )
         labels = token_ids[label_indices] + np.uint64(1)
         context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
-        counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
+        label_phrases = np.column_stack([contexts, labels])
+        counts = self._counts.add_phrases(label_phrases)
+        if self._marked_counts is not None:
+            counts[counts == self._marked_counts.get_counts(label_phrases)] = 0
         is_counted = (counts >= MIN_CONTINUATION_SHARE * context_counts) | (is_number | is_first)[
             label_indices
         ]

@@ -9,7 +9,7 @@ from splittune.errors import FrameError
 from splittune.model.batch import build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples
-from splittune.phone.data.dataset import StoredBatch, keep_lower_marks, mark_repetitions
+from splittune.phone.data.dataset import StoredBatch, count_marked_copies, keep_lower_marks, mark_repetitions
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content
 from splittune.phone.data.repetition import RepetitionCounter
@@ -93,8 +93,14 @@ async def mark_new_batches(
                 batch.batch_id: msgspec.structs.replace(batch, filter_hashes=other.filter_hashes)
                 for batch, other in zip(snapshot.batches, recounted, strict=True)
             }
+        marked_counts = None
+        if snapshot.has_subtracted_counts:
+            marked_counts = PhraseCounts(phrase_key)
+            counter = create_counter(marked_counts, phrase_filter=None)
+            count_marked_copies(snapshot.batches, counter, runtime.spec, settings)
         counter = create_counter(
             counts,
+            marked_counts=marked_counts,
             has_uncounted_messages=snapshot.has_deleted_messages,
             has_earlier_runs=snapshot.has_earlier_phrases,
         )

@@ -37,6 +37,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     """Keyed counts of the phrases of all marked batches, deleted ones included. The server has the key."""
     batch_counts: dict[bytes, BatchCounts] = msgspec.field(default_factory=dict)
     """By batch ID, until the phone knows that the batch is trained on."""
+    has_subtracted_counts: bool = False
+    """If so, `phrase_counts` may have lost the only unmarked copy of a phrase."""
     phrase_filter: bytes = b""
     """A lossy, keyed record of the same phrases, and those of all earlier runs. Only withdrawal erases it."""
     has_earlier_phrases: bool = False

@@ -31,6 +31,7 @@ def subtract_untrained_counts(state: PhoneState) -> list[StoredBatch]:
     counts = PhraseCounts(content=snapshot.phrase_counts)
     counts.subtract_tables(snapshot.batch_counts.pop(batch_id).phrase_counts for batch_id in untrained_ids)
     snapshot.phrase_counts = counts.encode_table()
+    snapshot.has_subtracted_counts = True
     previous_batches = [batch for batch in snapshot.batches if batch.batch_id in untrained_ids]
     snapshot.batches = [
         msgspec.structs.replace(batch, repetitions=None, omitted_label_indices=())
