@@ -47,6 +47,7 @@ class Disk:
     wal: tuple = ()
     oldest_lsn: int = 0
     is_damaged: bool = False
+    damaged_origin: LogOrigin = dataclasses.field(default_factory=LogOrigin)
     switch_lsns: tuple = ()
     """The start of each timeline after the first."""
     resent_lsn: int | None = None
@@ -187,7 +188,9 @@ class StoreModel:
         self.crash_member(index)
 
     def corrupt_member(self, index):
-        self.disks[index] = Disk(term=self.disks[index].term, is_damaged=True)
+        disk = self.disks[index]
+        origin = disk.damaged_origin if disk.is_damaged else disk.origin
+        self.disks[index] = Disk(term=disk.term, is_damaged=True, damaged_origin=origin)
         self.damaged_index = index
         self.crash_member(index)
 
@@ -299,6 +302,7 @@ class StoreModel:
             is_cloning=process.is_cloning,
             received_lsn=len(disk.wal) if role is Role.STANDBY else None,
             is_damaged=disk.is_damaged,
+            damaged_origin=disk.damaged_origin,
             suspected_membership=self._probe_primary(process),
         )
         state = advance_member(process.state, server, list(process.peer_states.values()), process.final_terms)

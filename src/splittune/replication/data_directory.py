@@ -64,7 +64,8 @@ class _TimelineHistories(msgspec.Struct):
 class DataDirectory:
     """New data is built beside the present data, and replaces it only when it is complete.
 
-    With `is_damaged`, the present data is left untouched and the directory acts as an empty one.
+    With `is_damaged`, the present data is left untouched and the directory acts as an empty one, except
+    for `damaged_origin`.
     """
 
     def __init__(self, settings: MemberSettings, *, is_damaged: bool = False) -> None:
@@ -94,6 +95,10 @@ class DataDirectory:
             self.term = _read_record(self._term_path, Term) or NO_TERM
         self._install_complete_data(Divergence.UNKNOWN)
         self.origin = LogOrigin() if is_damaged else self._load_origin()
+        self.damaged_origin = LogOrigin()
+        if is_damaged:
+            with contextlib.suppress(DamagedDataError):
+                self.damaged_origin = _read_record(self.path / ORIGIN_FILE_NAME, LogOrigin) or LogOrigin()
 
     @property
     def has_data(self) -> bool:
@@ -221,6 +226,7 @@ class DataDirectory:
         self._install_complete_data(divergence)
         self.origin = self._load_origin()
         self.is_damaged = False
+        self.damaged_origin = LogOrigin()
         self.page_error = ""
         self.is_new = True
         self.clone_failure_count = 0
@@ -253,7 +259,8 @@ class DataDirectory:
         logger.warning("the previous data may hold commits that the primary lacks, and is kept in %s", path)
 
     def _load_origin(self) -> LogOrigin:
-        if not any(self.path.glob("*")):
+        # `Path.glob` would report a directory that cannot be read as empty.
+        if not self.path.exists() or not any(self.path.iterdir()):
             return LogOrigin()
         try:
             store_id = (self.path / "global" / "pg_control").read_bytes()[:8].hex()

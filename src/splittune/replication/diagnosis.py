@@ -21,13 +21,15 @@ _EXTERNAL_CAUSE_PATTERN = re.compile(r"by signal 9|with status 0|No space left|o
 
 
 class FailureDiagnosis:
-    """Data is damaged if its server fails repeatedly in one way, while a server with new data starts."""
+    """Data is damaged if its server fails in the same way before and after a server with new data starts."""
 
     def __init__(self, settings: MemberSettings, record_progress: Callable[[], None]) -> None:
         self._settings = settings
         self._record_progress = record_progress
         self._last_message = ""
         self._failure_count = 0
+        self._has_trial_started = False
+        """A server with new data started after the latest failure."""
         self.has_new_data_failed = False
         """A clone has failed too, so another one would only fill the disk."""
         self.trial_postmaster: Postmaster | None = None
@@ -43,15 +45,17 @@ class FailureDiagnosis:
         message = re.sub(r"\d+", "", str(error))
         self._failure_count = self._failure_count + 1 if message == self._last_message else 1
         self._last_message = message
-        is_damaged = isinstance(error, DamagedDataError) or (
+        # An external cause, such as a port in use, can end between a failure and the trial.
+        if isinstance(error, DamagedDataError) or (self._has_trial_started and self._failure_count > 1):
+            self._failure_count = 0
+            return True
+        self._has_trial_started = (
             isinstance(error, ChildProcessError)
             and not _EXTERNAL_CAUSE_PATTERN.search(str(error))
             and self._failure_count % _TRIAL_INTERVAL_FAILURE_COUNT == _MIN_FAILURE_COUNT
             and self._can_start_with_new_data()
         )
-        if is_damaged:
-            self._failure_count = 0
-        return is_damaged
+        return False
 
     def _can_start_with_new_data(self) -> bool:
         try:

@@ -164,6 +164,8 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """On a primary that resigned before it could confirm a commit: its `parent_position`."""
     is_damaged: bool = False
     """The disk has data that no server can use. `origin` is that of an empty disk."""
+    damaged_origin: LogOrigin = LogOrigin()
+    """Of that data, if it is readable. The member votes for no candidate without its confirmed commits."""
     is_unverified: bool = False
     """Unset on a standby whose files have matched its primary's, and on a primary that may be cloned."""
     primary_damage: str = ""
@@ -231,4 +233,5 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     received_lsn: int | None = None
     """On a server that follows a primary: the end of the WAL that it has."""
     is_damaged: bool = False
+    damaged_origin: LogOrigin = LogOrigin()
     suspected_membership: Membership | None = None

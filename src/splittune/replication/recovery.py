@@ -27,7 +27,8 @@ def select_survivors(status: StoreStatus) -> list[MemberState]:
         )
     if rule.have_diverged(survivors):
         raise ConfigurationError(DIVERGENCE_MESSAGE)
-    if status.list_copies() or rule.has_quorum(status.own_state.membership, survivors):
+    voters = [state for state in survivors if state not in rule.list_awaited_damaged_members(survivors)]
+    if status.list_copies() or rule.has_quorum(status.own_state.membership, voters):
         raise ConfigurationError("the store has a quorum, and needs no forced recovery")
     if len(survivors) < rule.COPY_COUNT:
         raise ConfigurationError(

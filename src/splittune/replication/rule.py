@@ -14,6 +14,8 @@ the commit's two copies still exists. The newest WAL of the quorum is promoted. 
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from splittune.config.replicated_store import MEMBER_COUNT
 from splittune.replication.records import (
     FORCED_TERM_INCREMENT,
@@ -77,7 +79,11 @@ def is_whole_store(members: Sequence[MemberState]) -> bool:
 
 def may_promote(candidate: MemberState, voters: Sequence[MemberState]) -> bool:
     """Return whether a quorum of the detached members `voters` has no commit that `candidate` lacks."""
-    supporters = [voter for voter in voters if has_all_commits(candidate, voter)]
+    supporters = [
+        voter
+        for voter in voters
+        if has_all_commits(candidate, voter) and not lacks_commits_of_damaged_disk(candidate, voter)
+    ]
     return not candidate.is_empty and has_quorum(candidate.membership, supporters)
 
 
@@ -86,6 +92,27 @@ def has_all_commits(candidate: MemberState, other: MemberState) -> bool:
     is_descendant = candidate.origin.continues_term(other.origin.confirmed_term)
     is_descendant &= candidate.origin.continues_term(*other.origin.confirmed_position)
     return is_descendant and other.vote_position <= candidate.log_position
+
+
+def lacks_commits_of_damaged_disk(candidate: MemberState, other: MemberState) -> bool:
+    """Return whether the data of `other`, which may be misjudged or repaired, must still be waited for."""
+    origin = other.damaged_origin
+    forced_count = candidate.membership.term.number // FORCED_TERM_INCREMENT
+    is_given_up = forced_count > origin.source_term.number // FORCED_TERM_INCREMENT
+    if not other.is_damaged or is_given_up or origin.store_id != candidate.origin.store_id:
+        return False
+    confirmed = replace(other, origin=origin, resigned_position=origin.confirmed_position)
+    return not has_all_commits(candidate, confirmed)
+
+
+def list_awaited_damaged_members(members: Sequence[MemberState]) -> list[MemberState]:
+    """Return the members whose damaged data has confirmed commits that each detached member lacks."""
+    candidates = [member for member in members if member.end_lsn is not None and not member.is_empty]
+    return [
+        member
+        for member in members
+        if candidates and all(lacks_commits_of_damaged_disk(candidate, member) for candidate in candidates)
+    ]
 
 
 def have_diverged(members: Sequence[MemberState]) -> bool:

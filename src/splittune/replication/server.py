@@ -34,6 +34,7 @@ from splittune.replication.server_configuration import (
 from splittune.replication.wal import (
     complete_timeline_segments,
     is_incomplete_record,
+    may_split_record,
     parse_lsn,
     parse_segment_lsn,
 )
@@ -239,7 +240,11 @@ class Server:
     def _build_status(self, **fields: Any) -> ServerStatus:
         data = self.data
         return ServerStatus(
-            origin=data.origin, is_cloning=data.is_cloning, is_damaged=data.is_damaged, **fields
+            origin=data.origin,
+            is_cloning=data.is_cloning,
+            is_damaged=data.is_damaged,
+            damaged_origin=data.damaged_origin,
+            **fields,
         )
 
     def _observe_stopped_server(self) -> ServerStatus:
@@ -276,7 +281,9 @@ class Server:
             if row.confirmed_lsn:
                 raise DamagedDataError(self.data.page_error)
         confirmed_lsn = 0
-        if row.confirmed_lsn and time.monotonic() >= self._next_confirmed_lsn_seconds:
+        # A WAL that ends within a record is shorter after a restart.
+        is_record_end = bool(row.confirmed_lsn) and not may_split_record(row.confirmed_lsn)
+        if is_record_end and time.monotonic() >= self._next_confirmed_lsn_seconds:
             confirmed_lsn = row.confirmed_lsn
             self._next_confirmed_lsn_seconds = time.monotonic() + _CONFIRMED_LSN_INTERVAL_SECONDS
         # A WAL sender that hangs stays in pg_stat_replication. `probe_server` writes a record every second.

@@ -109,6 +109,11 @@ def describe_store(status: StoreStatus) -> str:
         lines.append(f"The store confirms commits, and keeps {copy_count} copies.")
     else:
         lines.append("The store confirms no commits.")
+        lines += [
+            f"The damaged data of {status.addresses[state.index]} has confirmed commits "
+            "that the ready members lack."
+            for state in rule.list_awaited_damaged_members(status.states)
+        ]
         if rule.have_diverged(status.states):
             lines.append(f"{DIVERGENCE_MESSAGE.capitalize()}.")
             lines += [

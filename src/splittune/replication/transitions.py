@@ -41,6 +41,7 @@ def advance_member(
         end_lsn=server.end_lsn,
         last_commit_time=server.last_commit_time,
         is_damaged=server.is_damaged,
+        damaged_origin=server.damaged_origin,
         suspected_membership=server.suspected_membership,
         membership=membership,
         visible_peers=frozenset(peer.incarnation for peer in received_states),

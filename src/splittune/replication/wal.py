@@ -23,10 +23,14 @@ def parse_lsn(text: str) -> int:
     return (int(high, 16) << 32) + int(low, 16)
 
 
+def may_split_record(lsn: int) -> bool:
+    """A primary flushes and sends part of a record only up to the end of a page."""
+    return lsn % _PAGE_BYTES == 0
+
+
 def is_incomplete_record(data_path: Path, start_lsn: int, end_lsn: int) -> bool:
     """Return whether the WAL between the LSNs is the start of one record, and thus holds no commit."""
-    # A primary splits a record only between pages.
-    if end_lsn % _PAGE_BYTES:
+    if not may_split_record(end_lsn):
         return False
     first_page_lsn = start_lsn + -start_lsn % _PAGE_BYTES
     header_bytes = sum(map(_get_header_bytes, range(first_page_lsn, end_lsn, _PAGE_BYTES)))
