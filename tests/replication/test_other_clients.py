@@ -13,8 +13,9 @@ from splittune.replication.records import Role
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
-from tests.replicated_store_fixture import find_roles, run_query
+from tests.replicated_store_fixture import find_roles, pause_processes, run_query
 from tests.replication.member_faults import get_data_path, read_own_state, wait_for_sole_standby
+from tests.replication.test_failover import find_supervisor
 from tests.replication.test_undetected_damage import (
     ROW_COUNT,
     count_rows_on_members,
@@ -105,8 +106,11 @@ def test_failover_with_a_clone_and_100000_open_savepoints(store):
     store.wipe_member(empty)
     with CommitLoad(store.url) as load:
         wait_for_sole_standby(store, load, primary)
-    with contextlib.closing(psycopg.connect(store.url)) as connection:
-        # A block of `pg_xact` stays zero only if it lies between two commits of the members' probes.
+    # A block of `pg_xact` stays zero only if no probe of a supervisor or of the fence commits within it.
+    supervisors = [find_supervisor(store, index) for index in (primary, standby)]
+    with contextlib.closing(psycopg.connect(store.url)) as connection, pause_processes(supervisors):
+        fence = "pg_stat_activity WHERE query LIKE '%$fence$%' AND pid <> pg_backend_pid()"
+        assert run_query(store, primary, f"SELECT pg_terminate_backend(pid, 5000) FROM {fence}")
         connection.execute("""
             DO $$ BEGIN FOR value IN 1..100000 LOOP
                 BEGIN INSERT INTO numbers VALUES (value); EXCEPTION WHEN OTHERS THEN RAISE; END;
@@ -116,6 +120,8 @@ def test_failover_with_a_clone_and_100000_open_savepoints(store):
         store.kill_member(primary)
     store.restart_member(empty)
     assert store.find_primary() == standby
+    commit_logs = [path.read_bytes() for path in sorted(get_data_path(store, standby).glob("pg_xact/*"))]
+    assert bytes(4096) in b"".join(commit_logs).rstrip(b"\0")
 
 
 @contextlib.contextmanager
