@@ -6,4 +6,4 @@
 - **Fix:** A new primary that fails a comparison resigns, as after its own check, and votes for its successor. It counts as damaged only when it follows that successor, in whose term its exit then counts. If it is elected again, it serves nobody. The election rule is unchanged.
 - **Tests:** The first two in `tests/replication/test_damaged_voters.py`.
 - **Cost:** The damaged server restarts once more.
-- **Limit:** If two members have the same damage, their comparison can end before the intact member's. Until then, this is [damage under a serving primary](bug-zeroed-block-spreads.md#damage-under-a-serving-primary).
+- **Limit:** If two members have the same damage, [their comparison can end first](bug-two-damaged-members-match.md).

@@ -1,13 +1,18 @@
 """A clone shares its primary's damage, so the intact copy must be compared, elected and kept."""
 
 import contextlib
+import os
 import shutil
+import tempfile
+from pathlib import Path
 
 import psycopg
 import pytest
 
+from splittune.errors import StoreUnavailableError
 from splittune.replication.comparison import ComparisonTarget, CopyComparison
 from splittune.replication.records import Role
+from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (
@@ -139,3 +144,23 @@ def test_restarted_clone_that_was_never_a_voter_is_not_set_aside(store, load):
     store.restore_members()
     assert get_data_path(store, cloned).stat().st_ino != inode
     assert list_set_aside_paths(store, cloned) == []
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the first comparison to end admits clients")
+def test_two_members_with_the_same_damage_await_the_comparison_of_the_third():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        relative_path = insert_rows(store)
+        write_checkpoints(store)
+        *damaged, intact = find_roles(store)
+        lag_standby_and_kill_members(store, intact, 0, 1, 2)
+        for index in damaged:
+            DAMAGES["zeroed_block"](get_data_path(store, index) / relative_path)
+        # These empty pages delay the comparison of the intact member.
+        padding_path = get_data_path(store, intact) / "base/1/999999"
+        padding_path.touch()
+        padding_path.chmod(0o666)
+        os.truncate(padding_path, 1 << 30)
+        for index in range(3):
+            store.restart_member(index)
+        with contextlib.suppress(StoreUnavailableError):
+            assert store.find_primary(timeout_seconds=40) == intact

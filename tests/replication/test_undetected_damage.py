@@ -306,6 +306,13 @@ def test_zeroed_commit_log_is_damage_unless_timestamps_were_recorded(
     assert any(find_commit_log_damage(tmp_path, 3, 4 * 4097, oldest_timestamp_xid)) == is_damaged
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only commit timestamps explain the zeros")
+def test_open_savepoints_are_no_damage_in_a_store_without_commit_timestamps(tmp_path):
+    (tmp_path / "pg_xact").mkdir()
+    (tmp_path / "pg_xact/0000").write_bytes(b"\x55" + bytes(4096))
+    assert not any(find_commit_log_damage(tmp_path, 3, 4 * 4097))
+
+
 def test_commit_log_that_vacuum_truncated_after_the_checkpoint_is_no_damage(tmp_path):
     (tmp_path / "pg_xact").mkdir()
     (tmp_path / "pg_xact/0001").write_bytes(b"\x55" * PAGE_BYTES)
@@ -555,6 +562,20 @@ def test_standby_that_returns_with_an_incorrect_checksum_is_cloned(store):
     inode = get_data_path(store, index).stat().st_ino
     store.restore_members()
     assert get_data_path(store, index).stat().st_ino != inode
+
+
+@pytest.mark.replicated_store
+def test_standby_that_returns_with_a_random_page_header_is_cloned(store):
+    relative_path = insert_rows(store)
+    write_checkpoints(store)
+    primary, index, _ = find_roles(store)
+    incarnation = read_own_state(store, primary).incarnation
+    store.kill_member(index)
+    overwrite_last_block(get_data_path(store, index) / relative_path, random.Random(0).randbytes(512))
+    inode = get_data_path(store, index).stat().st_ino
+    store.restore_members()
+    assert get_data_path(store, index).stat().st_ino != inode
+    assert read_own_state(store, primary).incarnation == incarnation
 
 
 @pytest.mark.replicated_store

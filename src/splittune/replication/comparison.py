@@ -93,7 +93,7 @@ class Difference(NamedTuple):
     path: str
     description: str
     page_lsn: int = 0
-    """Of the other server's page. Zero for `pg_xact`."""
+    """The higher of the two pages. Zero for `pg_xact`."""
     page_index: int = 0
 
 
@@ -117,6 +117,23 @@ def find_missing_pages(headers: bytes, reference_headers: bytes, redo_lsn: int) 
         # The LSN alone can differ, if two backends logged the page's hint bits at the same time.
         if header[:2] < reference[:2] and reference_lsn <= redo_lsn and header[2] != reference[2]:
             yield index, reference_lsn
+
+
+def find_invalid_pages(headers: bytes, reference_headers: bytes, end_lsn: int) -> Iterator[tuple[int, int]]:
+    """Yield the index and LSN of each page after `end_lsn` whose header differs from the reference.
+
+    A backup skips the checksum of such a page.
+    """
+    if headers == reference_headers:
+        return
+    pairs = zip(
+        _PAGE_HEADER.iter_unpack(headers),
+        _PAGE_HEADER.iter_unpack(reference_headers.ljust(len(headers), b"\0")),
+        strict=False,
+    )
+    for index, (header, reference) in enumerate(pairs):
+        if (lsn := header[0] << 32 | header[1]) > end_lsn and header != reference:
+            yield index, lsn
 
 
 def parse_committed_xids(segment: bytes, start_index: int, end_index: int) -> int:
@@ -226,7 +243,12 @@ class CopyComparison:
         """Make the standby's server verify all its checksums, in a backup that it discards."""
         address = MemberAddress(host="127.0.0.1", port=self._settings.address.port)
         options = build_replication_options(self._settings, address)
-        command = [*build_backup_command(self._data_path, options), "--target=blackhole", "--wal-method=none"]
+        # A backup without WAL would wait until an incomplete segment is archived.
+        command = [
+            *build_backup_command(self._data_path, options),
+            "--target=blackhole",
+            "--wal-method=fetch",
+        ]
         try:
             run_program(command, self._settings.directory)
         except OSError as error:
@@ -254,12 +276,18 @@ class CopyComparison:
 
         with ThreadPoolExecutor(2) as executor:
             headers = list(executor.map(_read_headers, (primary, standby), (paths, paths)))
+        ((end_lsn,),) = primary.execute("SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint")
+        checks = (
+            (find_missing_pages, redo_lsn, "lacks block {}, which another member has"),
+            (find_invalid_pages, end_lsn, "has an invalid header in block {}"),
+        )
         return _compare_commit_logs(primary, standby, oldest_xid, end_xid) | {
-            Difference(is_primary, path, f"lacks block {index}, which another member has", page_lsn, index)
+            Difference(is_primary, path, description.format(index), page_lsn, index)
+            for find_pages, lsn, description in checks
             for is_primary, (own_headers, other_headers) in ((True, headers), (False, headers[::-1]))
-            for path, reference in other_headers.items()
+            for path in own_headers.keys() | other_headers.keys()
             for index, page_lsn in itertools.islice(
-                find_missing_pages(own_headers.get(path, b""), reference, redo_lsn), _MAX_PAGE_COUNT
+                find_pages(own_headers.get(path, b""), other_headers.get(path, b""), lsn), _MAX_PAGE_COUNT
             )
         }
 

@@ -333,7 +333,8 @@ def _create_data(settings: MemberSettings, path: Path, *initdb_options: str) -> 
         f"CREATE DATABASE {CLIENT_DATABASE} OWNER {CLIENT_ROLE}",
         *(f"ALTER ROLE {role} PASSWORD '{derive_password(settings.secret, role)}'" for role in roles),
     ]
-    options = ["--exit_on_error=on", "--log_min_error_statement=panic"]
+    # A commit's timestamp tells a zeroed block of pg_xact from one whose transactions never ended.
+    options = ["--track_commit_timestamp=on", "--exit_on_error=on", "--log_min_error_statement=panic"]
     command: list[str | Path] = [programs / "postgres", "--single", "-D", path, *options]
     run_program([*command, "postgres"], path.parent, "\n".join(statements) + "\n")
 

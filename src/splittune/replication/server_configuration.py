@@ -122,6 +122,7 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
     directory = settings.directory
     programs = find_postgres_directory(data_path)
     tls_files = write_tls_files(settings)
+    control_data = read_control_data(data_path)
     # Vacuum keeps pace with the deleted rows only while their pages are in this cache.
     defaults = {"shared_buffers": f"{min(psutil.virtual_memory().total // 4, _MAX_CACHE_BYTES) >> 20}MB"}
     if _supports_lz4(programs):
@@ -143,6 +144,8 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
         "synchronous_commit": "on",
         "hot_standby": "on",
         "wal_retrieve_retry_interval": "200ms",
+        # After a primary turns this on, no member can recover from a crash until its next checkpoint.
+        "track_commit_timestamp": control_data.get("track_commit_timestamp setting", "off"),
         # Only an election makes a primary.
         "restart_after_crash": "off",
         # `Postmaster` parses the server's stderr.
@@ -162,7 +165,7 @@ def write_configuration(settings: MemberSettings, data_path: Path) -> Path:
     ]
     (directory / FENCE_PATH).unlink(missing_ok=True)
     path = write_service_file(directory / "postgresql.conf", "".join(sections).encode())
-    sections.append(_format_parameters(_find_raised_limits(programs, data_path, path)))
+    sections.append(_format_parameters(_find_raised_limits(programs, control_data, path)))
     return write_service_file(path, "".join(sections).encode())
 
 
@@ -176,9 +179,10 @@ def read_control_data(data_path: Path) -> dict[str, str]:
     return dict(re.findall(r"^(.+?): *(.*)", run_program([program, data_path], data_path), re.MULTILINE))
 
 
-def _find_raised_limits(programs: Path, data_path: Path, configuration_path: Path) -> dict[str, int]:
+def _find_raised_limits(
+    programs: Path, control_data: dict[str, str], configuration_path: Path
+) -> dict[str, int]:
     """Return the limits of the data's last primary that exceed the configured ones."""
-    control_data = read_control_data(data_path)
     raised_limits = {}
     for name, label in _LIMIT_LABELS.items():
         configured = int(_read_parameter(programs, name, f"--config-file={configuration_path}"))
