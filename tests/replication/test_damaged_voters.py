@@ -16,6 +16,7 @@ from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (
+    flip_byte,
     get_data_path,
     list_set_aside_paths,
     read_own_state,
@@ -164,3 +165,36 @@ def test_two_members_with_the_same_damage_await_the_comparison_of_the_third():
             store.restart_member(index)
         with contextlib.suppress(StoreUnavailableError):
             assert store.find_primary(timeout_seconds=40) == intact
+
+
+def test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        relative_path = insert_rows(store)
+        write_checkpoints(store)
+        primary, corrupt, empty = find_roles(store)
+        lag_standby_and_kill_members(store, corrupt, 0, 1, 2)
+        store.wipe_member(empty)
+        flip_byte(get_data_path(store, corrupt) / relative_path, 8000)
+        inode = get_data_path(store, corrupt).stat().st_ino
+        for index in range(3):
+            store.restart_member(index)
+        assert store.find_primary(timeout_seconds=60) == primary
+        assert_repair(store, corrupt, inode)
+
+
+@pytest.mark.xfail(strict=False, raises=StoreUnavailableError, reason="a damaged member has the newest term")
+def test_intact_former_primary_is_elected_after_both_standbys_fail_as_primaries():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        relative_path = insert_rows(store)
+        with psycopg.connect(store.url, autocommit=True) as connection:
+            connection.execute("CREATE INDEX ON numbers (value)")
+        write_checkpoints(store)
+        primary, *standbys = find_roles(store)
+        term_number = read_own_state(store, primary).term.number
+        for block_number, index in enumerate(standbys):
+            with (get_data_path(store, index) / relative_path).open("r+b") as file:
+                os.pwrite(file.fileno(), bytes(8192), 8192 * block_number)
+        store.kill_member(primary)
+        wait_until(lambda: read_own_state(store, standbys[0]).term.number > term_number)
+        store.restart_member(primary)
+        assert store.find_primary(timeout_seconds=30) == primary
