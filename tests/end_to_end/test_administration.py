@@ -60,6 +60,22 @@ def test_a_new_shard_moves_nobody_and_draining_moves_phones_to_it(tmp_path):
         assert read_events(tmp_path, GrantEvent)[-1].shard_id == "shard-1"
 
 
+def test_restart_ends_the_drain_of_a_killed_shard(tmp_path):
+    with start_harness(tmp_path, has_aggregator=False) as harness:
+        process = harness.cluster.processes["shard-0"]
+        process.kill()
+        process.wait()
+        # The same rows as after a kill during the drain, without a race with the shard's exit.
+        harness.ledger.drain_shard("shard-0")
+        killed_renewal_ids = harness.ledger.renew_lease(None).lease_urls
+        assert [lease.is_draining for lease in harness.ledger.read_status().shards] == [True]
+
+        harness.start_shard(0)
+        wait_until(lambda: harness.ledger.renew_lease(None).lease_urls.keys() - killed_renewal_ids)
+        assert [lease.is_draining for lease in harness.ledger.read_status().shards] == [False]
+        assert harness.train_phone(0, MESSAGES[:1], max_epochs=1).acknowledged_step_count == 1
+
+
 def test_a_draining_shard_refers_a_waiting_phone_to_a_shard_that_the_phone_does_not_know(tmp_path):
     with (
         start_harness(tmp_path) as harness,

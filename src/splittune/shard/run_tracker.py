@@ -209,6 +209,8 @@ class RunTracker:
         self._refresh_requested.clear()
         earlier_numbers = {stream: version.number for stream, version in self._versions.items()}
         try:
+            if not writes_lease:
+                await self._call_ledger(self._ledger.cancel_drain, lease.shard_id)
             view = await self._call_ledger(self._ledger.renew_lease, lease if writes_lease else None)
         except LedgerRollbackError as error:
             raise _MissingRunError(str(error)) from None

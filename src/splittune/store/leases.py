@@ -60,7 +60,7 @@ def _build_upsert(current_time: sa.ColumnElement[float]) -> sa.TextClause:
     values = {name: f":{name}" for name in (*_LEASE_FIELDS, "renewal_id")}
     values |= {"renewed_at": str(current_time), "is_expired": "false"}
     changes = {name: f"excluded.{name}" for name in values if name != "shard_id"}
-    # An operator's request outlasts a restart of the shard. Its own draining before a stop does not.
+    # A renewal must not overwrite an operator's request that the shard has not read yet.
     changes["is_draining"] += " OR shard_leases.is_drain_requested"
     changes["expiry_count"] = "coalesce(shard_leases.expiry_count, 0) + CAST(shard_leases.is_expired AS int)"
     return sa.text(

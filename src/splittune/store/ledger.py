@@ -380,7 +380,7 @@ class Ledger(EvaluationLedger):
             return list(transaction.connection.scalars(query))
 
     def drain_shard(self, shard_id: str) -> None:
-        """Mark a shard's lease as draining until it is released. The shard sees this in its next view."""
+        """Mark a shard's lease as draining until its release or `cancel_drain`. The shard's view shows it."""
         with self._open_transaction(Access.WRITE) as transaction:
             if not transaction.update_rows(
                 shard_leases,
@@ -391,6 +391,12 @@ class Ledger(EvaluationLedger):
             ):
                 shard_ids = [lease.shard_id for lease in request_leases(transaction)().values()]
                 raise ConfigurationError(f"shard_id is {shard_id!r}; the run's shards are {shard_ids}")
+
+    def cancel_drain(self, shard_id: str) -> None:
+        """Discard a `drain_shard` request to an earlier process, which ended without releasing its lease."""
+        with self._open_transaction(Access.WRITE) as transaction:
+            conditions = shard_leases.c.shard_id == shard_id, shard_leases.c.is_drain_requested
+            transaction.update_rows(shard_leases, *conditions, is_drain_requested=False)
 
     def revoke_phone(self, phone_id: bytes) -> None:
         """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
