@@ -20,7 +20,12 @@ from splittune.shard.admission.capacity import (
     ShardLimits,
     compute_token_fraction,
 )
-from splittune.shard.admission.fleet_claims import FleetClaims, ResourceCounts, compute_phone_share
+from splittune.shard.admission.fleet_claims import (
+    FleetClaims,
+    ResourceCounts,
+    compute_phone_share,
+    has_starved_peer,
+)
 from splittune.shard.admission.keyframe_budget import WINDOW_SECONDS
 from splittune.shard.admission.service import Admission
 from splittune.shard.aggregator_client import AggregatorClient
@@ -336,6 +341,7 @@ class ShardComponents:
             token_fraction=compute_token_fraction(own_load, list(loads.values()), step_fraction),
             reserved_token_count=reserved.token_count,
             reserved_keyframe_bytes=reserved.keyframe_bytes,
+            may_exceed_share=not has_starved_peer(self._options.resolved_shard_id, leases),
             shard_count=self.tracker.shard_count,
             admitted_token_count=plan.max_admitted_token_count,
             gradient_token_count=plan.max_computing_token_count,

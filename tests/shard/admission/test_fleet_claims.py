@@ -1,5 +1,6 @@
 import dataclasses
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -9,6 +10,7 @@ from splittune.shard.admission.fleet_claims import (
     FleetClaims,
     ResourceCounts,
     compute_phone_share,
+    has_starved_peer,
 )
 from splittune.store.records import ShardClaim, ShardLease
 from tests.ledger_fixtures import sqlite_ledger  # noqa: F401
@@ -37,6 +39,22 @@ def test_phone_limit_below_the_shard_count_rotates():
     token_counts = [index * ROTATION_STEP_COUNT * NOMINAL_STEP_TOKEN_COUNT for index in range(3)]
     for shard_id in demands:
         assert sum(compute_phone_share(shard_id, demands, 1, count) for count in token_counts) == 1
+
+
+@pytest.mark.parametrize(
+    ("own_token_count", "peer_changes", "expected"),
+    [
+        (10, {}, True),
+        (0, {}, False),
+        (10, {"admitted_token_count": 1}, False),
+        (10, {"demanded_phone_count": 0}, False),
+        (10, {"claimed_phone_count": 0}, False),
+    ],
+)
+def test_only_an_active_shard_yields_to_a_peer_that_waits_for_tokens(own_token_count, peer_changes, expected):
+    waiting = ShardLease(shard_id="b", url="", load=1, demanded_phone_count=1, claimed_phone_count=1)
+    own = dataclasses.replace(waiting, shard_id="a", admitted_token_count=own_token_count)
+    assert has_starved_peer("a", [own, dataclasses.replace(waiting, **peer_changes)]) is expected
 
 
 def test_only_the_keyframe_claim_outlasts_its_lease():

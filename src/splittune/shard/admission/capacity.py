@@ -45,6 +45,8 @@ class FleetLimits:
     reserved_token_count: float = math.inf
     """The admitted tokens that the store has reserved for this shard (`TokenReservation`)."""
     reserved_keyframe_bytes: float = math.inf
+    may_exceed_share: bool = True
+    """Whether a step that is larger than this shard's share may start."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,12 +65,13 @@ class Capacity:
     keyframe_bytes_per_second: float
     reserved_token_count: float = math.inf
     reserved_keyframe_bytes: float = math.inf
+    may_exceed_share: bool = True
 
     def can_admit(self, admitted_token_count: int, step_token_count: int) -> bool:
         if admitted_token_count:
             return admitted_token_count + step_token_count <= self.admitted_token_count
         if step_token_count > self.share_token_count:
-            return self.reserved_token_count > 0
+            return self.may_exceed_share and self.reserved_token_count > 0
         return step_token_count <= self.reserved_token_count
 
 
@@ -176,6 +179,7 @@ def compute_capacity(shard: ShardLimits, fleet: FleetLimits, mean_remote_token_c
         share_token_count=max_token_count,
         reserved_token_count=fleet.reserved_token_count,
         reserved_keyframe_bytes=fleet.reserved_keyframe_bytes,
+        may_exceed_share=fleet.may_exceed_share,
         phone_token_count=MAX_PHONE_FRACTION * max_token_count,
         large_phone_token_count=MAX_LARGE_PHONE_FRACTION * max_token_count,
         gradient_token_count=fleet.token_fraction * fleet.gradient_token_count,

@@ -38,6 +38,18 @@ def compute_phone_share(
     return (remaining_count + rank) // len(limited_ids)
 
 
+def has_starved_peer(shard_id: str, leases: Sequence[ShardLease]) -> bool:
+    """Return whether this shard has recently admitted steps, while another admitted none of its waiting ones.
+
+    Consecutive steps above a share would hold the other shard's tokens without a gap. The mean in
+    `admitted_token_count` decays to 0, so a peer that waits for another reason blocks only for a while.
+    """
+    idle_leases = [lease for lease in leases if not lease.admitted_token_count]
+    return all(lease.shard_id != shard_id for lease in idle_leases) and any(
+        lease.demanded_phone_count and lease.claimed_phone_count for lease in idle_leases
+    )
+
+
 class FleetClaims:
     """Claims on tokens and phones end with their lease. One on keyframe bytes lasts for another window."""
 
