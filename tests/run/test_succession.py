@@ -20,7 +20,7 @@ from splittune.store.rotations import SecretKind
 from splittune.store.schema import stream_heads
 from splittune.store.succession import EnrolmentPolicy, RevokedPhone
 from tests.faults.test_store_rollback import copy_database
-from tests.ledger_fixtures import execute_statement, ledger, store_settings  # noqa: F401
+from tests.ledger_fixtures import create_small_run, execute_statement, ledger, store_settings  # noqa: F401
 from tests.model.test_tokenizer import create_run
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 from tests.tiny_models import create_tiny_model
@@ -147,6 +147,33 @@ def test_phone_of_an_earlier_run_can_be_revoked_before_it_returns(ledger, is_tok
     assert ledger.enrol_phone(b"absent").is_revoked
     with pytest.raises(ConfigurationError, match="no such phone"):
         ledger.revoke_phone(b"misspelled")
+
+
+@pytest.mark.parametrize(
+    "is_same_store",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="0.3.0 copied no phone IDs to the new store")
+        ),
+    ],
+)
+def test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones(
+    ledger, store_settings, tmp_path, is_same_store
+):
+    """`init --after` of 0.3.0 wrote no `former_phones`."""
+    ledger.enrol_phone(b"absent", token_id=b"token")
+    settings = store_settings if is_same_store else StoreSettings(url=f"sqlite:///{tmp_path}/next.sqlite")
+    next_run_id = b"next".ljust(16)
+    create_small_run(settings, next_run_id)
+    with Ledger(settings, next_run_id) as next_ledger:
+        next_ledger.revoke_phone(b"absent")
+        assert next_ledger.read_enrolment_policy().revoked_phones == [
+            RevokedPhone(phone_id=b"absent", token_id=b"token")
+        ]
+        with pytest.raises(ConfigurationError, match="no such phone"):
+            next_ledger.revoke_phone(b"misspelled")
+    assert not ledger.is_phone_revoked(b"absent")
 
 
 @pytest.mark.parametrize("phone_id", [b"absent", b"unknown"])
