@@ -11,6 +11,7 @@ import pytest
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.client.shard_client import ShardClient
 from splittune.phone.client.transport import Connection, Link
+from splittune.phone.data import batches
 from splittune.phone.history import AnyEvent, ExitEvent, GrantEvent, ReceiptEvent, StepEndEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.step.scheduler import StepScheduler
@@ -34,6 +35,24 @@ def test_stop_does_not_wait_for_a_computation(phone):
     has_returned.set()
     assert (result.acknowledged_step_count, result.is_finished) == (0, False)
     assert phone.train(None).is_finished
+
+
+def test_stop_does_not_wait_for_tokenization_after_the_change_is_applied(phone, monkeypatch):
+    stop_event = threading.Event()
+    stop_event.set()
+    encode_text = batches._encode_text
+    messages = ["call me when free on my way home", *create_messages(29)]
+    snapshot_states = []
+
+    def record_snapshot_state(*arguments):
+        snapshot_states.append(phone.has_text_on_disk(messages[0]))
+        return encode_text(*arguments)
+
+    monkeypatch.setattr(batches, "_encode_text", record_snapshot_state)
+    result = phone.train(messages, stop_event=stop_event)
+    assert phone.has_text_on_disk(messages[0])
+    assert result.untrained_message_indexes == tuple(range(30))
+    assert snapshot_states == [False] * 30
 
 
 def test_stop_does_not_wait_for_the_network(phone):

@@ -15,9 +15,8 @@ from splittune.phone.arguments import parse_path, require_methods
 from splittune.phone.client.stopping import StopEvent, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.context import SessionContext
-from splittune.phone.data.batches import build_samples, encode_messages
+from splittune.phone.data.batches import build_samples
 from splittune.phone.data.dataset import DatasetChange, StoredBatch, apply_messages, find_message_batches
-from splittune.phone.data.reader import clean_message
 from splittune.phone.history import HISTORY_FILE_NAME, DatasetEvent, ExitEvent, HistoryWriter
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
@@ -25,13 +24,16 @@ from splittune.phone.runtime import PhoneRuntime, TextRuntime, read_bundle
 from splittune.phone.session.lifecycle import open_session, run_event_loop
 from splittune.phone.session.training import TrainingSession
 from splittune.phone.state.directory import PhoneState, has_unmigrated_text
-from splittune.phone.state.migration import encode_as_stored
+from splittune.phone.state.migration import encode_message_parts
 from splittune.phone.state.ownership import FAILED_ERASURE_FILE_NAME, SNAPSHOT_FILE_NAME
 from splittune.phone.state.references import BatchReferences
 from splittune.phone.step.plan import PlannedBatch, StepPlan
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
 
 logger = logging.getLogger(__name__)
+
+EncodedMessages = list[list[list[int]]]
+"""The token IDs of each part of each message."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -126,11 +128,14 @@ def train_phone(
         ) as context,
     ):
         progress = context.state.progress
-        change = _update_snapshot(context, None if context.state.snapshot.is_run_closed else messages)
-        _log_full_erasure(messages, change, directory)
-        message_batch_ids = _find_message_batches(context, messages or ())
+        message_batch_ids: Sequence[set[bytes] | None]
         if messages is None or context.state.snapshot.is_run_closed:
+            change = _update_snapshot(context, None)
+            message_batch_ids = [None] * len(messages or ())
             record_sent_messages = None
+        else:
+            change, message_batch_ids = _store_messages(context, messages)
+        _log_full_erasure(messages, change, directory)
 
         def report_sent_messages(next_batch_id: bytes | None = None) -> None:
             if record_sent_messages is not None:
@@ -217,7 +222,9 @@ def erase_unlisted_messages(
         runtime = load_runtime()
         state = PhoneState(directory, runtime)
         messages = list(messages)
-        change = _compute_change(state, messages, runtime)
+        change = _compute_change(
+            state, encode_message_parts(messages, state.snapshot.batches, runtime), runtime
+        )
         change = replace(change, batches=_list_kept_batches(state, change), added_message_count=0)
         references = BatchReferences(state, runtime.bundle, sys.maxsize)
         with contextlib.closing(references):
@@ -242,21 +249,19 @@ def _require_message_list(messages: Sequence[str] | None) -> None:
         raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings, or None")
 
 
-def _find_message_batches(context: SessionContext, messages: Sequence[str]) -> Sequence[set[bytes] | None]:
-    """Return each message's batch IDs, or None if it is not stored. The sets are empty if all are trained."""
-    snapshot = context.state.snapshot
-    if snapshot.is_run_closed:
-        return [None] * len(messages)
-    if all(batch.batch_id in context.state.progress.saved_epoch_counts for batch in snapshot.batches):
-        return [set()] * len(messages)
-    runtime = context.runtime
-    settings = runtime.settings.samples
-    encoded_messages = (
-        encode_messages([clean_message(message)], runtime.tokenizer, runtime.spec, settings)
-        for message in messages
-    )
+def _store_messages(
+    context: SessionContext, messages: Sequence[str]
+) -> tuple[DatasetChange, Sequence[set[bytes]]]:
+    """Return the applied change, and each message's batch IDs. The sets are empty if all are trained."""
+    runtime, state = context.runtime, context.state
     with context.hooks.enter_compute():
-        return find_message_batches(snapshot.batches, encoded_messages, runtime.spec, settings)
+        encoded_messages = encode_message_parts(messages, state.snapshot.batches, runtime)
+    change = _update_snapshot(context, encoded_messages)
+    batches = state.snapshot.batches
+    if all(batch.batch_id in state.progress.saved_epoch_counts for batch in batches):
+        return change, [set()] * len(messages)
+    with context.hooks.enter_compute():
+        return change, find_message_batches(batches, encoded_messages, runtime.spec, runtime.settings.samples)
 
 
 def _list_sent_indexes(
@@ -270,7 +275,7 @@ def _list_sent_indexes(
     ]
 
 
-def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) -> DatasetChange:
+def _update_snapshot(context: SessionContext, messages: EncodedMessages | None) -> DatasetChange:
     state = context.state
     snapshot = state.snapshot
     change = DatasetChange(batches=snapshot.batches, excluded_message_count=snapshot.excluded_sample_count)
@@ -287,10 +292,9 @@ def _update_snapshot(context: SessionContext, messages: Sequence[str] | None) ->
     return change
 
 
-def _compute_change(state: PhoneState, messages: Sequence[str], runtime: TextRuntime) -> DatasetChange:
-    batches = state.snapshot.batches
-    encoded_messages = encode_as_stored(messages, batches, runtime)
-    return apply_messages(batches, encoded_messages, runtime.spec, runtime.settings.samples)
+def _compute_change(state: PhoneState, messages: EncodedMessages, runtime: TextRuntime) -> DatasetChange:
+    parts = [part for message in messages for part in message]
+    return apply_messages(state.snapshot.batches, parts, runtime.spec, runtime.settings.samples)
 
 
 def _list_kept_batches(state: PhoneState, change: DatasetChange) -> list[StoredBatch]:

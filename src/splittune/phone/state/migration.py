@@ -82,7 +82,14 @@ def convert_progress(data: bytes) -> Progress | None:
 def encode_as_stored(
     messages: Iterable[str], batches: Sequence[StoredBatch], runtime: TextRuntime
 ) -> list[list[int]]:
-    """Return the token IDs of the cleaned messages, or of format 1 for those that `batches` has in that form.
+    """Return the parts of all messages from `encode_message_parts`, in one list."""
+    return [part for parts in encode_message_parts(messages, batches, runtime) for part in parts]
+
+
+def encode_message_parts(
+    messages: Iterable[str], batches: Sequence[StoredBatch], runtime: TextRuntime
+) -> list[list[list[int]]]:
+    """Return the token IDs of each cleaned message's parts, or of format 1 if `batches` has it in that form.
 
     Format 1 has the tokens of the text as it was passed: with CRLF, also if blank, and not split into chunks.
     """
@@ -105,7 +112,7 @@ def encode_as_stored(
                     tokens = (*token_ids, spec.eos_token_id)
                 if tokens in stored and [list(tokens)] != current[:1]:
                     former = [list(tokens), *parts[1:]]
-        encoded_messages += former or current
+        encoded_messages.append(former or current)
     return encoded_messages
 
 
