@@ -18,10 +18,7 @@ MAX_RATIO_TO_MEDIAN = 2.5
 OUTLIER_EXPONENT = 5
 """Past the limit, the weight falls with this power of the norm, so a far outlier has no effect at all."""
 MIN_NORM_COUNT = 4
-"""With fewer other phones, the limit follows their peak norm instead of the median."""
-MIN_PEAK_NORM_COUNT = 2
-"""With fewer other phones, only the absolute limit applies, so that no single phone sets one."""
-MAX_RATIO_TO_PEAK = 10
+"""With fewer other phones, only the absolute limit applies."""
 NORM_WINDOW_LENGTH = 128
 """Phones, each with one norm."""
 SHARED_CHANGE_PHONE_COUNT = 2
@@ -51,8 +48,6 @@ class _PhoneNorm(NamedTuple):
     latest_norm: float
     confirmed_norm: float
     """`latest_norm`, or its predecessor after a jump above `MAX_SHARED_CHANGE_RATIO`."""
-    peak_norm: float
-    """The phone's largest norm. Unlike its latest one, it does not vanish once the model knows its text."""
     token_count: int
 
 
@@ -175,19 +170,16 @@ class UpdateWeigher:
             previous = self._recent_norms.pop(phone_id, None)
             is_jump = previous is not None and norm > MAX_SHARED_CHANGE_RATIO * previous.latest_norm
             confirmed_norm = previous.latest_norm if previous and is_jump else norm
-            peak_norm = max(norm, previous.peak_norm) if previous else norm
-            self._recent_norms[phone_id] = _PhoneNorm(norm, confirmed_norm, peak_norm, token_count)
+            self._recent_norms[phone_id] = _PhoneNorm(norm, confirmed_norm, token_count)
             if len(self._recent_norms) > NORM_WINDOW_LENGTH:
                 del self._recent_norms[next(iter(self._recent_norms))]
 
     def _compute_max_norm(self, phone_id: bytes, token_count: int) -> float:
         max_norm = self._max_norm_per_token * token_count
         others = [norm for other_id, norm in self._recent_norms.items() if other_id != phone_id]
-        if len(others) < MIN_PEAK_NORM_COUNT:
-            return max_norm
-        latest_norms, norms, peak_norms, token_counts = zip(*others, strict=True)
         if len(others) < MIN_NORM_COUNT:
-            return min(max_norm, MAX_RATIO_TO_PEAK * max(peak_norms) * math.sqrt(token_count))
+            return max_norm
+        latest_norms, norms, token_counts = zip(*others, strict=True)
         # Neither one phone with large steps nor many phones with tiny ones can lower both medians.
         typical_norm = max(
             statistics.median_high(norms),
