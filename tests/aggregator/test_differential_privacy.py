@@ -27,6 +27,7 @@ from splittune.training.differential_privacy import (
     compute_spent_epsilon,
     derive_noise,
 )
+from tests.aggregator.test_aggregator import ManualClock
 from tests.ledger_fixtures import (
     LONG_TIMEOUTS,
     OPTIMIZERS,
@@ -237,3 +238,36 @@ def test_spent_epsilon_reaches_the_target_at_the_participation_limit(epsilon):
     limit = settings.max_phone_token_count
     spent = [compute_spent_epsilon(settings, token_count) for token_count in (0, limit // 2, limit)]
     assert 0 == spent[0] < spent[1] < spent[2] == pytest.approx(epsilon)
+
+
+def test_phone_update_that_awaits_the_last_private_round_is_saved_before_draining(tmp_path):
+    clock = ManualClock()
+    settings = StoreSettings(url=f"sqlite:///{tmp_path / 'store.sqlite'}", **LONG_TIMEOUTS)
+    with open_new_run(settings, PRIVACY) as ledger:
+        aggregator = Aggregator(ledger, SETTINGS, OPTIMIZERS, quantize, clock)
+        ledger.commit_group("s", [build_update(index) for index in range(3)])
+        assert aggregator.poll_ledger()
+        ledger.finish_run()
+        ledger.commit_group("s", [build_update(0, 1)])
+        ledger.commit_group("s", [build_phone_update(0, [0])])
+        last_update = build_phone_update(0, [1])
+        assert ledger.commit_group("s", [last_update]) == [RefusalCode.AGGREGATION_BACKLOG]
+        while ledger.read_status().state is RunState.OPEN:
+            ledger.commit_group("s", [last_update])
+            clock.seconds += 1
+            aggregator.poll_ledger()
+        assert ledger.read_status().phone_stream.update_count == 2
+
+
+def test_short_private_round_closes_while_draining_is_deferred(tmp_path):
+    clock = ManualClock()
+    settings = StoreSettings(url=f"sqlite:///{tmp_path / 'store.sqlite'}", **LONG_TIMEOUTS)
+    with open_new_run(settings, PRIVACY) as ledger:
+        aggregator = Aggregator(ledger, SETTINGS, OPTIMIZERS, quantize, clock)
+        ledger.commit_group("s", [build_update()])
+        ledger.finish_run()
+        aggregator.defer_draining(3 * SETTINGS.round_timeout_seconds)
+        assert not aggregator.poll_ledger()
+        clock.seconds += SETTINGS.round_timeout_seconds
+        assert aggregator.poll_ledger()
+        assert ledger.read_status().state is RunState.OPEN

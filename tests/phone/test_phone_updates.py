@@ -226,3 +226,13 @@ def test_observer_is_not_called_for_a_replay(phone):
     phone.train(None, observer=SimpleNamespace(report_task=lambda task, fraction: fractions.append(fraction)))
     assert fractions == pytest.approx([2 / 3, 1])
     assert len(phone.list_covered_step_indexes()) == EPOCH_COUNT
+
+
+def test_private_run_admits_the_replay_of_a_step_in_its_open_round(tmp_path):
+    values = {"training.epochs": 1, "training.differential_privacy.epsilon": 4}
+    with start_harness(tmp_path, values, has_aggregator=False) as harness:
+        phone = HarnessPhone(harness)
+        crash_session(phone, ["hello there"])
+        assert phone.list_covered_step_indexes() == []
+        phone.train(None, {"max_wait_seconds": 0})
+        assert_all_steps_covered(phone)

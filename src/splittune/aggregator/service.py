@@ -41,6 +41,8 @@ MAX_LOCAL_SUM_COUNT = 32
 PREFETCH_INTERVAL_SECONDS = 0.1
 LAST_UPDATE_TIMEOUT_SECONDS = 15.0
 """After the cool-down, the run drains once no update has come for this long. Some phones are offline."""
+LAST_ROUND_TIMEOUT_SECONDS = 2.0
+"""The idle timeout of a private round after the cool-down."""
 BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
 COUNTER_NAMES = ("committed_rounds_total", "round_conflicts_total", "store_errors_total")
 
@@ -108,6 +110,7 @@ class Aggregator:
         self._takeover_seconds = TAKEOVER_SECONDS
         self._last_round_time = clock()
         self._idle_timer = ConditionTimer(self._get_available_seconds)
+        self._hint_timer = ConditionTimer(self._get_available_seconds)
         self._last_update_timer = ConditionTimer(self._get_available_seconds)
         self._update_counts = (0, 0)
         self._pause_start_time = math.inf
@@ -188,11 +191,20 @@ class Aggregator:
         self._follow_pause(backlog.run_state is RunState.PAUSED)
         is_idle = self._is_run_idle(backlog)
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None and not is_draining
-        if is_cooling_down and (is_idle or (backlog.progress.is_cooled_down and self._has_last_updates())):
+        is_deferred = is_cooling_down and self.drain_deferral_seconds > 0
+        have_hints_expired = self._hint_timer.has_lasted(
+            not is_deferred, self._settings.round_timeout_seconds
+        )
+        if is_cooling_down and (
+            (is_idle and have_hints_expired) or (backlog.progress.is_cooled_down and self._has_last_updates())
+        ):
             self._ledger.set_run_state(RunState.DRAINING)
         self._update_round_sizes(backlog)
         if self.noise_deviations:
             timeout_seconds = compute_private_idle_timeout_seconds(self._settings, backlog.progress)
+            if backlog.progress.is_cooled_down:
+                # No step can fill the open round, and a phone's last update may have to follow it.
+                timeout_seconds = min(timeout_seconds, LAST_ROUND_TIMEOUT_SECONDS)
             is_idle = self._idle_timer.has_lasted(True, timeout_seconds)
         due_streams = self._find_due_streams(backlog, is_idle)
         self._update_role(backlog, has_due_round=bool(due_streams))
@@ -223,10 +235,8 @@ class Aggregator:
             self.defer_draining(compute_max_backoff_seconds(self._clock() - self._pause_start_time))
 
     def _is_run_idle(self, backlog: Backlog) -> bool:
-        """Return whether no step was acknowledged for `round_timeout_seconds`, apart from a deferral."""
-        is_cooling_down = backlog.progress.cool_down_start_token_count is not None
-        is_suspended = is_cooling_down and self.drain_deferral_seconds > 0
-        if is_suspended or backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
+        """Return whether no step was acknowledged for `round_timeout_seconds`."""
+        if backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
             self._acknowledged_token_count = backlog.progress.acknowledged_token_count
             self._idle_timer.reset()
         return self._idle_timer.has_lasted(True, self._settings.round_timeout_seconds)

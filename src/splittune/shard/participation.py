@@ -33,15 +33,16 @@ async def require_participation(
     store = tracker.store
     if not has_step_in_flight:
         participation = await store.call_ledger(store.ledger.read_participation, phone_id)
-        if participation.token_count + token_count > settings.max_phone_token_count:
-            if await is_step_saved(store, phone_id, step_index):
-                # The replay of a saved step adds no tokens.
-                return
+        exceeds_limit = participation.token_count + token_count > settings.max_phone_token_count
+        if not (exceeds_limit or participation.has_unclaimed_update):
+            return
+        if await is_step_saved(store, phone_id, step_index):
+            # The replay of a saved step adds no tokens to the run or to its round.
+            return
+        if exceeds_limit:
             await store.call_ledger(store.ledger.report_plan, phone_id, 0)
             detail = f"the step would exceed max_phone_token_count={settings.max_phone_token_count}"
             raise RefusalError(RefusalCode.RUN_CLOSED, detail)
-        if not participation.has_unclaimed_update:
-            return
     # A hint of a whole round would lengthen the rounds of a small fleet, and so itself.
     round_seconds = min(max(tracker.round_seconds, MIN_HINT_SECONDS), MAX_HINT_SECONDS)
     hint_seconds = random.uniform(0.25, 0.75) * round_seconds
