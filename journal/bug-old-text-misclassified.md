@@ -22,3 +22,7 @@ Held-out perplexity in real chains of pythia-14m, one each:
 | The same packed chat, less one message | 6 and 3 | | 76.90, 76.90 |
 | 66 old messages and one of under 40 characters from a new domain: that domain | 12 and 2 | 334, 331 | 332, 312 |
 | The old domain in those runs | | 67.4, 67.3 | 66.7, 66.6 |
+
+**Open, and caused by this fix.** An independent tester (a model) saw old text get a weight of up to 0.09 after such deletions. It got 0.11 to 0.20, for 0.013 before, in a run that turned
+`--pack` on: without packing, contexts end where a long message is divided. Perplexity did not change in those chains. The replaced test would have caught fragments like these, so
+`test_old_long_messages_are_weighted_down_after_packing_is_turned_on` now shows the real case, and is expected to fail. The fix stays, because the older bugs needed no change of settings.

@@ -165,3 +165,14 @@ def test_recount_without_the_preceding_batch_keeps_the_filter_hashes(tmp_path):
     assert [batch.filter_hashes for batch in mark_batches(batches[1::2])] == [
         batch.filter_hashes for batch in batches[1::2]
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="contexts ended at the cuts of long messages")
+def test_old_long_messages_are_weighted_down_after_packing_is_turned_on(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    messages = ["".join(random.Random(seed).choices(string.ascii_lowercase, k=300)) for seed in range(10)]
+    settings = SampleSettings()
+    batches, _ = create_second_run_marker(spec, settings, bytes(1 << 18), messages)
+    filter_content = add_filter_hashes(bytes(1 << 18), [batch.filter_hashes for batch in batches])
+    weights = compute_second_run_weights(spec, SampleSettings(pack=True), filter_content, [], messages)
+    assert max(weights) < 0.02
