@@ -4,5 +4,8 @@
 - **Symptom:** After the file's last user was removed, that phone's snapshot still held the text.
 - **Cause:** Only a session erased text, and no session ran for a phone past the file's users.
 - **Fix:** `fleet` first erases the text in those phones' directories. It does the same for evaluating phones if `--eval-data` is given.
-- **Test:** `test_removed_users_are_erased_and_evaluating_users_keep_their_phones`.
-- **Cost:** A user who is added again in the same run is trained on again, like any restored message.
+- **Test:** `test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`, `test_user_removed_between_runs_is_erased`.
+- **Cost:** A user who is added again in the same run is trained on again: messages are compared with the last call, so they are new.
+- **Open:** Removing any other user moves the later ones, so `fleet` refuses the file before it erases (found by an independent tester, a model):
+  `test_user_removed_from_the_start_of_the_file_is_erased`. No fix was tried. It needs phones that are selected by user, which
+  [failed for evaluating users](bug-evaluating-map-orphans-phones.md). Erasing before the refusal would also erase for a mistaken file.

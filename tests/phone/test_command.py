@@ -149,7 +149,21 @@ def test_deleted_row_is_erased_if_the_token_file_is_missing(phone, tmp_path):
     assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)
 
 
-@pytest.mark.parametrize("has_user_record", [False, True])
+@pytest.mark.parametrize("kept_message", ["ok", "a new one"])
+def test_deleted_row_that_another_user_shares_is_erased_without_a_record(phone, tmp_path, kept_message):
+    shared_message = "a long message that was forwarded to all of us"
+    phone.train([shared_message, "my secret", "ok"])
+    rows = f"ann,{kept_message}\nbob,{shared_message}\n"
+    run_phone(phone, tmp_path / "data.csv", rows, "--user", "ann").check_returncode()
+    assert not phone.has_text_on_disk("my secret")
+
+
+XFAIL_WITHOUT_USER_RECORD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without splittune-user, a --user with rows is not checked"
+)
+
+
+@pytest.mark.parametrize("has_user_record", [pytest.param(False, marks=XFAIL_WITHOUT_USER_RECORD), True])
 def test_state_directory_of_another_user_is_refused(phone, tmp_path, has_user_record):
     path, rows = tmp_path / "data.csv", "ann,hello there\nbob,goodbye\n"
     if has_user_record:

@@ -93,23 +93,19 @@ def _build_owner_error(arguments: argparse.Namespace, owner: str) -> DataError:
 def _require_no_other_owner(
     arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], runtime: "TextRuntime"
 ) -> None:
-    """Without a record of the user, another who has most of the stored tokens shows a mistyped `--user`."""
+    """If `user` has no rows and no record, another with most stored tokens shows a mistyped `--user`."""
     from splittune.phone.data.dataset import list_stored_messages
     from splittune.phone.state.directory import read_stored_batches
     from splittune.phone.state.migration import encode_as_stored
     from splittune.phone.state.ownership import USER_FILE_NAME
 
-    if (arguments.state_dir / USER_FILE_NAME).exists():
+    if user in messages_by_user or (arguments.state_dir / USER_FILE_NAME).exists():
         return
     batches = read_stored_batches(arguments.state_dir, runtime)
     stored = set(list_stored_messages(batches, runtime.spec, runtime.settings.samples))
-
-    def is_owner(candidate: str) -> bool:
-        encoded_messages = encode_as_stored(messages_by_user.get(candidate, []), batches, runtime)
-        return 2 * sum(map(len, stored.intersection(map(tuple, encoded_messages)))) > sum(map(len, stored))
-
-    if stored and not is_owner(user):
-        for owner in filter(is_owner, messages_by_user):
+    for owner, messages in messages_by_user.items() if stored else ():
+        shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
+        if 2 * sum(map(len, shared)) > sum(map(len, stored)):
             raise _build_owner_error(arguments, owner)
 
 

@@ -39,16 +39,10 @@ def register_assignment(directory: Path, run_id: bytes, population: Population) 
         replace_file(path, msgspec.json.encode(stored))
 
 
-def assign_evaluating_directories(directory: Path, population: Population) -> list[int]:
-    """Return the directory index of each user's phone. A user keeps it in any order, and in later runs."""
-    path = directory / "assignment-evaluating.json"
-    with lock_assignment(directory):
-        stored = _read_assignment(path)
-        users = map(_hash_user, population.describe_assignment())
-        indexes = [int(stored.setdefault(user, str(len(stored)))) for user in users]
-        if indexes:
-            replace_file(path, msgspec.json.encode(stored))
-    return indexes
+def list_assigned_phones(directory: Path, run_ids: Iterable[str]) -> set[int]:
+    """Return the index of each phone that had a user in one of the runs."""
+    assignments = (_read_assignment(directory / f"assignment-{run_id}.json") for run_id in run_ids)
+    return {index for stored in assignments for phones in stored.values() for index in _parse_phones(phones)}
 
 
 def require_same_owners(directory: Path, previous_run_ids: Iterable[str], population: Population) -> None:
@@ -75,8 +69,8 @@ def require_same_owners(directory: Path, previous_run_ids: Iterable[str], popula
             )
 
 
-def _parse_phones(description: str) -> set[str]:
-    return set(re.findall(r"phone \d+", description))
+def _parse_phones(description: str) -> set[int]:
+    return set(map(int, re.findall(r"phone (\d+)", description)))
 
 
 def _hash_user(user: str) -> str:

@@ -22,7 +22,7 @@ from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue
 from splittune.simulation.assignment import (
-    assign_evaluating_directories,
+    list_assigned_phones,
     lock_assignment,
     register_assignment,
     require_same_owners,
@@ -78,7 +78,6 @@ class Fleet:
         self._slots = ComputeSlots(directory, settings)
         self._message_count = sum(map(population.count_messages, range(population.phone_count)))
         self._crash_counts = Counter[PhoneKey]()
-        self._evaluating_directory_indexes: list[int] = []
 
     def run_phones(
         self, phone_indexes: Sequence[int], evaluating_indexes: Sequence[int] = ()
@@ -86,9 +85,6 @@ class Fleet:
         """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
         require_same_owners(self._directory, self._runtime.bundle.manifest.previous_runs, self._population)
         register_assignment(self._directory, self._runtime.bundle.run_id, self._population)
-        self._evaluating_directory_indexes = assign_evaluating_directories(
-            self._directory, self._evaluating_population
-        )
         self._erase_removed_users()
         self._prepare_fork()
         slot_count = self._settings.active_phones
@@ -122,15 +118,16 @@ class Fleet:
         return state_counts
 
     def _erase_removed_users(self) -> None:
-        """No session runs for a phone whose user has no row left. A load test's phones have no users."""
-        evaluating_indexes = set(self._evaluating_directory_indexes)
-        has_users = self._settings.mean_messages_per_phone is None
+        """No session runs for a phone past the file's users. An unassigned directory is not the fleet's."""
+        bundle = self._runtime.bundle
+        run_ids = [*bundle.manifest.previous_runs, bundle.run_id.hex()]
         with lock_assignment(self._directory):
+            assigned_indexes = list_assigned_phones(self._directory, run_ids)
             for key in list_phone_keys(self._directory):
                 if key.is_evaluating:
-                    is_removed = bool(evaluating_indexes) and key.index not in evaluating_indexes
+                    is_removed = 0 < self._evaluating_population.phone_count <= key.index
                 else:
-                    is_removed = has_users and key.index >= self._population.phone_count
+                    is_removed = key.index in assigned_indexes and key.index >= self._population.phone_count
                 if is_removed:
                     erase_phone_text(key.get_directory(self._directory), self._runtime)
 
@@ -141,10 +138,9 @@ class Fleet:
     def _run_session(self, key: PhoneKey) -> SessionOutcome:
         """Runs in a worker process."""
         torch.set_num_threads(1)
-        directory_index = self._evaluating_directory_indexes[key.index] if key.is_evaluating else key.index
         phone = SimulatedPhone(
             key=key,
-            directory=PhoneKey(directory_index, key.is_evaluating).get_directory(self._directory),
+            directory=key.get_directory(self._directory),
             runtime=self._runtime,
             population=self._evaluating_population if key.is_evaluating else self._population,
             settings=self._settings,

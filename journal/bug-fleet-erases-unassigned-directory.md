@@ -1,0 +1,8 @@
+# `fleet` erased a directory that was not its own
+
+- **Found by** an independent tester (a model), in the fix of [a removed user](bug-fleet-keeps-removed-user.md).
+- **Symptom:** `fleet --state-dir phones` erased the text of `phone --state-dir phones/100234`, which then trained on it again.
+- **Cause:** Any name of six or more digits counted as a phone of the fleet.
+- **Fix:** Only a phone in the stored assignment of this run or a previous one is erased.
+- **Test:** `test_unassigned_directory_with_a_numeric_name_is_not_erased`.
+- **Cost:** 0.3.0 stored no assignment, so a user who is removed with the upgrade is not erased: `test_removed_user_is_erased_without_an_assignment`.
