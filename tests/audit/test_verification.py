@@ -362,7 +362,24 @@ def test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone(run):
     (path.parent / "copy").mkdir()
     lines = (line for line in path.read_text().splitlines(keepends=True) if '"join"' not in line)
     (path.parent / "copy" / path.name).write_text("".join(lines))
-    assert len(group_record_copies([path.parent])) == 1
+    assert len(group_record_copies([path.parent], run.ledger)) == 1
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_history_that_names_no_run_is_a_copy_unless_its_versions_are_foreign(run, is_foreign):
+    path = run.get_history_path(0)
+    events = list(map(json.loads, path.read_text().splitlines()))
+    join, grant = (next(event for event in events if event["event"] == name) for name in ("join", "grant"))
+    start = {"event": "start", "format_version": history.HISTORY_FORMAT_VERSION}
+    old_grant = grant | {"version_digest": "00" * 32} if is_foreign else grant
+    copies = {
+        "backup": (start, join | {"time": 1}, old_grant | {"time": 2}),
+        "current": (start | {"run_id": run.ledger.run_id.hex()}, join | {"time": 3}),
+    }
+    for name, copy_events in copies.items():
+        (path.parent / name).mkdir()
+        (path.parent / name / path.name).write_text("".join(json.dumps(item) + "\n" for item in copy_events))
+    assert len(group_record_copies([path.parent / name for name in copies], run.ledger)) == 1 + is_foreign
 
 
 def test_update_that_either_copy_of_a_history_records_is_checked(run):

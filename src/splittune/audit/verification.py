@@ -63,7 +63,7 @@ def verify_run(
     histories: defaultdict[bytes, list[Path]] = defaultdict(list)
     # The state comes first: if the run is sealed, no history can appear after the files are listed.
     status = ledger.read_status()
-    older_copies = {path: others for path, *others in group_record_copies(directories)}
+    older_copies = {path: others for path, *others in group_record_copies(directories, ledger)}
     for path in older_copies:
         if path.name != HISTORY_FILE_NAME:
             _check_audits([path, *older_copies[path]], ledger.run_id, settings.codec.error_bound, findings)

@@ -46,7 +46,7 @@ def find_record_files(directories: Iterable[Path]) -> Iterator[Path]:
                 child_names.remove(REFERENCES_DIRECTORY_NAME)
 
 
-def group_record_copies(directories: Iterable[Path]) -> list[list[Path]]:
+def group_record_copies(directories: Iterable[Path], ledger: LedgerReader) -> list[list[Path]]:
     """Return the newest copy of each record file, followed by the older ones with lines that it has lost."""
     markers_by_path = {path: _read_markers(path) for path in sorted(set(find_record_files(directories)))}
     phone_ids_by_line = defaultdict[bytes, set[bytes]](set)
@@ -60,8 +60,8 @@ def group_record_copies(directories: Iterable[Path]) -> list[list[Path]]:
         owner_ids = (min(ids) for line in markers.lines if len(ids := phone_ids_by_line[line]) == 1)
         phone_id = markers.phone_id or next(owner_ids, b"")
         keys = [(phone_id, line) for line in markers.lines]
-        if phone_id and markers.run_id:
-            keys.append((phone_id, markers.run_id))
+        if phone_id and (run_id := markers.run_id or _infer_run_id(path, ledger)):
+            keys.append((phone_id, run_id))
         group = groups_by_path[path] = [path]
         for key in keys:
             other = groups_by_path[first_paths.setdefault(key, path)]
@@ -70,6 +70,14 @@ def group_record_copies(directories: Iterable[Path]) -> list[list[Path]]:
                 groups_by_path.update(dict.fromkeys(other, group))
     groups = (sorted(group) for path, group in groups_by_path.items() if path == group[0])
     return sorted(_order_copies(paths) if len(paths) > 1 else paths for paths in groups)
+
+
+def _infer_run_id(path: Path, ledger: LedgerReader) -> bytes:
+    """A history of 0.3.0 names no run. Return b"" if it is another run's, or unreadable."""
+    with contextlib.suppress(ValueError, msgspec.ValidationError, OSError):
+        if not is_foreign_history(path, ledger):
+            return ledger.run_id.hex().encode()
+    return b""
 
 
 class _Markers(NamedTuple):

@@ -51,7 +51,8 @@ def write_report(
     """Evaluate the adapters that `export` writes, and summarize the records under `record_directories`."""
     settings = run.bundle.manifest.settings
     has_initial_adapter = run.server_configuration.has_initial_adapter
-    record_copies = group_record_copies(record_directories)
+    with run.open_ledger() as ledger:
+        record_copies = group_record_copies(record_directories, ledger)
     output_directory.mkdir(parents=True, exist_ok=True)
     suggestions: list[Suggestion] = []
     curve: dict[int, Evaluation] = {}
