@@ -7,7 +7,9 @@ import functools
 import json
 import os
 import shutil
+import sqlite3
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -20,6 +22,13 @@ from splittune.phone.client.transport import Connection, HandshakeError
 from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.ownership import (
+    PROGRESS_FILE_NAME,
+    RECORD_FILE_NAMES,
+    REDO_FILE_NAME,
+    SENT_BATCHES_FILE_NAME,
+    has_phone_state,
+)
 from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
@@ -659,3 +668,110 @@ def test_app_follows_the_shards_if_the_shipped_package_is_no_longer_served(tmp_p
         path.write_text(json.dumps(enrolment | {"manifest": json.dumps(manifest)}))
         dataclasses.replace(app, first_enrolment_path=path).train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.harness.ledger.iterate_updates()} == {1}
+
+
+@pytest.mark.parametrize("file_name", [PROGRESS_FILE_NAME, REDO_FILE_NAME])
+def test_unreadable_state_file_prevents_no_erasure_or_withdrawal(app, phone, monkeypatch, file_name):
+    read_bytes = Path.read_bytes
+
+    def fail_for_file(path):
+        if path.name == file_name:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    phone.directory = app.directory / "state"
+    messages = [Message(1, "keep this"), Message(2, "delete that one")]
+    app.train_when_idle(messages, threading.Event())
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", fail_for_file)
+        app.train_when_idle(messages[:1], threading.Event())
+    assert [phone.has_text_on_disk(message.text) for message in messages] == [True, False]
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", fail_for_file)
+        assert app.withdraw_user()
+    assert not phone.has_text_on_disk(messages[0].text)
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_step_that_0_3_0_sent_without_a_receipt_is_trained_in_one_run(tmp_path, is_saved):
+    messages = [Message(1, "trained"), Message(2, "unanswered"), Message(3, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        if is_saved:
+            crash_before_receipt(app, messages[:2])
+        else:
+            pause_run = functools.partial(phone.harness.ledger.set_run_state, RunState.PAUSED)
+            prevent_last_request(app, messages[:2], lambda _: pause_run())
+        (app.directory / "state" / SENT_BATCHES_FILE_NAME).unlink()
+        (app.directory / "sent-times").unlink()
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {1 if is_saved else 2}
+
+
+def test_failing_record_of_sent_messages_prevents_no_erasure_of_a_closed_run(tmp_path):
+    text, erasure_flags = "the text of a closed run", []
+
+    def fail_to_record(indexes):
+        erasure_flags.append(not phone.has_text_on_disk(text))
+        raise sqlite3.OperationalError("database or disk is full")
+
+    with start_app(tmp_path) as (app, phone):
+        phone.directory = app.directory / "state"
+        app.train_when_idle([Message(1, text)], threading.Event())
+        phone.harness.seal_run()
+        runtime = splittune.load_phone_runtime(app.directory / "package")
+        result = splittune.train_phone(runtime, [text], phone.directory, record_sent_messages=fail_to_record)
+        assert result.is_run_closed and erasure_flags == [True]
+
+
+@pytest.mark.parametrize("is_next_run", [False, True])
+def test_session_after_full_storage_retracts_no_trained_message(tmp_path, monkeypatch, is_next_run):
+    def fail_to_write(*arguments, **options):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    reports = []
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle([Message(1, "first")], threading.Event())
+        train = functools.partial(
+            splittune.train_phone,
+            splittune.load_phone_runtime(app.directory / "package"),
+            ["first", "second"],
+            app.directory / "state",
+            record_sent_messages=reports.append,
+        )
+        train(max_bytes=0)
+        with monkeypatch.context() as patch:
+            patch.setattr("splittune.phone.state.sent_batches.replace_file", fail_to_write)
+            patch.setattr(PhoneState, "write_progress", lambda state: None)
+            train()
+        assert reports[-1] == [0, 1]
+        if is_next_run:
+            phone.harness.seal_run()
+            start_next_run(phone.harness, "second")
+        train(max_bytes=None if is_next_run else 0)
+        assert reports[-1] == [0, 1]
+
+
+@pytest.mark.parametrize("file_name", [HISTORY_FILE_NAME, SENT_BATCHES_FILE_NAME])
+def test_interrupted_withdrawal_is_completed(app, monkeypatch, file_name):
+    unlink = Path.unlink
+
+    def crash_for_file(path, **options):
+        if path.name == file_name:
+            raise SimulatedCrashError
+        unlink(path, **options)
+
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr(Path, "unlink", crash_for_file)
+        app.withdraw_user()
+    assert app.withdraw_user() and not list_files(app.directory / "state")
+
+
+def test_history_alone_is_recognized_as_phone_state(app):
+    app.train_when_idle([Message(1, "hello")], threading.Event())
+    for name in RECORD_FILE_NAMES:
+        (app.directory / "state" / name).unlink(missing_ok=True)
+    assert has_phone_state(app.directory / "state")

@@ -83,7 +83,7 @@ def train_phone(
     epochs, or `max_epochs` more, are acknowledged. It ends earlier to stay within `max_bytes`, within 1 s of
     `stop_event`, or with `retry_after_seconds`. `enrolment_token` is ignored once the phone is enrolled.
     `record_sent_messages` gets the indexes of all `messages` that this run may have trained on: before a
-    request that adds some, and at the end of the session.
+    request that adds some, and at the end of a session that has joined the run.
     """
     _require_message_list(messages)
     require_methods("stop_event", stop_event, "is_set")
@@ -145,26 +145,28 @@ def train_phone(
         plan = _plan_steps(context, change)
         session = TrainingSession(context, plan, max_epochs, report_progress)
         is_stopped = stop_event is not None and stop_event.is_set()
-        # A phone enrols with its first message.
         try:
+            # A phone enrols with its first message.
             if (plan.batches or progress.enrolment or progress.is_run_closed) and not is_stopped:
                 run_event_loop(session.run_until_stopped, stop_event)
+            # An evaluating phone still has work after the run closes.
+            is_run_closed = progress.is_run_closed and session.is_finished
+            unsaved_step_count = plan.remaining_step_count or progress.cancelled_step_count
+            if is_run_closed:
+                progress.cancelled_step_count = unsaved_step_count
+                context.state.write_progress()
+                with report_storage_errors(directory):
+                    context.state.close_run()
         finally:
-            # Full storage must not prevent the erasure of a closed run.
-            with contextlib.suppress(OSError):
-                report_sent_messages()
+            try:
+                if context.state.sent_batches.has_joined:
+                    report_sent_messages()
+            except Exception as error:
+                logger.warning("record_sent_messages failed at the end of the session: %r", error)
         if max_bytes and session.byte_limit_error:
             logger.warning(
                 "max_bytes is %d, which allows no progress: %s", max_bytes, session.byte_limit_error
             )
-        # An evaluating phone still has work after the run closes.
-        is_run_closed = progress.is_run_closed and session.is_finished
-        unsaved_step_count = plan.remaining_step_count or progress.cancelled_step_count
-        if is_run_closed:
-            progress.cancelled_step_count = unsaved_step_count
-            context.state.write_progress()
-            with report_storage_errors(directory):
-                context.state.close_run()
         if session.is_finished:
             context.references.delete_all_references()
         context.workers.close()

@@ -32,6 +32,7 @@ from splittune.phone.state.ownership import (
     delete_partial_files,
     erase_run_files,
     has_phone_state,
+    read_optional_file,
     require_no_foreign_paths,
     require_supported_format,
 )
@@ -193,7 +194,7 @@ class PhoneState:
         data = encode_record(self.snapshot, b"")
         path = self.directory / SNAPSHOT_FILE_NAME
         byte_count = path.stat().st_size
-        capacity = min(len(_read_file(self._redo_path)), byte_count + -byte_count % SECTOR_BYTES)
+        capacity = min(len(read_optional_file(self._redo_path)), byte_count + -byte_count % SECTOR_BYTES)
         if capacity >= len(pad_record(data, 0)):
             _overwrite_record(self._redo_path, data)
             _overwrite_record(path, data)
@@ -202,7 +203,7 @@ class PhoneState:
             erase_in_place(path, self.snapshot)
 
     def _clear_redo_file(self) -> None:
-        if _read_file(self._redo_path).strip(b"\0"):
+        if read_optional_file(self._redo_path).strip(b"\0"):
             try:
                 _overwrite_record(self._redo_path, b"")
             except OSError:
@@ -215,7 +216,7 @@ class PhoneState:
 
     def read_adapters(self) -> HeldAdapters | None:
         return decode_record(
-            _read_file(self.directory / ADAPTERS_FILE_NAME), HeldAdapters, self.snapshot.secret
+            read_optional_file(self.directory / ADAPTERS_FILE_NAME), HeldAdapters, self.snapshot.secret
         )
 
     def write_adapters(self, adapters: HeldAdapters) -> None:
@@ -236,7 +237,7 @@ class PhoneState:
     def _finish_migration(self) -> None:
         """The snapshot is written last, so that an interrupted migration is repeated."""
         delete_nested_files(self.directory / REFERENCES_DIRECTORY_NAME)
-        if progress := convert_progress(_read_file(self.directory / PROGRESS_FILE_NAME)):
+        if progress := convert_progress(read_optional_file(self.directory / PROGRESS_FILE_NAME)):
             self._write_file(PROGRESS_FILE_NAME, encode_record(progress, self.snapshot.secret))
         self.write_snapshot()
 
@@ -266,20 +267,20 @@ def read_stored_batches(directory: Path, runtime: TextRuntime) -> list[StoredBat
 
 def require_matching_run(directory: Path, bundle: PhoneBundle) -> None:
     """Refuse the snapshot of an unrelated run without a package. `PhoneState` reports an unreadable one."""
-    data = _read_redo_record(directory) or _read_file(directory / SNAPSHOT_FILE_NAME)
+    data = _read_redo_record(directory) or read_optional_file(directory / SNAPSHOT_FILE_NAME)
     if snapshot := decode_snapshot_file(data):
         _require_snapshot_run(snapshot, directory, bundle)
 
 
 def _read_redo_record(directory: Path) -> bytes | None:
     """Return the encoded snapshot of an interrupted erasure, which supersedes the snapshot's file."""
-    data = _read_file(directory / REDO_FILE_NAME)
+    data = read_optional_file(directory / REDO_FILE_NAME)
     return data if decode_record(data, Snapshot, b"") else None
 
 
 def _read_progress(directory: Path, snapshot: Snapshot) -> Progress:
     """The secret outlasts a run, so the checksum does not reject the previous run's file."""
-    progress = decode_record(_read_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
+    progress = decode_record(read_optional_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
     if progress is None or progress.run_id not in (b"", snapshot.run_id):
         progress = Progress()
     progress.run_id = snapshot.run_id
@@ -312,13 +313,6 @@ def _overwrite_record(path: Path, data: bytes) -> None:
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
-
-
-def _read_file(path: Path) -> bytes:
-    try:
-        return path.read_bytes()
-    except OSError:
-        return b""
 
 
 def _decode_snapshot(data: bytes, path: Path, runtime: TextRuntime) -> Snapshot | None:

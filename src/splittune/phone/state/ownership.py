@@ -25,7 +25,7 @@ USER_FILE_NAME = "splittune-user"
 
 _SIGNATURES = {
     **dict.fromkeys(RECORD_FILE_NAMES, rb"[\x80-\x8f]\xaeformat_version..(checksum|run_id|enrolment)"),
-    HISTORY_FILE_NAME: rb'\s*\{"event":"start","time":[^\n]*"format_version":',
+    HISTORY_FILE_NAME: rb'\s*\{"event":"start",(?=[^\n]*"time":)[^\n]*"format_version":',
 }
 """The first bytes of each file, in every format."""
 _SIGNATURE_BYTES = 256
@@ -33,6 +33,14 @@ _NESTED_PATH_PATTERNS = {
     REFERENCES_DIRECTORY_NAME: r"(00|[0-9a-f]{32}|deleted-[0-9a-f]{16})(/[0-9a-f]{32}\.(ref|tmp))?",
     FORMER_HISTORIES_DIRECTORY_NAME: rf"[0-9a-f]{{8}}(/{re.escape(HISTORY_FILE_NAME)})?",
 }
+
+
+def read_optional_file(path: Path) -> bytes:
+    """Return no bytes if `path` is missing or unreadable."""
+    try:
+        return path.read_bytes()
+    except OSError:
+        return b""
 
 
 def has_phone_state(directory: Path) -> bool:
@@ -84,8 +92,10 @@ def erase_run_files(directory: Path) -> None:
     """Delete every file of the phone except its snapshot. Raises OSError."""
     for name in _NESTED_PATH_PATTERNS:
         delete_nested_files(directory / name)
-    for name in {*_SIGNATURES, FAILED_ERASURE_FILE_NAME, SENT_BATCHES_FILE_NAME} - {SNAPSHOT_FILE_NAME}:
-        (directory / name).unlink(missing_ok=True)
+    # The files with a signature are last, so that `has_phone_state` recognizes an interrupted erasure.
+    for name in (FAILED_ERASURE_FILE_NAME, SENT_BATCHES_FILE_NAME, *_SIGNATURES):
+        if name != SNAPSHOT_FILE_NAME:
+            (directory / name).unlink(missing_ok=True)
 
 
 def delete_partial_files(directory: Path) -> None:

@@ -4,7 +4,9 @@ import contextlib
 from collections.abc import Iterable
 from pathlib import Path
 
+from splittune.errors import DataError, RefusalCode
 from splittune.files import replace_file
+from splittune.phone.history import HISTORY_FILE_NAME, CommitEvent, JoinEvent, RefusalEvent, read_history
 from splittune.phone.state.ownership import SENT_BATCHES_FILE_NAME
 from splittune.phone.state.records import SentBatches, Snapshot, decode_record, encode_record
 
@@ -16,11 +18,13 @@ class SentBatchFile:
         self._key = snapshot.secret
         record = None
         with contextlib.suppress(OSError):
-            is_stored = self._path.exists()
-            record = (
-                decode_record(self._path.read_bytes(), SentBatches, self._key) if is_stored else SentBatches()
-            )
+            if self._path.exists():
+                record = decode_record(self._path.read_bytes(), SentBatches, self._key)
+            else:
+                record = _convert_history(directory / HISTORY_FILE_NAME)
         self.record = record or SentBatches(batch_ids=frozenset(batch.batch_id for batch in snapshot.batches))
+        self.has_joined = False
+        """Until a `join`, the record and the progress may lack the steps of a session on full storage."""
 
     def add_batch(self, batch_id: bytes) -> None:
         self._write_record(self.record.batch_ids | {batch_id}, self.record.omitted_batch_ids)
@@ -30,6 +34,7 @@ class SentBatchFile:
 
     def record_join(self, saved_batch_ids: Iterable[bytes]) -> None:
         """`saved_batch_ids` are those of all steps that are acknowledged, or that a `join` has listed."""
+        self.has_joined = True
         batch_ids = frozenset(saved_batch_ids)
         self._write_record(batch_ids, (self.record.omitted_batch_ids | self.record.batch_ids) - batch_ids)
 
@@ -40,3 +45,19 @@ class SentBatchFile:
             # Full storage must not stop training: the next `join` of the same run lists the saved steps.
             with contextlib.suppress(OSError):
                 replace_file(self._path, encode_record(record, self._key))
+
+
+def _convert_history(path: Path) -> SentBatches:
+    """Release 0.3.0 and earlier recorded their sent steps only as commit events."""
+    batch_ids: set[bytes] = set()
+    omitted_batch_ids: set[bytes] = set()
+    with contextlib.suppress(OSError, DataError, ValueError):
+        for event in read_history(path):
+            if isinstance(event, CommitEvent):
+                batch_ids.add(bytes.fromhex(event.batch_id))
+            elif isinstance(event, JoinEvent):
+                omitted_batch_ids |= batch_ids
+                batch_ids.clear()
+            elif isinstance(event, RefusalEvent) and event.code == RefusalCode.RUN_PAUSED:
+                batch_ids.clear()
+    return SentBatches(batch_ids=frozenset(batch_ids), omitted_batch_ids=frozenset(omitted_batch_ids))

@@ -14,6 +14,7 @@ from splittune.phone.state.ownership import (
     PROGRESS_FILE_NAME,
     REDO_FILE_NAME,
     SNAPSHOT_FILE_NAME,
+    read_optional_file,
     require_supported_format,
 )
 from splittune.phone.state.records import (
@@ -34,19 +35,17 @@ _IDENTITY_PATTERN = re.compile(rb"run_id\xc4\x10(.{16}).*?secret\xc4\x20(.{32})"
 
 
 def prepare_withdrawal(directory: Path) -> PendingWithdrawal:
-    """Return what identifies the phone to its run. Raises OSError."""
-    data, redo_data, progress_data = (
-        path.read_bytes() if (path := directory / name).exists() else b""
-        for name in (SNAPSHOT_FILE_NAME, REDO_FILE_NAME, PROGRESS_FILE_NAME)
-    )
+    """Return what identifies the phone to its run. Raises OSError if the snapshot is unreadable."""
+    data = path.read_bytes() if (path := directory / SNAPSHOT_FILE_NAME).exists() else b""
+    redo_data = read_optional_file(directory / REDO_FILE_NAME)
     if data and decode_record(redo_data, Snapshot, b""):
         data = redo_data
-    require_supported_format(data, directory / SNAPSHOT_FILE_NAME)
+    require_supported_format(data, path)
     match = _IDENTITY_PATTERN.search(data)
     if match is None:
         return PendingWithdrawal()
     snapshot = Snapshot(run_id=match[1], secret=match[2])
-    progress = decode_record(progress_data, Progress, snapshot.secret)
+    progress = decode_record(read_optional_file(directory / PROGRESS_FILE_NAME), Progress, snapshot.secret)
     # A server also confirms a wrong key. In a corrupt snapshot, the progress file's checksum verifies it.
     if not (progress or read_format_version(data) == 1 or decode_snapshot_file(data)):
         return PendingWithdrawal()
