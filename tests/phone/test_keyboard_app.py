@@ -16,6 +16,7 @@ import pytest
 
 import splittune
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
+from splittune.errors import ShardUnreachableError
 from splittune.files import get_partial_path
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, HandshakeError
@@ -775,3 +776,35 @@ def test_history_alone_is_recognized_as_phone_state(app):
     for name in RECORD_FILE_NAMES:
         (app.directory / "state" / name).unlink(missing_ok=True)
     assert has_phone_state(app.directory / "state")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancelled upload counts as a sent step")
+def test_withdrawal_after_a_stop_during_an_upload_skips_no_untrained_message(app, monkeypatch):
+    stop_event, is_aborted = threading.Event(), threading.Event()
+    post, abort = Connection.post, Connection.abort
+
+    def record_abort(connection):
+        is_aborted.set()
+        abort(connection)
+
+    def stall_upload(connection, path, body, **options):
+        if not path.endswith(("/forward", "/backward")):
+            return post(connection, path, body, **options)
+        if on_progress := options.get("on_progress"):
+            on_progress(len(body))
+        is_aborted.clear()
+        stop_event.set()
+        is_aborted.wait(timeout=10)
+        raise ShardUnreachableError("the upload was aborted")
+
+    def observe_stage(stage):
+        if stage is StepStage.BEFORE_COMMIT:
+            patch.setattr(Connection, "post", stall_upload)
+            patch.setattr(Connection, "abort", record_abort)
+
+    train = functools.partial(splittune.train_phone, hooks=PhoneHooks(observe_stage=observe_stage))
+    with monkeypatch.context() as patch:
+        patch.setattr(splittune, "train_phone", train)
+        app.train_when_idle([Message(1, "hello")], stop_event)
+    app.withdraw_user()
+    assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
