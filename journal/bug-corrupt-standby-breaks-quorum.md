@@ -1,7 +1,6 @@
-# A standby with an incorrect checksum left a new primary without a quorum
+# A standby with an incorrect checksum leaves a new primary without a quorum
 
-- **Found by** an independent tester (a model), as a regression of [the check of checksums](bug-corrupt-standby-counts-as-copy.md). All three members restarted, one with a corrupt page and one empty or corrupt too. The intact one was elected, but confirmed no commit.
-- **Cause:** The standby restarted as damaged, and a quorum of all three allows only one empty or damaged disk.
-- **Fix:** Until the primary has its voter set, that standby clones without a restart, so it keeps its vote. A new clone that fails the check still counts as damaged, so clones do not repeat.
-- **Test:** `test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary`.
-- **Cost:** Its old data is set aside as `*-outdated`, of which only two stay.
+- **Found by** an independent tester (a model), as a regression of [the check of checksums](bug-corrupt-standby-counts-as-copy.md). All three members restarted, one with a corrupt page and one empty or corrupt too. The intact one was elected, but confirmed no commit, in 4 of 4 runs. A forced recovery resumed commits and lost none, in 2 of 2.
+- **Cause:** The standby restarts as damaged, and a quorum of all three allows only one empty or damaged disk.
+- **Failed attempt:** That standby cloned without a restart, so it kept its vote. It also stayed a candidate, and [won every election](bug-corrupt-cloning-standby-wins-every-election.md) if the primary failed during the clone. That was worse, so it is reverted.
+- **Open.** The check of checksums stays, because without it a corrupt standby counts as a copy. `test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary` is expected to fail.

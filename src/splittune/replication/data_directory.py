@@ -82,8 +82,6 @@ class DataDirectory:
         self.is_damaged = is_damaged
         self.page_error = ""
         """Set from the detection of a corrupt page until the data is replaced."""
-        self.needs_clone = False
-        """Set from a standby's failed check of its checksums until the data is replaced."""
         self.is_new = False
         """The data is unused, and this incarnation has created or cloned it."""
         self.clone_count = 0
@@ -230,7 +228,6 @@ class DataDirectory:
         self.is_damaged = False
         self.damaged_origin = LogOrigin()
         self.page_error = ""
-        self.needs_clone = False
         self.is_new = True
         self.clone_failure_count = 0
         self.clone_error = ""

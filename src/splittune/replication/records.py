@@ -229,7 +229,7 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     has_corrupt_pages: bool = False
     is_cloning: bool = False
     is_stalled: bool = False
-    """The server follows a primary, and replays nothing or has a corrupt page."""
+    """The server follows a primary, and replays nothing."""
     received_lsn: int | None = None
     """On a server that follows a primary: the end of the WAL that it has."""
     is_damaged: bool = False

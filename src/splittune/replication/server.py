@@ -311,7 +311,6 @@ class Server:
         stall_seconds = self._stall_timer.measure_stall(time.monotonic() if has_replayed_all else row.lsn)
         is_stalled = stall_seconds > self._replay_timeout_seconds
         if is_attached:
-            is_stalled |= self.data.needs_clone
             return self._build_status(lsn=row.lsn, received_lsn=row.received_lsn, is_stalled=is_stalled)
         if not has_replayed_all:
             if is_stalled and not self.data.is_cloning:

@@ -17,7 +17,7 @@ from splittune.replication import rule
 from splittune.replication.commit_probe import CommitProbe, ProbeTarget
 from splittune.replication.comparison import ComparisonResult, ComparisonTarget, CopyComparison
 from splittune.replication.credentials import TlsFiles, build_store_url, write_tls_files
-from splittune.replication.data_directory import CORRUPT_PAGE_MESSAGE, DamagedDataError
+from splittune.replication.data_directory import DamagedDataError
 from splittune.replication.diagnosis import FailureDiagnosis
 from splittune.replication.metrics import collect_member_metrics
 from splittune.replication.peers import PeerMonitor, StatePublisher
@@ -189,7 +189,7 @@ class _Supervisor:
         primary = next((peer for peer in peer_states if peer.incarnation == state.term.candidate), None)
         state = replace(state, clone_count=server.data.clone_count + (state.role is Role.CLONING))
         _reject_damaged_data(server, state, peer_states)
-        state = self._verify_files(server, state, primary, peer_states)
+        state = self._verify_files(state, primary, peer_states)
         if state.role is Role.PRIMARY:
             state = _verify_primary(server, state, peer_states)
         server.apply_state(state, primary)
@@ -202,7 +202,7 @@ class _Supervisor:
         return True
 
     def _verify_files(
-        self, server: Server, state: MemberState, primary: MemberState | None, peer_states: list[MemberState]
+        self, state: MemberState, primary: MemberState | None, peer_states: list[MemberState]
     ) -> MemberState:
         """Compare a standby once in each term. Raises DamagedDataError if this member lacks data."""
         for peer in peer_states:
@@ -224,12 +224,6 @@ class _Supervisor:
         assert self._comparison is not None
         if (result := self._comparison.result) is None:
             return replace(state, is_unverified=True, last_error=self._comparison.error or state.last_error)
-        # As a second empty disk, this member would leave a new primary no quorum. A clone keeps the vote.
-        may_keep_vote = not state.membership.is_established and not server.data.is_new
-        if result.standby_damage == CORRUPT_PAGE_MESSAGE and may_keep_vote:
-            server.data.page_error = CORRUPT_PAGE_MESSAGE
-            server.data.needs_clone = True
-            return replace(state, is_unverified=True)
         if result.standby_damage:
             raise DamagedDataError(result.standby_damage)
         return replace(state, is_unverified=bool(result.primary_damage), primary_damage=result.primary_damage)
