@@ -5,7 +5,8 @@ the command failed with "no such phone is enrolled".
 
 **Cause.** `init --after` of 0.3.0 wrote no `former_phones` ([next-run-policy.md](next-run-policy.md)).
 
-**Fix.** `revoke-phone` also looks for the ID, and its token ID, in the store's other runs. A next run keeps the store's URL by default.
+**Fix.** `revoke-phone` also looks for the ID, and its token ID, in the manifest's previous runs. A next run keeps the store's URL by default.
+The first version searched all runs of the store. Another independent tester (a model) showed that an unrelated run then confirmed the revocation, while the phone kept training.
 
 **Test.** `test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones`.
 

@@ -20,7 +20,7 @@ from splittune.store.rotations import SecretKind
 from splittune.store.schema import stream_heads
 from splittune.store.succession import EnrolmentPolicy, RevokedPhone
 from tests.faults.test_store_rollback import copy_database
-from tests.ledger_fixtures import create_small_run, execute_statement, ledger, store_settings  # noqa: F401
+from tests.ledger_fixtures import RUN_ID, create_small_run, execute_statement, ledger, store_settings  # noqa: F401
 from tests.model.test_tokenizer import create_run
 from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 from tests.tiny_models import create_tiny_model
@@ -167,12 +167,15 @@ def test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones(
     next_run_id = b"next".ljust(16)
     create_small_run(settings, next_run_id)
     with Ledger(settings, next_run_id) as next_ledger:
-        next_ledger.revoke_phone(b"absent")
+        # An unrelated run must not confirm it, since the phone would keep training.
+        with pytest.raises(ConfigurationError, match="no such phone"):
+            next_ledger.revoke_phone(b"absent", [b"unrelated".ljust(16)])
+        next_ledger.revoke_phone(b"absent", [RUN_ID])
         assert next_ledger.read_enrolment_policy().revoked_phones == [
             RevokedPhone(phone_id=b"absent", token_id=b"token")
         ]
         with pytest.raises(ConfigurationError, match="no such phone"):
-            next_ledger.revoke_phone(b"misspelled")
+            next_ledger.revoke_phone(b"misspelled", [RUN_ID])
     assert not ledger.is_phone_revoked(b"absent")
 
 

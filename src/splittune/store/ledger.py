@@ -398,10 +398,10 @@ class Ledger(EvaluationLedger):
             conditions = shard_leases.c.shard_id == shard_id, shard_leases.c.is_drain_requested
             transaction.update_rows(shard_leases, *conditions, is_drain_requested=False)
 
-    def revoke_phone(self, phone_id: bytes) -> None:
+    def revoke_phone(self, phone_id: bytes, previous_run_ids: Sequence[bytes] = ()) -> None:
         """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
         with self._open_transaction(Access.WRITE) as transaction:
-            succession.insert_former_phone(transaction, phone_id)
+            succession.insert_former_phone(transaction, phone_id, previous_run_ids)
             # The lock on the phone's row orders the revocation with the phone's commits.
             transaction.update_rows(
                 phones, phones.c.phone_id == phone_id, is_revoked=True, is_withdrawn=False

@@ -1,5 +1,6 @@
 """The enrolment policy and the revocations that one run passes to the next."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import sqlalchemy as sa
@@ -60,9 +61,11 @@ def write_enrolment_policy(transaction: RunTransaction, policy: EnrolmentPolicy)
     )
 
 
-def insert_former_phone(transaction: RunTransaction, phone_id: bytes) -> None:
+def insert_former_phone(
+    transaction: RunTransaction, phone_id: bytes, previous_run_ids: Sequence[bytes]
+) -> None:
     """Add a phone of an earlier run as revoked, unless it has a row. It keeps a token ID that is free."""
-    if phone := _find_former_phone(transaction, phone_id):
+    if phone := _find_former_phone(transaction, phone_id, previous_run_ids):
         for token_id in (phone.token_id, None):
             _insert_missing_row(transaction, _build_revoked_row(phone) | {"token_id": token_id})
         if phone.token_id is not None:
@@ -91,12 +94,14 @@ def insert_withdrawing_phone(transaction: RunTransaction, phone_id: bytes) -> No
     _insert_missing_row(transaction, row | {"is_revoked": False})
 
 
-def _find_former_phone(transaction: RunTransaction, phone_id: bytes) -> RevokedPhone | None:
+def _find_former_phone(
+    transaction: RunTransaction, phone_id: bytes, previous_run_ids: Sequence[bytes]
+) -> RevokedPhone | None:
     """A run that 0.3.0 created has no `former_phones`, but its store may still hold the earlier runs."""
     if phone := transaction.find_record(former_phones, RevokedPhone, phone_id=phone_id):
         return phone
     query = sa.select(phones.c.token_id).where(
-        phones.c.run_id != transaction.run_id, phones.c.phone_id == phone_id
+        phones.c.run_id.in_(previous_run_ids), phones.c.phone_id == phone_id
     )
     row = transaction.connection.execute(query.order_by(phones.c.token_id.is_(None))).first()
     return None if row is None else RevokedPhone(phone_id=phone_id, token_id=row.token_id)

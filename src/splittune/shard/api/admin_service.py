@@ -1,5 +1,7 @@
 """Operator actions on a run."""
 
+from collections.abc import Iterable
+
 from splittune.errors import ConfigurationError, FrameError
 from splittune.protocol.enrolment_file import require_enrolment_url, require_no_credentials
 from splittune.protocol.messages import AdminRequest, Message
@@ -9,7 +11,9 @@ from splittune.store.records import RunState
 RUN_STATES = {"pause": RunState.PAUSED, "resume": RunState.OPEN}
 
 
-async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Message:
+async def apply_admin_action(
+    store: StoreClient, request: AdminRequest, previous_runs: Iterable[str] = ()
+) -> Message:
     ledger = store.ledger
     try:
         if request.action in RUN_STATES:
@@ -23,11 +27,11 @@ async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Messa
             await store.call_ledger(ledger.announce_next_run, request.target)
         elif request.action == "drain-shard":
             await store.call_ledger(ledger.drain_shard, request.target)
+        elif request.action == "revoke-phone":
+            previous_run_ids = list(map(bytes.fromhex, previous_runs))
+            await store.call_ledger(ledger.revoke_phone, _parse_phone_id(request.target), previous_run_ids)
         else:
-            method = (
-                ledger.revoke_phone if request.action == "revoke-phone" else ledger.delete_phone_references
-            )
-            await store.call_ledger(method, _parse_phone_id(request.target))
+            await store.call_ledger(ledger.delete_phone_references, _parse_phone_id(request.target))
     except ConfigurationError as error:
         raise FrameError(str(error)) from error
     return Message()

@@ -216,4 +216,6 @@ class HttpApi:
 
     async def _handle_admin(self, request: web.Request) -> Message:
         self.authenticator.require_secret(request, SecretKind.ADMIN_SECRET)
-        return await apply_admin_action(self.admin_store, await read_message(request, AdminRequest))
+        message = await read_message(request, AdminRequest)
+        previous_runs = self.succession.run.bundle.manifest.previous_runs
+        return await apply_admin_action(self.admin_store, message, previous_runs)
