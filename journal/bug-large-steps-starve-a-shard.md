@@ -13,6 +13,11 @@ In two repeats, both shards granted steps in each of the ten 5 s intervals.
 **Tests.** `tests/end_to_end/test_shard_fairness.py`, and `test_only_an_active_shard_yields_to_a_peer_that_waits_for_tokens`.
 
 **Cost.** Each change of shard takes a few renewals. In one pair of runs of that case on a loaded machine, phones saved 177 steps in 50 s
-instead of 227. Steps within a share are not affected.
+instead of 227.
+
+**Open.** Another independent tester (a model) used a limit of 450 and steps of 245 tokens, so that only the busiest shard's share held a step. It granted 6 to 9 steps in
+20 to 25 s, and each peer 41 to 59. Before the fix it granted 1. Each grant raises its mean, so the peers yield only once that has decayed again.
+`test_shard_yields_to_a_busier_peer_that_has_admitted_one_step_in_seconds` is expected to fail. A step above a share runs alone only on its own shard:
+phones held 494 tokens, and 491 before the fix.
 
 **Not reproduced.** The tester also saw 86 s without a round in one loaded run with repeated kills. Its cause is unknown.

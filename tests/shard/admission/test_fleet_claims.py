@@ -57,6 +57,15 @@ def test_only_an_active_shard_yields_to_a_peer_that_waits_for_tokens(own_token_c
     assert has_starved_peer("a", [own, dataclasses.replace(waiting, **peer_changes)]) is expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard yields only to a mean of 0 tokens")
+def test_shard_yields_to_a_busier_peer_that_has_admitted_one_step_in_seconds():
+    peer = ShardLease(
+        shard_id="b", url="", load=3, admitted_token_count=20, demanded_phone_count=3, claimed_phone_count=3
+    )
+    own = dataclasses.replace(peer, shard_id="a", load=1, admitted_token_count=245, demanded_phone_count=1)
+    assert has_starved_peer("a", [own, peer])
+
+
 def test_only_the_keyframe_claim_outlasts_its_lease():
     claims = FleetClaims("a")
     expired_claim = ShardClaim("b", True, 0, *LIMITS)
