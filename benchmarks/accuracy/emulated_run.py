@@ -59,6 +59,7 @@ class StepReply:
     byte_counts: dict[str, int]
     activation_error: float
     repetition_weight: float = 1.0
+    is_plausible: bool = False
 
 
 @dataclass(kw_only=True)
@@ -68,6 +69,7 @@ class Update:
     token_count: int
     version_number: int
     repetition_weights: list[float] = field(default_factory=list)
+    is_plausible: bool = False
 
 
 @dataclass(kw_only=True)
@@ -100,7 +102,7 @@ class EmulatedStream:
         phone_id = b"%d" % update.phone_index
         repetition_weight = float(np.mean(update.repetition_weights))
         arguments = (phone_id, update.gradient, update.token_count, progress, repetition_weight)
-        weight = self._weigher.compute_weight(*arguments)
+        weight = self._weigher.compute_weight(*arguments, update.is_plausible)
         self._weigher.record_update(*arguments)
         self.update_weights.append(weight)
         self._updates.append((weight, update))
@@ -288,6 +290,7 @@ class EmulatedRun:
             token_count=admitted.token_count,
             version_number=admitted.shard_version_number,
             repetition_weights=[reply.repetition_weight],
+            is_plausible=reply.is_plausible,
         )
         self.shard_stream.add_update(update, self._plan_rounds().shard_round_token_count, self._progress)
         self._downlink.append(admitted)

@@ -173,3 +173,9 @@ def test_harmful_phone_among_four_is_weighted_down():
     for index in range(30):
         weigh_update(weigher, index % 3, progress=progress)
     assert weigh_update(weigher, 3, -100, progress=progress) < 0.1
+
+
+def test_plausible_update_past_the_absolute_limit_is_discarded():
+    weigher = UpdateWeigher(TrainingSettings(max_update_norm=2))
+    gradient = np.full(4, 100 * TOKEN_COUNT, np.float32)
+    assert weigher.compute_weight(b"0", gradient, TOKEN_COUNT, PROGRESS, is_plausible=True) < 1e-9

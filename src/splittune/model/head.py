@@ -1,6 +1,7 @@
 """The frozen output head and its cross-entropy loss."""
 
 import copy
+import functools
 import math
 import random
 from collections.abc import Iterator
@@ -22,6 +23,8 @@ from splittune.model.linear import (
 from splittune.model.task_pool import map_tasks
 from splittune.model.weights import Weights
 
+MAX_PLAUSIBLE_LOSS_RATIO = 2 / 3
+"""Of the loss of a uniform distribution. Random text is above it (journal/bug-minority-language.md)."""
 _TILE_TOKEN_COUNT = {"cpu": 1088, "cuda": 65536}
 """On the CPU, a tile's logits stay in a core's cache. The counts are multiples of oneDNN's block of 64."""
 _CHUNK_LOGIT_BYTES = 28 << 20
@@ -189,6 +192,27 @@ class OutputHead:
             entropies = self.compute_prediction(final_hidden[[0, *rows]]).entropies
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
         return float(entropy_sum + (final_hidden * head_gradient).sum())
+
+    def is_gradient_plausible(
+        self, head_gradient: torch.Tensor, loss_sum: float, layout: BatchLayout
+    ) -> bool:
+        """Return whether real text can have this gradient and loss.
+
+        A row after row 0 is the difference of two points in the convex hull of the weight's rows, which
+        bounds its norm.
+        """
+        max_energy = (layout.row_count - 1) * (2 * self._max_row_norm) ** 2
+        max_loss_sum = MAX_PLAUSIBLE_LOSS_RATIO * layout.token_count * math.log(self._vocabulary_size)
+        return float(head_gradient[1:].square().sum()) <= max_energy and loss_sum <= max_loss_sum
+
+    @functools.cached_property
+    def _max_row_norm(self) -> float:
+        """Of the centered weight."""
+        sections = torch.arange(self._vocabulary_size).split(_LOAD_ROW_COUNT)
+        mean_row = self._mean_row.cpu()
+        return max(
+            float((self._read_rows(ids).float().cpu() - mean_row).norm(dim=1).max()) for ids in sections
+        )
 
     def _get_tile(self, first_token_id: int) -> Linear:
         return self._tiles.get(first_token_id) or FrozenLinear(

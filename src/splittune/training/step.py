@@ -24,6 +24,8 @@ class StepResult:
     """Of the phone's adapters, before the adapter codec. It is empty if the step has no cut gradient."""
     shard_gradient: torch.Tensor
     masked_row_count: int
+    loss_sum: float
+    """As the shard estimated it."""
 
 
 def run_step(
@@ -52,7 +54,7 @@ def run_step(
         hidden = transfer_tensor(TensorKind.FINAL_HIDDEN, shard_pass.output, shard_coder, phone_coder)
         _, sent_gradient = phone_model.head.compute_loss_gradient(hidden, batch)
         frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient)
-    head_gradient, _, masked_row_count = correct_head_gradient(
+    head_gradient, loss_sum, masked_row_count = correct_head_gradient(
         shard_coder,
         frames.get(TensorKind.HEAD_GRADIENT),
         shard_pass.output,
@@ -72,4 +74,5 @@ def run_step(
         phone_gradient=phone_gradient,
         shard_gradient=shard_gradient,
         masked_row_count=masked_row_count,
+        loss_sum=loss_sum,
     )

@@ -138,8 +138,13 @@ class UpdateWeigher:
         token_count: int,
         progress: RunProgress,
         repetition_weight: float = 1.0,
+        is_plausible: bool = False,
     ) -> float:
-        """Return a weight from 0 to 1 for `gradient`, which is a sum over `token_count` tokens."""
+        """Return a weight from 0 to 1 for `gradient`, which is a sum over `token_count` tokens.
+
+        `is_plausible` means that the shard computed it from a plausible head gradient. Such an outlier is
+        text that the model has unlearned, so it is only clipped (journal/bug-minority-language.md).
+        """
         norm = compute_norm(gradient)
         if not math.isfinite(norm):
             raise FrameError("the adapter gradient is not finite")
@@ -149,7 +154,8 @@ class UpdateWeigher:
             if norm <= max_norm:
                 return weight
             self.clipped_count += 1
-            return weight * (max_norm / norm) ** OUTLIER_EXPONENT
+            is_clipped = is_plausible and norm <= self._max_norm_per_token * token_count
+            return weight * (max_norm / norm) ** (1 if is_clipped else OUTLIER_EXPONENT)
 
     def record_update(
         self,

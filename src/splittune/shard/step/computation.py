@@ -55,6 +55,8 @@ class GradientResult:
     loss_sum: float
     """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
     masked_row_count: int
+    is_plausible: bool
+    """The result of `OutputHead.is_gradient_plausible`."""
 
 
 class EncodedReply(NamedTuple):
@@ -118,7 +120,9 @@ class ShardComputation:
         resources = self._resources
         with resources.measure_model_time():
             gradients = resources.passes.compute_gradients(self._input, self._label_term, version)
-        cut_gradient, adapter_gradient, loss_sum, masked_row_count, reuses_first_pass = gradients
+        cut_gradient, adapter_gradient, loss_sum, masked_row_count, is_plausible, reuses_first_pass = (
+            gradients
+        )
         if self.needs_head_gradient:
             resources.add_count("reused_passes_total" if reuses_first_pass else "recomputed_passes_total")
         self._input = self._label_term = None
@@ -131,6 +135,7 @@ class ShardComputation:
             adapter_gradient=adapter_gradient,
             loss_sum=loss_sum,
             masked_row_count=masked_row_count,
+            is_plausible=is_plausible,
         )
 
     def encode_reply(self) -> EncodedReply:

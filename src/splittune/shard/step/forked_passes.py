@@ -87,9 +87,13 @@ class ForkedPasses(LocalPasses):
         )
         cut_gradient = join_rows(cut_gradients)
         cut_gradient[0] = sum(part[0] for part in cut_gradients)
-        loss_sum, masked_row_count = torch.stack(totals).sum(0).tolist()
+        loss_sum, masked_row_count, implausible_count = torch.stack(totals).sum(0).tolist()
         return PassGradients(
-            cut_gradient, torch.stack(adapter_gradients).sum(0), loss_sum, int(masked_row_count)
+            cut_gradient,
+            torch.stack(adapter_gradients).sum(0),
+            loss_sum,
+            int(masked_row_count),
+            not implausible_count,
         )
 
     def _is_local(self, rows: torch.Tensor) -> bool:
@@ -140,7 +144,7 @@ class ForkedPasses(LocalPasses):
     ) -> list[torch.Tensor]:
         forward_pass = self._model.forward(cut_activation, layout, adapters)
         gradients = self._backpropagate_loss(forward_pass, layout, label_term)
-        totals = torch.tensor([gradients.loss_sum, gradients.masked_row_count])
+        totals = torch.tensor([gradients.loss_sum, gradients.masked_row_count, not gradients.is_plausible])
         return [gradients.cut_gradient, gradients.adapter_gradient, totals]
 
 

@@ -29,6 +29,7 @@ class PassGradients(NamedTuple):
     adapter_gradient: torch.Tensor
     loss_sum: float
     masked_row_count: int
+    is_plausible: bool
     reuses_first_pass: bool = False
 
 
@@ -110,4 +111,5 @@ class LocalPasses:
         head_gradient, loss_sum, masked_row_count = add_prediction_term(
             label_term, forward_pass.output, self._model.head, layout
         )
-        return PassGradients(*forward_pass.backward(head_gradient), loss_sum, masked_row_count)
+        is_plausible = self._model.head.is_gradient_plausible(head_gradient, loss_sum, layout)
+        return PassGradients(*forward_pass.backward(head_gradient), loss_sum, masked_row_count, is_plausible)

@@ -81,7 +81,7 @@ class UpdateService:
             loss_sum=result.loss_sum if is_loss_valid else None,
             version_number=result.version.number,
             gradient=gradient,
-            weight=await asyncio.to_thread(weigher.compute_weight, *arguments),
+            weight=await asyncio.to_thread(weigher.compute_weight, *arguments, result.is_plausible),
             held_receipt=held_receipt,
             lease_expiry_count=lease_expiry_count,
             discounted_token_count=count_discounted_tokens(layout.token_count, repetition_weight),
