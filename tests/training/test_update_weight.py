@@ -179,3 +179,8 @@ def test_plausible_update_past_the_absolute_limit_is_discarded():
     weigher = UpdateWeigher(TrainingSettings(max_update_norm=2))
     gradient = np.full(4, 100 * TOKEN_COUNT, np.float32)
     assert weigher.compute_weight(b"0", gradient, TOKEN_COUNT, PROGRESS, is_plausible=True) < 1e-9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shard cannot tell it from a scaled one")
+def test_honest_outlier_without_a_plausible_head_gradient_keeps_an_effect(weigher):
+    assert max(10 * weigh_update(weigher, 0, 10) for _ in range(9)) > 1
