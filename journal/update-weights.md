@@ -23,6 +23,7 @@ A clipped update is still the largest of its round. A weight that falls faster t
 
 A tight limit harms honest phones whose language the model has yet to learn: with no harmful phone, the third rule was 1.0% worse than
 the second. The choice is 2.5 and the fifth power. [update-weight-statistics.md](update-weight-statistics.md) says which updates set the median.
+That rule [locked out a minority language](bug-minority-language.md), so plausible outliers of the shard stream are now only clipped.
 
 **A flipped sign at the normal size is not detected.** Its norm rises to only 1.4 to 1.6 times the median. The table shows a bad case,
 since each language has only about six phones there. On small chat it cost 0.6%, and docs/reference/accuracy.md has real runs. Two tests were considered and not
