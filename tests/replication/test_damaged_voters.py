@@ -183,6 +183,43 @@ def test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary():
         assert_repair(store, corrupt, inode)
 
 
+@pytest.mark.parametrize(
+    "is_corrupt_restarted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=StoreUnavailableError, reason="a restart forgets the incorrect checksum"
+            ),
+        ),
+    ],
+)
+def test_corrupt_standby_is_not_elected_after_a_failover_during_its_clone(is_corrupt_restarted):
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        relative_path = insert_rows(store)
+        write_checkpoints(store)
+        primary, successor, corrupt = find_roles(store)
+        flip_byte(get_data_path(store, corrupt) / relative_path, 8000)
+        inode = get_data_path(store, corrupt).stat().st_ino
+        # This sparse file makes the clone last until its source is killed.
+        padding_path = get_data_path(store, successor) / "padding"
+        padding_path.touch()
+        padding_path.chmod(0o666)
+        os.truncate(padding_path, 1 << 30)
+        lag_standby_and_kill_members(store, corrupt, primary)
+        wait_until((store.members[corrupt].directory / "postgres/partial/padding").exists, 60)
+        store.kill_member(successor)
+        padding_path.unlink()
+        if is_corrupt_restarted:
+            store.kill_member(corrupt)
+            store.restart_member(corrupt)
+        for index in (successor, primary):
+            store.restart_member(index)
+        assert store.find_primary(timeout_seconds=60) != corrupt
+        assert_repair(store, corrupt, inode)
+
+
 @pytest.mark.xfail(strict=False, raises=StoreUnavailableError, reason="a damaged member has the newest term")
 def test_intact_former_primary_is_elected_after_both_standbys_fail_as_primaries():
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
