@@ -10,10 +10,10 @@ from splittune.errors import StoreUnavailableError
 from splittune.replication import rule
 from splittune.replication.data_directory import DATA_PATH, DataDirectory
 from splittune.replication.diagnosis import FailureDiagnosis
-from splittune.replication.records import LogOrigin, MemberState, Term
+from splittune.replication.records import LogOrigin, MemberState, ServerStatus, Term
 from splittune.replication.recovery import select_survivors
 from splittune.replication.status import StoreStatus, describe_store
-from splittune.replication.transitions import force_membership
+from splittune.replication.transitions import advance_member, force_membership
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, run_query
 from tests.replication.member_faults import flip_byte, get_data_path, read_own_state
@@ -70,6 +70,18 @@ def test_damaged_data_with_the_last_copy_of_commits_is_awaited_until_it_is_repai
     flip_byte(control_path, 40)
     store.restore_members()
     assert count_rows_on_members(store) == [ROW_COUNT] * 3
+
+
+@pytest.mark.parametrize(("received_lsn", "is_recorded"), [(999_999, False), (1_000_000, True)])
+def test_standby_with_a_lagging_replay_records_the_commits_that_it_has_flushed(received_lsn, is_recorded):
+    model, primary_index, standby_index, _ = start_store(0)
+    primary, standby = model.processes[primary_index].state, model.processes[standby_index].state
+    position = (primary.term, 1_000_000)
+    primary = replace(primary, origin=replace(primary.origin, confirmed_position=position))
+    replayed_lsn = len(model.disks[standby_index].wal)
+    server = ServerStatus(origin=standby.origin, lsn=replayed_lsn, received_lsn=received_lsn)
+    state = advance_member(standby, server, [primary], {})
+    assert state.origin.confirmed_position == (position if is_recorded else standby.origin.confirmed_position)
 
 
 def damage_last_copy(seed):

@@ -181,7 +181,8 @@ def _follow_primary(
         return replace(state, role=Role.STANDBY, origin=origin, end_lsn=None, resigned_position=None)
     if state.role is Role.STANDBY and server.lsn >= primary.branch.start_lsn:
         origin = replace(state.origin, synced_term=state.term)
-        if primary.origin.confirmed_position[1] <= server.lsn:
+        # A standby confirms the WAL that it has flushed, even while its replay lags.
+        if primary.origin.confirmed_position[1] <= (server.received_lsn or server.lsn):
             origin = replace(origin, confirmed_position=primary.origin.confirmed_position)
         return replace(state, origin=origin)
     return state
