@@ -808,3 +808,17 @@ def test_withdrawal_after_a_stop_during_an_upload_skips_no_untrained_message(app
         app.train_when_idle([Message(1, "hello")], stop_event)
     app.withdraw_user()
     assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-cutoff-time covers untrained messages")
+def test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "untrained"), Message(3, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        for name in ("sent-times", "next-used-times"):
+            (app.directory / name).unlink()
+        (app.directory / "next-cutoff-time").write_text("2\n")
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {2}
