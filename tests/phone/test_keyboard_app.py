@@ -822,3 +822,20 @@ def test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run(tmp_path):
         start_next_run(phone.harness, "second")
         app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no join lists the steps of a closed run")
+def test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_storage(tmp_path, monkeypatch):
+    def fail_to_write(*arguments, **options):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with start_app(tmp_path) as (_, phone):
+        phone.train(["first"])
+        phone.train(["first", "second"], max_bytes=0)
+        with monkeypatch.context() as patch:
+            patch.setattr("splittune.phone.state.sent_batches.replace_file", fail_to_write)
+            patch.setattr(PhoneState, "write_progress", lambda state: None)
+            phone.train(["first", "second"])
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        assert phone.train(["first", "second"]).untrained_message_indexes == ()
