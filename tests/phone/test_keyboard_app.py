@@ -839,3 +839,26 @@ def test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_stora
         phone.harness.seal_run()
         start_next_run(phone.harness, "second")
         assert phone.train(["first", "second"]).untrained_message_indexes == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovery precedes the erasure")
+@pytest.mark.parametrize("is_storage_full", [False, True])
+def test_recovery_of_a_lost_package_prevents_no_erasure(tmp_path, monkeypatch, is_storage_full):
+    def fail_to_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    messages = [Message(1, "keep this"), Message(2, "delete that one")]
+    with start_app(tmp_path) as (app, phone):
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        shutil.rmtree(app.directory / "package")
+        (app.directory / "current-enrolment.json").unlink()
+        if is_storage_full:
+            phone.harness.seal_run()
+            start_next_run(phone.harness, "third")
+            monkeypatch.setattr(KeyboardApp, "_write_times", fail_to_write)
+        else:
+            app = dataclasses.replace(app, max_bytes=0)
+        app.train_when_idle(messages[:1], threading.Event())
+        assert not phone.has_text_on_disk(messages[1].text)
