@@ -862,3 +862,17 @@ def test_recovery_of_a_lost_package_prevents_no_erasure(tmp_path, monkeypatch, i
             app = dataclasses.replace(app, max_bytes=0)
         app.train_when_idle(messages[:1], threading.Event())
         assert not phone.has_text_on_disk(messages[1].text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no session reports the steps of 0.3.0")
+def test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "new")]
+    with start_app(tmp_path) as (app, phone):
+        crash_before_receipt(app, messages[:1])
+        (app.directory / "state" / SENT_BATCHES_FILE_NAME).unlink()
+        (app.directory / "sent-times").unlink()
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        later_app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
+        later_app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {1}
