@@ -876,3 +876,17 @@ def test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run(tmp_
         later_app = dataclasses.replace(app, first_enrolment_path=phone.harness.run.enrolment_path)
         later_app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed run's session reports no list")
+def test_step_that_a_kill_left_unrecorded_is_trained_in_the_next_run(tmp_path):
+    messages = [Message(1, "trained"), Message(2, "unsent"), Message(3, "new")]
+    with start_app(tmp_path) as (app, phone):
+        app.train_when_idle(messages[:1], threading.Event())
+        dataclasses.replace(app, max_bytes=0).train_when_idle(messages[:2], threading.Event())
+        # The state after a kill between `record_sent_messages` and `SentBatchFile.add_batch`.
+        (app.directory / "sent-times").write_text("1 2")
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle(messages, threading.Event())
+        assert {step.sample_count for step in phone.list_saved_steps()} == {2}
