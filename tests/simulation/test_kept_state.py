@@ -162,3 +162,13 @@ def test_removed_user_is_erased_without_an_assignment(fleet_harness):
     train_phone(fleet_harness.runtime, ["bob"], PhoneKey(1).get_directory(fleet_harness.phones_directory))
     run_training_fleet(fleet_harness, ["ann"]).check_returncode()
     assert read_stored_text(fleet_harness, "000001") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file is refused before any erasure")
+@pytest.mark.parametrize(("kept_users", "options"), [(["ann", "ann"], ["--phones", "2"]), ([], [])])
+def test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file(fleet_harness, kept_users, options):
+    run_training_fleet(fleet_harness, ["ann", "ann", "bob"]).check_returncode()
+    path = write_users(fleet_harness.phones_directory.with_name("data.csv"), kept_users)
+    options = ["--state-dir", fleet_harness.phones_directory, "--data", path, *options]
+    run_command("fleet", fleet_harness.run.phone_path, *options)
+    assert read_stored_text(fleet_harness, "000001") != "bob"

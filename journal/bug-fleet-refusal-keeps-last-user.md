@@ -1,0 +1,7 @@
+# `fleet` keeps a removed last user's text with `--phones` or an empty file
+
+- **Found by** an independent tester (a model).
+- **Symptom:** With `--phones 3`, the last of three users was removed. `fleet` failed with "user 'ann' would move", and that phone kept its 6 messages. It also kept them for a file without rows.
+- **Cause:** Another user is then divided among two phones, so `register_assignment` raises before `_erase_removed_users`. An empty file is refused when it is read.
+- **Open:** No fix was attempted.
+- **Test:** `test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` is expected to fail.
