@@ -173,3 +173,11 @@ def test_state_directory_of_another_user_is_refused(phone, tmp_path, has_user_re
     result = run_phone(phone, path, rows, "--user", "bob")
     assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
     assert phone.has_text_on_disk("hello there")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other user is inferred to be the owner")
+def test_last_rows_that_another_user_shares_are_erased_without_a_record(phone, tmp_path):
+    shared_message = "a long message that was forwarded to all of us"
+    phone.train([shared_message, "my secret"])
+    run_phone(phone, tmp_path / "data.csv", f"bob,{shared_message}\n", "--user", "ann")
+    assert not phone.has_text_on_disk("my secret")
