@@ -168,14 +168,15 @@ def test_two_members_with_the_same_damage_await_the_comparison_of_the_third():
 
 
 @pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="two disks count as empty")
-def test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary():
+@pytest.mark.parametrize("offset", [pytest.param(8000, id="row"), pytest.param(3, id="page_lsn")])
+def test_standby_with_an_incorrect_checksum_keeps_the_quorum_of_a_new_primary(offset):
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
         relative_path = insert_rows(store)
         write_checkpoints(store)
         primary, corrupt, empty = find_roles(store)
         lag_standby_and_kill_members(store, corrupt, 0, 1, 2)
         store.wipe_member(empty)
-        flip_byte(get_data_path(store, corrupt) / relative_path, 8000)
+        flip_byte(get_data_path(store, corrupt) / relative_path, offset)
         inode = get_data_path(store, corrupt).stat().st_ino
         for index in range(3):
             store.restart_member(index)
