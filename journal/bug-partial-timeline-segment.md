@@ -15,5 +15,13 @@ ancestor's file. The ranking by `synced_term` is unchanged. No other fix was tri
 **Test.** `tests/replication/test_timeline_segments.py`, on synthetic segments: 3 of its 6 cases fail without the fix.
 On real processes, the tester's two sequences lost no step in 3 runs (9 kills) and 5 runs.
 
+**Staged elections.** `python -m benchmarks.promises.store_elections` kills a member at each stage of an election, under load, and restarts it with
+its disk intact, old or empty. On a shared machine with a load of 40 to 115 and PostgreSQL 15, commits resumed in every round:
+
+| Commit | Seeds | Rounds, and those that reached their stage | Elections | Commits | Lost | Longest outage |
+| --- | --- | --- | --- | --- | --- | --- |
+| f13d505 | 31, 32 | 198, 189 | 315 | 96,341 | 0 | 39 s |
+| 264d4e1 | 33, 34 | 198, 191 | 310 | 98,713 | 0 | 43 s |
+
 **Not done.** The state-machine model still has no segments or timelines, and PostgreSQL's source was not searched for
 other ways in which the readable WAL can shrink.
