@@ -824,7 +824,6 @@ def test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run(tmp_path):
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no join lists the steps of a closed run")
 def test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_storage(tmp_path, monkeypatch):
     def fail_to_write(*arguments, **options):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -878,7 +877,6 @@ def test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run(tmp_
         assert {step.sample_count for step in phone.list_saved_steps()} == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed run's session reports no list")
 def test_step_that_a_kill_left_unrecorded_is_trained_in_the_next_run(tmp_path):
     messages = [Message(1, "trained"), Message(2, "unsent"), Message(3, "new")]
     with start_app(tmp_path) as (app, phone):
@@ -890,3 +888,12 @@ def test_step_that_a_kill_left_unrecorded_is_trained_in_the_next_run(tmp_path):
         start_next_run(phone.harness, "second")
         app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+def test_damaged_record_of_sent_batches_covers_no_later_message(tmp_path):
+    with start_app(tmp_path) as (_, phone):
+        phone.train(["first"])
+        (phone.directory / SENT_BATCHES_FILE_NAME).write_bytes(b"")
+        phone.train(["first", "second"], max_bytes=0)
+        phone.harness.seal_run()
+        assert phone.train(["first", "second"]).untrained_message_indexes == (1,)

@@ -1,3 +1,4 @@
+import resource
 from types import SimpleNamespace
 from unittest import mock
 
@@ -90,6 +91,29 @@ def test_damaged_record_of_sent_batches_counts_every_batch_as_sent(tmp_path):
     assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, False]
     (tmp_path / SENT_BATCHES_FILE_NAME).write_bytes(b"")
     assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, True]
+
+
+def add_batch_without_space(directory):
+    """Return whether each of two batches counts as sent after the first was added on full storage."""
+    (directory / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
+    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
+    state = open_state(directory)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        state.sent_batches.add_batch(batch_ids[0])
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    return list(map(open_state(directory).may_be_trained, batch_ids))
+
+
+def test_record_that_does_not_fit_covers_the_sent_batch(tmp_path):
+    assert add_batch_without_space(tmp_path)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged record covers all stored batches")
+def test_record_that_does_not_fit_covers_no_unsent_batch(tmp_path):
+    assert not add_batch_without_space(tmp_path)[1]
 
 
 @given(st.binary())

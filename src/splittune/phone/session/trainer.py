@@ -83,7 +83,7 @@ def train_phone(
     epochs, or `max_epochs` more, are acknowledged. It ends earlier to stay within `max_bytes`, within 1 s of
     `stop_event`, or with `retry_after_seconds`. `enrolment_token` is ignored once the phone is enrolled.
     `record_sent_messages` gets the indexes of all `messages` that this run may have trained on: before a
-    request that adds some, and at the end of a session that has joined the run.
+    request that adds some, and at the end of a session that has joined the run or found it closed.
     """
     _require_message_list(messages)
     require_methods("stop_event", stop_event, "is_set")
@@ -159,7 +159,7 @@ def train_phone(
                     context.state.close_run()
         finally:
             try:
-                if context.state.sent_batches.has_joined:
+                if context.state.sent_batches.has_joined or context.state.snapshot.is_run_closed:
                     report_sent_messages()
             except Exception as error:
                 logger.warning("record_sent_messages failed at the end of the session: %r", error)

@@ -1,6 +1,7 @@
 """The durable record of the batches that a run may have trained on, although the phone has no receipt."""
 
 import contextlib
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -22,9 +23,12 @@ class SentBatchFile:
                 record = decode_record(self._path.read_bytes(), SentBatches, self._key)
             else:
                 record = _convert_history(directory / HISTORY_FILE_NAME)
-        self.record = record or SentBatches(batch_ids=frozenset(batch.batch_id for batch in snapshot.batches))
+        self.record = record or SentBatches()
+        if record is None:
+            # The write keeps the batches that are stored later from counting as sent.
+            self._write_record(frozenset(batch.batch_id for batch in snapshot.batches), frozenset())
         self.has_joined = False
-        """Until a `join`, the record and the progress may lack the steps of a session on full storage."""
+        """Until a `join`, a record that was damaged also lists unsent batches."""
 
     def add_batch(self, batch_id: bytes) -> None:
         self._write_record(self.record.batch_ids | {batch_id}, self.record.omitted_batch_ids)
@@ -42,9 +46,24 @@ class SentBatchFile:
         record = SentBatches(batch_ids=batch_ids, omitted_batch_ids=omitted_batch_ids)
         if record != self.record:
             self.record = record
-            # Full storage must not stop training: the next `join` of the same run lists the saved steps.
-            with contextlib.suppress(OSError):
-                replace_file(self._path, encode_record(record, self._key))
+            data = encode_record(record, self._key)
+            try:
+                replace_file(self._path, data)
+            except OSError:
+                # Full storage must not stop training.
+                with contextlib.suppress(OSError):
+                    _overwrite_file(self._path, data)
+
+
+def _overwrite_file(path: Path, data: bytes) -> None:
+    """Reuse the blocks of `path`. If `data` does not fit, leave a damaged file instead of an outdated one."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+        byte_count = 0
+        try:
+            byte_count = file.write(data)
+        finally:
+            file.truncate(byte_count)
+            os.fsync(file.fileno())
 
 
 def _convert_history(path: Path) -> SentBatches:
