@@ -24,7 +24,23 @@ That is about 235 tokens an epoch for each adapter weight, so they got the coars
 The data-rich runs do not show a cost below 1%: the pairs range from -1.6% to +3.3%, a standard error of 1.4%. The finer coding took 39% more bytes with seed 501, and
 recovered little, so the default is unchanged. The cause of the spread was not found. One `none` run of seed 502 was stopped to free memory, and repeated.
 
-Not run for lack of time: a third pair on `forum`, distilgpt2 on `languages`, pythia-1b, and a larger data-rich model.
+### Eight languages
+
+Commit 7172bcf, which precedes [the clipping of plausible outliers](bug-minority-language.md), with the same options. pythia-1b had its original weights and `--set cluster.shards=1`.
+Its corpus is `python -m benchmarks.accuracy.corpora` with `--training-users 43 --held-out-messages 30`: 430,812 tokens. A run took about 30 minutes on 10 cores.
+
+| Model | Case | Seed 601 | 602 | Against `none`, and loss reduction kept |
+| --- | --- | --- | --- | --- |
+| pythia-1b | none | 33.56 | 33.87 | |
+| | default | 33.96 | 34.25 | **+1.16%**, 98.5% |
+| distilgpt2 | none | 43.28 | | |
+| | default | 43.22 | | -0.14%, 100.1% |
+
+Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and spending more bytes was not tried.
+`benchmarks/results/accuracy_pythia_1b_languages.jsonl` has the records, and `test_recorded_1b_runs_on_eight_languages_are_within_one_percent` is expected to fail.
+A `none` run of distilgpt2 with seed 602 was stopped to free cores.
+
+Not run for lack of time: further pairs of distilgpt2 and pythia-1b, pythia-1b on `forum`, and a larger data-rich model.
 
 ## Twelve successive runs
 
