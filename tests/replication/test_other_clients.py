@@ -7,6 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.records import Role
@@ -194,3 +195,37 @@ def test_log_settings_do_not_prevent_a_restart_with_open_savepoints():
             (member.directory / "local.conf").write_text(local_configuration)
             store.restart_member(index)
         assert store.find_primary(timeout_seconds=60) in range(3)
+
+
+@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="the reader outlasts the replay timeout")
+def test_reader_on_a_standby_prevents_no_failover():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        primary, standby, _ = find_roles(store)
+        run_query(store, primary, "CREATE TABLE queue AS SELECT generate_series(1, 5000) AS value")
+        wait_until(lambda: run_query(store, standby, "SELECT to_regclass('queue')"))
+        with contextlib.closing(psycopg.connect(**build_superuser_options(store.members[standby]))) as reader:
+            # The snapshot of `pg_dump`, which conflicts with the replay of the vacuum.
+            reader.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+            reader.execute("SELECT count(*) FROM queue")
+            run_query(store, primary, "DELETE FROM queue WHERE value % 2 = 0")
+            query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'"
+
+            def has_conflict():
+                run_query(store, primary, "VACUUM queue")
+                return run_query(store, standby, query)
+
+            # If the standby cancels the reader at once, no conflict is visible.
+            with contextlib.suppress(AssertionError):
+                wait_until(has_conflict, 20)
+            term = read_own_state(store, standby).term
+            incarnation = read_own_state(store, standby).incarnation
+            store.kill_member(primary)
+
+            def has_election_or_restart():
+                state = read_own_state(store, standby)
+                return state.term > term or state.incarnation != incarnation
+
+            wait_until(has_election_or_restart, 90)
+            # A standby that restarts loses its vote, and the other one is no quorum.
+            has_restarted = read_own_state(store, standby).incarnation != incarnation
+            assert store.find_primary(timeout_seconds=5 if has_restarted else 90) != primary
