@@ -897,3 +897,24 @@ def test_damaged_record_of_sent_batches_covers_no_later_message(tmp_path):
         phone.train(["first", "second"], max_bytes=0)
         phone.harness.seal_run()
         assert phone.train(["first", "second"]).untrained_message_indexes == (1,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unreadable record is replaced as damaged")
+def test_transient_read_error_of_the_sent_batches_skips_no_message(tmp_path, monkeypatch):
+    read_bytes = Path.read_bytes
+
+    def read_unless_sent_batches(path):
+        if path.name == SENT_BATCHES_FILE_NAME:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    messages = ["trained", "unsent"]
+    with start_app(tmp_path) as (_, phone):
+        phone.train(messages[:1])
+        phone.train(messages, max_bytes=0)
+        with monkeypatch.context() as patch, contextlib.suppress(splittune.SplittuneError):
+            patch.setattr(Path, "read_bytes", read_unless_sent_batches)
+            phone.train(messages, max_bytes=0)
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        assert phone.train(messages).untrained_message_indexes == (1,)
