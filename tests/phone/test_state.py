@@ -1,4 +1,7 @@
+import errno
+import os
 import resource
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -114,6 +117,23 @@ def test_record_that_does_not_fit_covers_the_sent_batch(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged record covers all stored batches")
 def test_record_that_does_not_fit_covers_no_unsent_batch(tmp_path):
     assert not add_batch_without_space(tmp_path)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing record covers no batch")
+def test_record_that_cannot_be_created_covers_the_sent_batch(tmp_path):
+    open_descriptor = os.open
+
+    def open_existing_file(path, *arguments, **options):
+        if not Path(path).exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return open_descriptor(path, *arguments, **options)
+
+    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
+    batch_id = bytes.fromhex(FORMAT_1_BATCH_IDS[0])
+    state = open_state(tmp_path)
+    with mock.patch("os.open", open_existing_file):
+        state.sent_batches.add_batch(batch_id)
+    assert open_state(tmp_path).may_be_trained(batch_id)
 
 
 @given(st.binary())
