@@ -896,6 +896,7 @@ def test_damaged_record_of_sent_batches_covers_no_later_message(tmp_path):
         (phone.directory / SENT_BATCHES_FILE_NAME).write_bytes(b"")
         phone.train(["first", "second"], max_bytes=0)
         phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
         assert phone.train(["first", "second"]).untrained_message_indexes == (1,)
 
 
