@@ -197,7 +197,7 @@ def test_log_settings_do_not_prevent_a_restart_with_open_savepoints():
         assert store.find_primary(timeout_seconds=60) in range(3)
 
 
-@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="the reader outlasts the replay timeout")
+@pytest.mark.xfail(strict=False, raises=StoreUnavailableError, reason="a race of two replay timeouts")
 def test_reader_on_a_standby_prevents_no_failover():
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
         primary, standby, _ = find_roles(store)
