@@ -117,6 +117,19 @@ def test_gradients_delivered_detects_an_interrupted_session_and_a_missing_cut_gr
     assert len(check.run_check("gradients_delivered", record)[1]) > 1
 
 
+def test_refusals_accepts_an_update_conflict_only_for_a_partial_overlap(tmp_path):
+    record = read_stored_record(tmp_path)
+    exchange = next(
+        exchange
+        for exchange, _ in record.list_replies("update", "receipt")
+        if len(exchange["request"]["update"]["step_indexes"]) > 1
+    )
+    exchange["reply"]["update"] = {"refusal": {"code": "step_conflict", "hint_milliseconds": 0, "detail": ""}}
+    assert len(check.run_check("refusals", record)[1]) == 1
+    exchange["request"]["update"]["step_indexes"].pop()
+    assert not check.run_check("refusals", record)[1]
+
+
 def test_checks_import_nothing_from_the_package():
     directory = Path(check.__file__).parent
     names = ("check", "deployment", "disk_scan", "json_lines", "machine", "mutations", "record", "wire")

@@ -8,11 +8,11 @@ import pytest
 
 from splittune.errors import ShardUnreachableError
 from splittune.phone.client.shard_client import ShardClient
-from splittune.phone.history import CommitEvent, JoinEvent
+from splittune.phone.history import CommitEvent, JoinEvent, RefusalEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState
 from splittune.phone.step.updates import UpdateOutbox
-from splittune.protocol.messages import StepReply, StepStage
+from splittune.protocol.messages import StepReply, StepStage, UpdateReply
 from splittune.shard.reference_collector import MIN_POLL_SECONDS
 from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
 from tests.cluster_harness import create_messages, start_harness
@@ -61,6 +61,34 @@ def test_step_whose_reply_is_lost_is_replayed_in_the_same_session(phone, monkeyp
 
     monkeypatch.setattr(ShardClient, "send_request", lose_receipts)
     assert phone.train(create_messages(60)).is_finished
+    assert_all_steps_covered(phone)
+    assert_run_verifies(phone.harness)
+
+
+def test_replay_that_a_delayed_update_overtakes_is_a_conflict(phone, monkeypatch):
+    send_request = ShardClient.send_request
+    delayed_updates = []
+
+    async def crash_during_update(client, url, path, message, *arguments, **options):
+        if update := getattr(message, "update", None):
+            delayed_updates.append(update)
+            raise SimulatedCrashError
+        return await send_request(client, url, path, message, *arguments, **options)
+
+    async def deliver_update_after_join(client, url, path, *arguments, **options):
+        if path == "admit" and delayed_updates:
+            update = delayed_updates.pop()
+            reply = await send_request(client, url, "update", update, UpdateReply, token=options["token"])
+            assert reply.receipt and len(update.step_indexes) > 1
+        return await send_request(client, url, path, *arguments, **options)
+
+    monkeypatch.setattr(ShardClient, "send_request", crash_during_update)
+    with pytest.raises(SimulatedCrashError):
+        phone.train(["hello there"], {"pipeline_depth": 1})
+    monkeypatch.setattr(ShardClient, "send_request", deliver_update_after_join)
+    assert phone.train(None).is_finished
+    codes = {event.code for event in phone.read_events(RefusalEvent) if event.request == "update"}
+    assert codes == {"step_conflict"}
     assert_all_steps_covered(phone)
     assert_run_verifies(phone.harness)
 

@@ -73,8 +73,9 @@ def test_step_is_covered_by_one_phone_update(ledger, monkeypatch):
     retry = build_phone_update(0, (0, 2), b"q")
     overlapping = build_phone_update(0, (1, 2))
     receipt = build_phone_receipt((0, 2))
-    assert ledger.commit_group("s", [first, retry, overlapping]) == [receipt, receipt, RefusalCode.MALFORMED]
-    assert ledger.commit_group("s", [retry, overlapping]) == [receipt, RefusalCode.MALFORMED]
+    conflict = RefusalCode.STEP_CONFLICT
+    assert ledger.commit_group("s", [first, retry, overlapping]) == [receipt, receipt, conflict]
+    assert ledger.commit_group("s", [retry, overlapping]) == [receipt, conflict]
 
     np.testing.assert_array_equal(read_unclaimed_sum(ledger, Stream.PHONE), first.gradient)
     assert [ledger.find_phone_update(PHONE_IDS[0], index) for index in range(3)] == [receipt, None, receipt]

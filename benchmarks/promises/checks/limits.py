@@ -1,10 +1,11 @@
 """Refuse rather than pile up."""
 
 import bisect
+import collections
 import itertools
 import math
 
-from benchmarks.promises.record import Attempt, Comparisons, Record
+from benchmarks.promises.record import Attempt, Comparisons, Record, Row
 
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
 HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
@@ -40,6 +41,16 @@ def find_retirement_times(record: Record) -> dict[str, float]:
     }
 
 
+def overlaps_saved_update(record: Record, exchange: Row) -> bool:
+    """Return whether the ledger has an update of some, but not exactly all, steps of the request's update."""
+    step_indexes = set(exchange["request"]["update"]["step_indexes"])
+    covered_indexes = collections.defaultdict(set)
+    for step in record.tables["shard_updates"]:
+        if step["phone_id"] == exchange["phone_id"] and step["phone_update_index"] is not None:
+            covered_indexes[step["phone_update_index"]].add(step["step_index"])
+    return any(indexes & step_indexes and indexes != step_indexes for indexes in covered_indexes.values())
+
+
 def check_refusals(record: Record) -> Comparisons:
     """A refusal for load has a hint and precedes the upload. A correct phone's request is never invalid."""
     revocation_times = find_revocation_times(record)
@@ -56,6 +67,8 @@ def check_refusals(record: Record) -> Comparisons:
             holds = exchange["reply_time"] > revocation_times.get(exchange["phone_id"], math.inf)
         elif code == "unauthorized":
             holds = exchange["session"]["phone"] in revoked_phones
+        elif code == "step_conflict" and refusal is exchange["reply"].get("update", {}).get("refusal"):
+            holds = overlaps_saved_update(record, exchange)
         elif code == "rebalanced":
             url, shard = refusal["detail"].split()
             holds = shard != exchange["shard"] and url == f"https://{record.deployment.addresses[shard]}"

@@ -176,7 +176,8 @@ class LedgerExcerpt:
             if step.phone_update_index is not None:
                 original = self.phone_updates[update.phone_id, step.phone_update_index]
                 is_duplicate = set(original.step_indices) == set(update.step_indices)
-                return original if is_duplicate else RefusalCode.MALFORMED
+                # A delayed update of an earlier session can cover a step after `join` listed it as uncovered.
+                return original if is_duplicate else RefusalCode.STEP_CONFLICT
         if refusal := self._find_refusal(update):
             return refusal
         if len(steps) < len(keys) or sum(step.token_count for step in steps) != update.token_count:

@@ -1,0 +1,11 @@
+# A correct phone's update was refused as malformed
+
+Found by the promise check's rehearsal in CI: one `forward` and one `backward` reply had `malformed` without a detail, which only the ledger sends.
+That record was not kept, so the cause is inferred from the code, and then reproduced.
+
+A session ends while its phone update of several steps is still on its way, as behind a paused shard or a store outage. The next session joins, sees
+those steps as uncovered, and replays them. If the old update commits in between, each replay's update overlaps it in part. The ledger called that
+`malformed`, which tells a client to stop after a few. A phone that is restored from a backup can cause the same. Nothing was lost or applied twice.
+
+The refusal is now `step_conflict`, as for a step that an earlier attempt has taken. The promise check accepts it for an update only if the ledger
+has such an overlap. `test_replay_that_a_delayed_update_overtakes_is_a_conflict` shows it. The fix has no cost.
