@@ -7,4 +7,4 @@
   Skipping only prefixes was not enough: a second tester truncated a history between two uploads. `report` skips a history without a `join` or a grant.
 - **Test:** `test_copied_records_count_once`, `test_history_that_lost_lines_between_two_copies_counts_once`, `test_phone_that_never_enrolled_is_not_reported`.
 - **Cost:** The start of each file is read once more.
-- **Open:** Copies that differ in their first `join` count as two phones. An older copy adds to the updates that `verify` lists as not checked.
+- **[Fixed later](bug-diverged-history-copies.md):** Copies that differed in their first `join` counted as two phones. An older copy added to the updates that `verify` lists as not checked.

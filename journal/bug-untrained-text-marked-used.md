@@ -6,4 +6,4 @@
 - **Fix:** It fetches the token before it records the offered messages. After an error, a stopped session reports the trained ones.
 - **Test:** `test_withdrawal_after_a_failed_session_skips_no_untrained_message`.
 - **Cost:** A failed session encodes its messages twice. As after a stop, a step whose receipt never arrived counts as untrained.
-- **Still open:** After a kill, or if the stopped session raises too, the text is skipped. Training on it twice would be worse.
+- **[Fixed later](bug-example-app-guesses-trained-messages.md):** After a kill, or if the stopped session raised too, the text was skipped.
