@@ -1,6 +1,7 @@
 """Fixtures for tests marked `replicated_store`. Import both into the test module."""
 
 import contextlib
+import re
 import signal
 import tempfile
 from pathlib import Path
@@ -15,6 +16,12 @@ from splittune.replication.processes import find_member_processes, signal_proces
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store.postgresql import parse_url
 
+_LOG_LINE_COUNT = 60
+_LOG_LINE_LENGTH = 240
+_ROUTINE_LOG_PATTERN = re.compile(
+    r"^\s|STATEMENT: |skipping missing configuration|received SIGHUP|could not receive data from client"
+)
+
 
 @pytest.fixture(scope="module")
 def running_store():
@@ -26,14 +33,30 @@ def running_store():
 @pytest.fixture
 def replicated_store(running_store):
     """Three healthy members with no tables, whatever faults the previous test left."""
-    running_store.restore_members()
-    engine = sqlalchemy.create_engine(
-        "postgresql+psycopg://", connect_args=parse_url(running_store.url), poolclass=sqlalchemy.NullPool
-    )
-    with engine.begin() as connection:
-        connection.exec_driver_sql("DROP SCHEMA public CASCADE")
-        connection.exec_driver_sql("CREATE SCHEMA public")
-    return running_store
+    try:
+        running_store.restore_members()
+        engine = sqlalchemy.create_engine(
+            "postgresql+psycopg://", connect_args=parse_url(running_store.url), poolclass=sqlalchemy.NullPool
+        )
+        with engine.begin() as connection:
+            connection.exec_driver_sql("DROP SCHEMA public CASCADE")
+            connection.exec_driver_sql("CREATE SCHEMA public")
+        yield running_store
+    finally:
+        print_member_logs(running_store)
+
+
+def print_member_logs(store):
+    """Print the last lines of each supervisor and server. pytest shows them only if the test fails."""
+    for path in sorted(store.directory.glob("member*.log")):
+        lines = path.read_text(errors="replace").splitlines()
+        for has_supervisor_lines in (True, False):
+            selected_lines = [
+                line[:_LOG_LINE_LENGTH]
+                for line in lines
+                if (" supervisor: " in line) == has_supervisor_lines and not _ROUTINE_LOG_PATTERN.search(line)
+            ]
+            print(f"{path.name}:", *selected_lines[-_LOG_LINE_COUNT:], sep="\n")
 
 
 def run_query(store, index, query):

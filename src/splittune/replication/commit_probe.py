@@ -10,7 +10,7 @@ import psycopg
 
 from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
-from splittune.replication.records import Membership
+from splittune.replication.records import Term
 from splittune.replication.watchdog import StallTimer
 
 _PROBE_INTERVAL_SECONDS = 0.5
@@ -30,8 +30,11 @@ _TABLE_WRITE_INTERVAL = 4
 
 
 class ProbeTarget(NamedTuple):
+    """Omits the voter set, whose change must not restart the measurement of an outage."""
+
     address: MemberAddress
-    membership: Membership
+    term: Term
+    is_established: bool
 
 
 class CommitProbe:
@@ -84,7 +87,7 @@ class CommitProbe:
                     self._success_count += 1
 
     def _probe_target(self, target: ProbeTarget) -> None:
-        if not target.membership.is_established:
+        if not target.is_established:
             # A new primary can confirm no commit, but its standbys need a connection.
             self._run_statement(target.address, b"SELECT 1")
             return

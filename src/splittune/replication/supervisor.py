@@ -241,7 +241,7 @@ class _Supervisor:
         target = None
         is_new = bool(copies) and not copies[0].membership.is_established
         if (is_new or len(copies) >= rule.COPY_COUNT) and self._state.role is not Role.PRIMARY:
-            target = ProbeTarget(self._settings.members[copies[0].index], copies[0].membership)
+            target = ProbeTarget(self._settings.members[copies[0].index], copies[0].term, not is_new)
         is_failing = self._probe.is_target_failing(target)
         # No member can clone a primary that cannot write a checkpoint, or be compared with it.
         if is_new and target:

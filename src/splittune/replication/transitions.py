@@ -56,7 +56,7 @@ def advance_member(
         return _advance_primary(state, server, peers)
     term_owner = next((peer for peer in peers if peer.incarnation == state.term.candidate), None)
     # Members leave a primary that confirms no commits only if they can elect another.
-    suspecting = [member for member in (state, *peers) if member.suspected_membership == membership]
+    suspecting = [member for member in (state, *peers) if _suspects_primary(member, membership)]
     is_primary_rejected = rule.has_quorum(membership, suspecting)
     if term_owner and term_owner.term == state.term and term_owner.branch and not is_primary_rejected:
         return _follow_primary(state, server, term_owner, peers)
@@ -73,6 +73,13 @@ def force_membership(state: MemberState, incarnations: frozenset[str]) -> Member
     term = Term(state.term.number + FORCED_TERM_INCREMENT, state.incarnation)
     membership = Membership(term=term, voter_sets=(VoterSet(standbys=incarnations),))
     return replace(_detach(state), term=term, membership=membership)
+
+
+def _suspects_primary(member: MemberState, membership: Membership) -> bool:
+    """Ignore `membership.version`, which the primary increments when the first standby detaches."""
+    if (suspected := member.suspected_membership) is None:
+        return False
+    return suspected.term == membership.term and suspected.is_established == membership.is_established
 
 
 def _detach(state: MemberState) -> MemberState:
