@@ -96,6 +96,23 @@ def test_damaged_record_of_sent_batches_counts_every_batch_as_sent(tmp_path):
     assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, True]
 
 
+def test_sent_batches_are_read_again_after_an_error(tmp_path):
+    read_bytes = Path.read_bytes
+    errors = [OSError(errno.EIO, "Input/output error")]
+
+    def fail_first_read(path):
+        if path.name == SENT_BATCHES_FILE_NAME and errors:
+            raise errors.pop()
+        return read_bytes(path)
+
+    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
+    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
+    open_state(tmp_path).sent_batches.add_batch(batch_ids[0])
+    with mock.patch.object(Path, "read_bytes", fail_first_read):
+        assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, False]
+    assert not errors
+
+
 def add_batch_without_space(directory):
     """Return whether each of two batches counts as sent after the first was added on full storage."""
     (directory / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
@@ -119,8 +136,19 @@ def test_record_that_does_not_fit_covers_no_unsent_batch(tmp_path):
     assert not add_batch_without_space(tmp_path)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing record covers no batch")
-def test_record_that_cannot_be_created_covers_the_sent_batch(tmp_path):
+@pytest.mark.parametrize(
+    "is_full_since_upgrade",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a missing record covers no batch"
+            ),
+        ),
+    ],
+)
+def test_record_that_cannot_be_created_covers_the_sent_batch(tmp_path, is_full_since_upgrade):
     open_descriptor = os.open
 
     def open_existing_file(path, *arguments, **options):
@@ -131,6 +159,8 @@ def test_record_that_cannot_be_created_covers_the_sent_batch(tmp_path):
     (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
     batch_id = bytes.fromhex(FORMAT_1_BATCH_IDS[0])
     state = open_state(tmp_path)
+    if is_full_since_upgrade:
+        (tmp_path / SENT_BATCHES_FILE_NAME).unlink(missing_ok=True)
     with mock.patch("os.open", open_existing_file):
         state.sent_batches.add_batch(batch_id)
     assert open_state(tmp_path).may_be_trained(batch_id)
@@ -155,7 +185,11 @@ def test_copy_from_an_interrupted_write_is_deleted(tmp_path):
     open_state(tmp_path)
     (tmp_path / f"{SNAPSHOT_FILE_NAME}.partial").write_bytes(b"a deleted message")
     open_state(tmp_path)
-    assert {path.name for path in tmp_path.iterdir()} == {SNAPSHOT_FILE_NAME, REDO_FILE_NAME}
+    assert {path.name for path in tmp_path.iterdir()} == {
+        SNAPSHOT_FILE_NAME,
+        REDO_FILE_NAME,
+        SENT_BATCHES_FILE_NAME,
+    }
     assert not any((tmp_path / REDO_FILE_NAME).read_bytes())
 
 
