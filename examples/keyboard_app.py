@@ -41,6 +41,8 @@ RUN_FILE_NAMES = {
 """The package's files that an operator may replace during a run, by their key in an enrolment file."""
 ERASURE_FILE_NAMES = ("model.json", "tokenizer.json.xz")
 """The app keeps copies of these files of the package, so that it can erase messages while that is lost."""
+ERASURE_ENROLMENT_FILE_NAME = "erasure-enrolment.json"
+"""Describes the last session's run, with which the app erases while another run is installed."""
 
 
 class Message(NamedTuple):
@@ -224,6 +226,9 @@ class KeyboardApp:
         """
         run_id = splittune.read_phone_run_id(self.directory / "state")
         run_ids = self._list_run_ids()
+        if run_id and run_ids[:1] != [run_id]:
+            # The downloads and writes below can fail. Another run's package cannot erase before them.
+            self._try_erasure(self.directory / ERASURE_ENROLMENT_FILE_NAME, messages)
         if run_id and run_ids and run_id not in run_ids:
             # The package supplies the authority and the secret for the second download.
             path = self._find_enrolment_path()
@@ -246,13 +251,18 @@ class KeyboardApp:
             return []
 
     def _erase_deleted_messages(self, enrolment_path: Path, messages: Sequence[Message]) -> None:
-        texts = [message.text for message in messages]
-        for path in (self.directory / "package", enrolment_path):
-            try:
-                splittune.erase_deleted_messages(path, texts, self.directory / "state")
-                return
-            except splittune.SplittuneError as error:
-                logging.warning("no erasure with %s: %s", path, error)
+        if not self._try_erasure(self.directory / "package", messages):
+            self._try_erasure(enrolment_path, messages)
+
+    def _try_erasure(self, path: Path, messages: Sequence[Message]) -> bool:
+        try:
+            splittune.erase_deleted_messages(
+                path, [message.text for message in messages], self.directory / "state"
+            )
+        except splittune.SplittuneError as error:
+            logging.warning("no erasure with %s: %s", path, error)
+            return False
+        return True
 
     def _copy_erasure_files(self) -> None:
         entries = json.loads((self.directory / "package" / "manifest.json").read_bytes()).get("files", {})
@@ -262,6 +272,9 @@ class KeyboardApp:
             path = self.directory / name
             if not (path.exists() and hashlib.sha256(path.read_bytes()).hexdigest() == digest):
                 self._write_file(name, (self.directory / "package" / name).read_bytes())
+        content, path = self._find_enrolment_path().read_bytes(), self.directory / ERASURE_ENROLMENT_FILE_NAME
+        if not (path.exists() and path.read_bytes() == content):
+            self._write_file(ERASURE_ENROLMENT_FILE_NAME, content)
 
     def _download_package(self, enrolment_path: Path | str, stop_event: threading.Event) -> bool:
         return splittune.download_phone_package(
@@ -274,20 +287,25 @@ class KeyboardApp:
         if (self.directory / "state").exists() and not (self.directory / "state/snapshot.msgpack").exists():
             # The user has withdrawn.
             self._mark_sent_times_as_used(messages)
+        # The session also erases, and reports a damaged package or state.
+        with contextlib.suppress(splittune.SplittuneError, OSError):
+            self._import_sent_times(messages)
         runtime = self._load_runtime(messages, stop_event)
         if runtime is None:
             return None
         # Full storage must not prevent the session's erasure.
         with contextlib.suppress(OSError):
             self._copy_erasure_files()
+        with contextlib.suppress(splittune.SplittuneError, OSError):
+            # The import fails above if the package was damaged.
+            self._import_sent_times(messages)
         with contextlib.suppress(OSError):
             self._migrate_cutoff_files(messages)
         try:
-            used_times = self._read_used_times() | self._read_cutoff_times("cutoff-time", messages)
+            new_messages = self._list_new_messages(messages)
         except OSError:
             self._erase_deleted_messages(self._find_enrolment_path(), messages)
             raise
-        new_messages = [message for message in messages if message.unix_time not in used_times]
 
         def record_sent_messages(indexes: Sequence[int]) -> None:
             self._write_times(SENT_TIMES_FILE_NAME, {new_messages[index].unix_time for index in indexes})
@@ -303,6 +321,33 @@ class KeyboardApp:
         )
         self._record_result(result, messages, new_messages)
         return result
+
+    def _list_new_messages(self, messages: Sequence[Message]) -> list[Message]:
+        used_times = self._read_used_times() | self._read_cutoff_times("cutoff-time", messages)
+        return [message for message in messages if message.unix_time not in used_times]
+
+    def _import_sent_times(self, messages: Sequence[Message]) -> None:
+        """Read from the state what release 0.3.0 sent. Its `next-cutoff-time` also covers unsent messages."""
+        cutoff_path, state_directory = self.directory / "next-cutoff-time", self.directory / "state"
+        names = (SENT_TIMES_FILE_NAME, NEXT_USED_TIMES_FILE_NAME)
+        if not cutoff_path.exists() and any((self.directory / name).exists() for name in names):
+            return
+        new_messages = self._list_new_messages(messages)
+
+        def record_sent_messages(indexes: Sequence[int]) -> None:
+            # An empty file also shows that the import is complete.
+            content = " ".join(str(new_messages[index].unix_time) for index in indexes)
+            self._write_file(SENT_TIMES_FILE_NAME, content.encode())
+            cutoff_path.unlink(missing_ok=True)
+
+        # The package of a later run would move the state to that run.
+        if splittune.read_phone_run_id(state_directory) in self._list_run_ids()[:1]:
+            splittune.erase_deleted_messages(
+                self.directory / "package",
+                [message.text for message in new_messages],
+                state_directory,
+                record_sent_messages=record_sent_messages,
+            )
 
     def _fetch_optional_token(self) -> str | None:
         """Erasure and an enrolled phone's training need no token."""

@@ -810,7 +810,6 @@ def test_withdrawal_after_a_stop_during_an_upload_skips_no_untrained_message(app
     assert list_offered_texts(app, [Message(1, "hello")]) == ["hello"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-cutoff-time covers untrained messages")
 def test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run(tmp_path):
     messages = [Message(1, "trained"), Message(2, "untrained"), Message(3, "new")]
     with start_app(tmp_path) as (app, phone):
@@ -822,6 +821,43 @@ def test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run(tmp_path):
         start_next_run(phone.harness, "second")
         app.train_when_idle(messages, threading.Event())
         assert {step.sample_count for step in phone.list_saved_steps()} == {2}
+
+
+@pytest.mark.parametrize(
+    "has_offline_session",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a withdrawal has no messages"
+            ),
+        ),
+    ],
+)
+def test_message_that_0_3_0_did_not_reach_is_trained_after_a_withdrawal(app, has_offline_session):
+    messages = [Message(1, "trained"), Message(2, "untrained")]
+    app.train_when_idle(messages[:1], threading.Event())
+    for name in ("sent-times", "next-used-times", f"state/{SENT_BATCHES_FILE_NAME}"):
+        (app.directory / name).unlink()
+    (app.directory / "next-cutoff-time").write_text("2\n")
+    if has_offline_session:
+        dataclasses.replace(app, max_bytes=0).train_when_idle(messages, threading.Event())
+    app.withdraw_user()
+    assert list_offered_texts(app, messages) == ["untrained"]
+
+
+def test_cutoff_of_0_3_0_is_kept_if_the_progress_is_lost(app):
+    messages = [Message(1, "trained"), Message(2, "new")]
+    app.train_when_idle(messages[:1], threading.Event())
+    for name in (SENT_BATCHES_FILE_NAME, PROGRESS_FILE_NAME, HISTORY_FILE_NAME):
+        (app.directory / "state" / name).unlink()
+    for name in ("sent-times", "next-used-times"):
+        (app.directory / name).unlink()
+    (app.directory / "next-cutoff-time").write_text("1\n")
+    dataclasses.replace(app, max_bytes=0).train_when_idle(messages, threading.Event())
+    app.withdraw_user()
+    assert list_offered_texts(app, messages) == ["new"]
 
 
 def test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_storage(tmp_path, monkeypatch):
@@ -840,7 +876,6 @@ def test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_stora
         assert phone.train(["first", "second"]).untrained_message_indexes == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovery precedes the erasure")
 @pytest.mark.parametrize("is_storage_full", [False, True])
 def test_recovery_of_a_lost_package_prevents_no_erasure(tmp_path, monkeypatch, is_storage_full):
     def fail_to_write(*arguments):
@@ -863,7 +898,6 @@ def test_recovery_of_a_lost_package_prevents_no_erasure(tmp_path, monkeypatch, i
         assert not phone.has_text_on_disk(messages[1].text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no session reports the steps of 0.3.0")
 def test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run(tmp_path):
     messages = [Message(1, "trained"), Message(2, "new")]
     with start_app(tmp_path) as (app, phone):
@@ -900,7 +934,6 @@ def test_damaged_record_of_sent_batches_covers_no_later_message(tmp_path):
         assert phone.train(["first", "second"]).untrained_message_indexes == (1,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unreadable record is replaced as damaged")
 def test_transient_read_error_of_the_sent_batches_skips_no_message(tmp_path, monkeypatch):
     read_bytes = Path.read_bytes
 

@@ -198,24 +198,34 @@ def train_phone(
 
 
 def erase_deleted_messages(
-    enrolment_path: str | Path, messages: Sequence[str] | None, directory: str | Path
+    enrolment_path: str | Path,
+    messages: Sequence[str] | None,
+    directory: str | Path,
+    *,
+    record_sent_messages: Callable[[Sequence[int]], None] | None = None,
 ) -> None:
     """Erase the stored messages that `messages` no longer lists, as `train_phone` does, without a runtime.
 
     The directory `files` beside the enrolment file must have the package's tokenizer and `model.json`.
-    `enrolment_path` may also be a package directory.
+    `enrolment_path` may also be a package directory. After the erasure, `record_sent_messages` gets the
+    indexes of all `messages` that the run may have trained on, if the phone is enrolled and has its text.
     """
     _require_message_list(messages)
+    require_methods("record_sent_messages", record_sent_messages, "__call__")
     path = parse_path("enrolment_path", enrolment_path)
     erase_unlisted_messages(
         lambda: TextRuntime(read_bundle(path)),
         messages,
         parse_path("directory", directory),
+        record_sent_messages,
     )
 
 
 def erase_unlisted_messages(
-    load_runtime: Callable[[], TextRuntime], messages: Sequence[str] | None, directory: Path
+    load_runtime: Callable[[], TextRuntime],
+    messages: Sequence[str] | None,
+    directory: Path,
+    record_sent_messages: Callable[[Sequence[int]], None] | None = None,
 ) -> None:
     """Call `load_runtime` only if `directory` holds a snapshot."""
     with lock_phone_directory(directory), report_storage_errors(directory):
@@ -224,9 +234,9 @@ def erase_unlisted_messages(
         runtime = load_runtime()
         state = PhoneState(directory, runtime)
         messages = list(messages)
-        change = _compute_change(
-            state, encode_message_parts(messages, state.snapshot.batches, runtime), runtime
-        )
+        encoded_messages = encode_message_parts(messages, state.snapshot.batches, runtime)
+        change = _compute_change(state, encoded_messages, runtime)
+        batches = change.batches
         change = replace(change, batches=_list_kept_batches(state, change), added_message_count=0)
         references = BatchReferences(state, runtime.bundle, sys.maxsize)
         with contextlib.closing(references):
@@ -237,6 +247,11 @@ def erase_unlisted_messages(
                 history = HistoryWriter(directory / HISTORY_FILE_NAME, Link(), runtime.bundle.manifest.run_id)
                 with contextlib.closing(history):
                     history.record_dataset(_build_dataset_event(_plan_batches(change, runtime), change))
+        if record_sent_messages and state.progress.enrolment and not state.snapshot.is_run_closed:
+            batch_ids = find_message_batches(
+                batches, encoded_messages, runtime.spec, runtime.settings.samples
+            )
+            record_sent_messages(_list_sent_indexes(state, batch_ids, None))
 
 
 def _log_full_erasure(messages: Sequence[str] | None, change: DatasetChange, directory: Path) -> None:
