@@ -183,7 +183,17 @@ def test_refused_fleet_keeps_the_text_of_remaining_users(fleet_harness):
     assert [read_stored_text(fleet_harness, name) for name in ("000000", "000001")] == ["cy", "bob"]
 
 
+def test_deleted_first_row_is_erased_although_it_moves_its_user(fleet_harness):
+    path = fleet_harness.phones_directory.with_name("data.csv")
+    options = ["--state-dir", fleet_harness.phones_directory, "--data", path]
+    path.write_text("user,text\nann,deleted\nbob,bob\nann,ann\n")
+    run_command("fleet", fleet_harness.run.phone_path, *options).check_returncode()
+    write_users(path, ["bob", "ann"])
+    run_command("fleet", fleet_harness.run.phone_path, *options)
+    assert [read_stored_text(fleet_harness, name) for name in ("000000", "000001")] == ["ann", "bob"]
+
+
 def test_new_user_of_a_removed_users_phone_remains_its_owner(tmp_path):
     for users in (["ann", "bob"], ["ann", "cy"]):
         assignment.register_assignment(tmp_path, b"a", create_population(users))
-    assert assignment.find_remaining_users(tmp_path, [b"a".hex()], ["cy", "ann"]) == {1: ["cy"]}
+    assert assignment.find_remaining_users(tmp_path, [b"a".hex()], ["cy", "ann"]) == {0: ["ann"], 1: ["cy"]}

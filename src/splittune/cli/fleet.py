@@ -67,18 +67,18 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 
 def _erase_before_refusal(arguments: argparse.Namespace, corpus: "Corpus") -> None:
-    """A refused fleet runs no session, which would erase the text of the users that `corpus` lacks."""
+    """A refused fleet runs no session, which would erase the text that `corpus` lacks."""
     from splittune.phone.runtime import TextRuntime
     from splittune.protocol.manifest import read_phone_bundle
     from splittune.simulation.assignment import has_assignment
-    from splittune.simulation.fleet import erase_unlisted_users
+    from splittune.simulation.fleet import erase_unlisted_text
 
     try:
         if has_assignment(arguments.state_dir):
             runtime = TextRuntime(read_phone_bundle(_get_package_directory(arguments)), arguments.model)
-            erase_unlisted_users(arguments.state_dir, runtime, corpus)
+            erase_unlisted_text(arguments.state_dir, runtime, corpus)
     except (SplittuneError, OSError) as error:
-        logger.warning("cannot erase the text of removed users in %s: %s", arguments.state_dir, error)
+        logger.warning("cannot erase deleted text in %s: %s", arguments.state_dir, error)
 
 
 def _get_package_directory(arguments: argparse.Namespace) -> Path:

@@ -52,12 +52,11 @@ def has_assignment(directory: Path) -> bool:
 def find_remaining_users(
     directory: Path, run_ids: Iterable[str], users: Iterable[str]
 ) -> dict[int, list[str]]:
-    """Return the index of each phone with an owner who is not in `users`, and its owners who are."""
+    """Return the index of each assigned phone, and those of its owners who are in `users`."""
     users_by_hash = {_hash_user(user): user for user in users}
     return {
         index: [users_by_hash[owner] for owner in owners if owner in users_by_hash]
         for index, owners in _read_owners(directory, run_ids).items()
-        if any(owner not in users_by_hash for owner in owners)
     }
 
 

@@ -56,8 +56,8 @@ WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call y
 logger = logging.getLogger(__name__)
 
 
-def erase_unlisted_users(directory: Path, runtime: TextRuntime, corpus: Corpus) -> None:
-    """Erase the text of the assigned users that `corpus` lacks, whatever the positions of the others."""
+def erase_unlisted_text(directory: Path, runtime: TextRuntime, corpus: Corpus) -> None:
+    """Keep on each assigned phone only the messages that `corpus` lists for its owners, at any position."""
     run_ids = [*runtime.bundle.manifest.previous_runs, runtime.bundle.run_id.hex()]
     with lock_assignment(directory):
         for index, users in find_remaining_users(directory, run_ids, corpus).items():
@@ -66,7 +66,7 @@ def erase_unlisted_users(directory: Path, runtime: TextRuntime, corpus: Corpus) 
                 try:
                     erase_phone_text(path, runtime, [text for user in users for text in corpus[user]])
                 except (SplittuneError, OSError) as error:
-                    logger.warning("%s keeps the text of a removed user: %s", key, error)
+                    logger.warning("%s may keep deleted text: %s", key, error)
 
 
 class Fleet:
