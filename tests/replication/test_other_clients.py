@@ -7,7 +7,6 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.records import Role
@@ -197,26 +196,33 @@ def test_log_settings_do_not_prevent_a_restart_with_open_savepoints():
         assert store.find_primary(timeout_seconds=60) in range(3)
 
 
-@pytest.mark.xfail(strict=False, raises=StoreUnavailableError, reason="a race of two replay timeouts")
-def test_reader_on_a_standby_prevents_no_failover():
+@contextlib.contextmanager
+def block_replay(store, primary, standby, is_output_blocked):
+    """Hold the snapshot of `pg_dump` on `standby`, which conflicts with the replay of a vacuum."""
+    run_query(store, primary, "CREATE TABLE queue AS SELECT generate_series(1, 5000) AS value")
+    wait_until(lambda: run_query(store, standby, "SELECT to_regclass('queue')"))
+    with contextlib.closing(psycopg.connect(**build_superuser_options(store.members[standby]))) as reader:
+        reader.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        reader.execute("SELECT count(*) FROM queue")
+        if is_output_blocked:
+            # PostgreSQL cannot cancel a backend that waits for its client to read.
+            reader.pgconn.send_query(b"COPY (SELECT repeat('x', 100000) FROM queue) TO STDOUT")
+        run_query(store, primary, "DELETE FROM queue WHERE value % 2 = 0")
+        query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'"
+
+        def has_conflict():
+            run_query(store, primary, "VACUUM queue")
+            return run_query(store, standby, query)
+
+        wait_until(has_conflict)
+        yield
+
+
+@pytest.mark.parametrize("is_output_blocked", [False, True])
+def test_reader_on_a_standby_prevents_no_failover(is_output_blocked):
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
         primary, standby, _ = find_roles(store)
-        run_query(store, primary, "CREATE TABLE queue AS SELECT generate_series(1, 5000) AS value")
-        wait_until(lambda: run_query(store, standby, "SELECT to_regclass('queue')"))
-        with contextlib.closing(psycopg.connect(**build_superuser_options(store.members[standby]))) as reader:
-            # The snapshot of `pg_dump`, which conflicts with the replay of the vacuum.
-            reader.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
-            reader.execute("SELECT count(*) FROM queue")
-            run_query(store, primary, "DELETE FROM queue WHERE value % 2 = 0")
-            query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'"
-
-            def has_conflict():
-                run_query(store, primary, "VACUUM queue")
-                return run_query(store, standby, query)
-
-            # If the standby cancels the reader at once, no conflict is visible.
-            with contextlib.suppress(AssertionError):
-                wait_until(has_conflict, 20)
+        with block_replay(store, primary, standby, is_output_blocked):
             term = read_own_state(store, standby).term
             incarnation = read_own_state(store, standby).incarnation
             store.kill_member(primary)
@@ -227,5 +233,20 @@ def test_reader_on_a_standby_prevents_no_failover():
 
             wait_until(has_election_or_restart, 90)
             # A standby that restarts loses its vote, and the other one is no quorum.
-            has_restarted = read_own_state(store, standby).incarnation != incarnation
-            assert store.find_primary(timeout_seconds=5 if has_restarted else 90) != primary
+            assert read_own_state(store, standby).incarnation == incarnation
+            assert store.find_primary() != primary
+
+
+def test_reader_on_a_standby_causes_no_restart():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        primary, standby, _ = find_roles(store)
+        start_time = run_query(store, standby, "SELECT pg_postmaster_start_time()")
+        with block_replay(store, primary, standby, is_output_blocked=True):
+            lsn = run_query(store, primary, "SELECT pg_current_wal_lsn()")
+
+            def has_replayed():
+                with contextlib.suppress(psycopg.OperationalError):
+                    return run_query(store, standby, f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'")
+
+            wait_until(has_replayed)
+        assert run_query(store, standby, "SELECT pg_postmaster_start_time()") == start_time

@@ -7,6 +7,7 @@ a standby that accepts no connection.
 """
 
 import contextlib
+import logging
 import re
 import signal
 import time
@@ -40,7 +41,11 @@ from splittune.replication.wal import (
 )
 from splittune.replication.watchdog import StallTimer
 
+logger = logging.getLogger(__name__)
+
 _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
+_READER_TIMEOUT_FACTOR = 0.75
+"""The fraction of the replay timeout for which readers may block a standby that follows a primary."""
 _MISSING_WAL_TIMEOUT_SECONDS = 10.0
 _LOST_WAL_TIMEOUT_SECONDS = 3.0
 _SNAPSHOT_TIMEOUT_SECONDS = 1.0
@@ -58,6 +63,14 @@ _STANDBY_QUERY = """
         EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval') AS is_idle,
         (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint AS received_lsn,
         pg_is_wal_replay_paused() AS is_paused
+"""
+# `max_standby_streaming_delay` cannot cancel a backend that waits for its client to read.
+_TERMINATE_READERS = """
+    SELECT count(pg_terminate_backend(pid)) AS reader_count FROM pg_stat_activity
+    WHERE backend_type = 'client backend' AND state <> 'idle' AND pid <> pg_backend_pid() AND EXISTS (
+        SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+            AND (wait_event ^@ 'RecoveryConflict' OR wait_event_type IN ('Lock', 'BufferPin'))
+    )
 """
 _WAL_END_QUERY = """
     SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint AS lsn,
@@ -310,6 +323,10 @@ class Server:
         has_replayed_all = row.is_idle and not is_attached
         stall_seconds = self._stall_timer.measure_stall(time.monotonic() if has_replayed_all else row.lsn)
         is_stalled = stall_seconds > self._replay_timeout_seconds
+        # A detached member cannot vote until it has replayed all its WAL.
+        reader_timeout_seconds = _READER_TIMEOUT_FACTOR * self._replay_timeout_seconds if is_attached else 0
+        if stall_seconds > reader_timeout_seconds and postmaster.run_query(_TERMINATE_READERS).reader_count:
+            logger.warning("readers have blocked the replay for %.1f s, and are terminated", stall_seconds)
         if is_attached:
             return self._build_status(lsn=row.lsn, received_lsn=row.received_lsn, is_stalled=is_stalled)
         if not has_replayed_all:
