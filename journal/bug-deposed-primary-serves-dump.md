@@ -19,6 +19,12 @@ host after a failed authentication. With the lease expired on one lagging standb
 healthy. Login triggers need PostgreSQL 17. Only a commit proves that a server is still the primary, and `pg_dump` makes none.
 `test_deposed_primary_is_read_only_before_its_successor_is_promoted` is expected to fail.
 
+**Second failed attempt,** a prototype outside the supervisor. `pg_dump` locks every table, so a session kept an exclusive lock on
+an empty table, and released it only with each replicated commit. On the deposed primary, the dump then waited instead of exiting 0
+without the newest row. But a dump holds its lock to its end, so on a healthy primary a second dump waited for a slow first one
+(one run each, with a control). The table would also be in every dump, and a server that is paused between a confirmation and
+the next lock would still answer. It was not kept.
+
 **Cost.** One connection on the primary, with ten small queries a second.
 
 **Test.** `test_deposed_primary_with_a_paused_supervisor_is_not_selected_by_the_url`.

@@ -22,6 +22,10 @@ aside as `*-unknown`. A disk cannot know whether its last commit was confirmed w
 counted as confirmed. The expected failure then passed. But 6 of 2,000 seeds with only one old disk at a time stopped as diverged
 (868, 896, 936, 1346, 1826 and 1897), which breaks the promise that the store survives one old disk. It was not kept.
 
+**Second failed attempt,** in the model. The primary sampled the confirmed LSN in every step. With the snapshot taken just after one
+commit, the later term still won in 18 of 40 seeds for the primary's disk (34 before), and in 38 for a standby's (37 before). The
+record always follows the confirmation, so this only narrows the window, for a synchronized write in every step. It was not kept.
+
 **No election rule can satisfy both.** Let the primary flush a commit, and take a snapshot of its disk. In one history no standby
 receives that commit, and only the primary's disk is rolled back. In the other a standby confirms it, and that disk is rolled back
 too. Both continue with other commits, and all members restart, the former primary from its snapshot. The three disks are then
