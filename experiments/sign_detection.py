@@ -3,7 +3,7 @@
     python -m experiments.sign_detection --data train.jsonl --set model.name=EleutherAI/pythia-14m
 
 A flip negates each statistic, so the negative fraction is both the rate of false alarms and that of misses
-(journal/sign-flipped-gradients.md).
+(journal/bug-flipped-outlier.md).
 """
 
 import argparse

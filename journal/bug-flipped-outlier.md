@@ -1,13 +1,42 @@
-# A flipped outlier is only clipped
+# A flipped outlier was only clipped
 
-Found by an independent tester (a model). It is open, and is a regression of [the fix for minority languages](bug-minority-language.md).
+Found by an independent tester (a model). It was a regression of [the fix for minority languages](bug-minority-language.md).
+
+## Symptom and cause
 
 With pythia-14m and the default codec, 8 honest phones with 60 messages each finished. Then one with 120 messages multiplied its head gradient by -1.
-Its rows and its estimated loss pass `is_gradient_plausible`, so its weights were 0.6 to 1, against 0.04 to 0.2 before that fix. Held-out perplexity
-in real runs, before / after, was 81.7 / 98.9, 78.2 / 93.8, 71.0 / 73.5 and 73.4 / 86.2 for four seeds. With the factor 1, the second pair was
-78.5 / 77.6. One pair with 49 honest phones and 30 messages on every phone gave 66.9 / 68.0. One pair in which the flipped phone trained among the
-others was not worse. With distilgpt2, the flipped phone's weights stayed below 0.005 in two pairs. `test_flipped_outlier_is_discarded` is expected
-to fail.
+Its rows and its estimated loss pass `is_gradient_plausible`, so its outliers were clipped instead of discarded.
 
-The size of the harm is noisy. In one pair with pythia-70m, both rules gave the flipped phone weights of 0.8 to 1, and the runs still ended at
-76.7 / 90.3.
+## The fix
+
+For an honest row `g`, `e(h) - g` is the head's row of the label, up to coding error. For a flipped one, `e(h) + g` is near that row.
+The shard finds the nearest row of the head for both points, in every 16th row of a pass, and in at least 8. The gradient is implausible if the flipped points are
+nearer in at least 3 rows more than the others. The test runs only if over 1% of the rows have an estimated loss below -1 nat.
+
+The flipped point was nearer in at most 3% of 64 random rows of an honest step, and in at least 78% of a flipped one. Those were real runs of pythia-14m
+and distilgpt2 with `calibrated` and `svd`, and of SmolLM2-135M with `svd`. The rule was chosen after seeing them.
+
+Real runs of the original case, one for each cell:
+
+| | Before the regression | With it | Fixed |
+| --- | --- | --- | --- |
+| The flipped phone's weights | 0.04 to 0.2 | 0.6 to 1 | 0.04 to 0.2 |
+| Held-out perplexity, four seeds | 81.7, 78.2, 71.0, 73.4 | 98.9, 93.8, 73.5, 86.2 | 86.5, 78.7, 70.7, 81.3 |
+
+The order of the phones varies between runs, so the perplexities are noisy. No step of an Arabic phone failed the test in four runs, nor did any of 432 steps
+in 18 default runs of the bundled example, whole or in parts of 64 rows.
+
+## Rejected
+
+- A lower bound on the step's loss. The flipped steps of this case had a higher estimated loss than the honest ones.
+- [Negative losses of single rows](update-weights.md) alone. With `svd`, honest rows have as many.
+
+## Cost, and what stays open
+
+- Where the precondition holds, as with `svd` on distilgpt2, a pass computes the logits of an eighth as many rows again, and of at least 16.
+- Only an outlier of the shard stream is discarded. A flipped gradient of normal size keeps its weight: discarding every step that fails the test
+  would make a false positive cost an honest phone's step, and no model above 135M parameters was measured.
+
+## Tests
+
+`tests/training/test_flipped_outlier.py`.

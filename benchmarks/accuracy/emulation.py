@@ -94,9 +94,7 @@ class StepWorker:
             phone_gradient=result.phone_gradient.numpy(),
             shard_gradient=result.shard_gradient.numpy(),
             repetition_weight=compute_repetition_weight(coders[1].context.layout, result.masked_row_count),
-            is_plausible=self.shard_model.head.is_gradient_plausible(
-                result.head_gradient, result.loss_sum, batch.layout
-            ),
+            is_plausible=result.is_plausible,
             references=tuple(
                 extend_reference(reference, *link) if (link := coder.build_link()) else reference
                 for reference, coder in zip(request.references, coders, strict=True)

@@ -13,7 +13,7 @@ from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from splittune.training.head_correction import add_prediction_term
 from splittune.training.progress import RunProgress
-from splittune.training.update_weight import UpdateWeigher
+from splittune.training.update_weight import MAX_RATIO_TO_MEDIAN, UpdateWeigher
 from tests.tiny_models import create_random_samples, create_tiny_model
 
 HIDDEN_SIZE = 64
@@ -23,8 +23,18 @@ RATIO_TO_MEDIAN = 4.2
 """Of a flipped phone's norm, as in runs of pythia-14m."""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flipped head gradient counts as plausible")
 def test_flipped_outlier_is_discarded(tmp_path):
+    assert weigh_outlier(tmp_path, factor=-1) < 0.1
+
+
+@pytest.mark.parametrize("noise_ratio", [0, 0.5])
+def test_honest_outlier_is_only_clipped(tmp_path, noise_ratio):
+    """The noise gives many rows a negative estimated loss, as the `svd` codec does."""
+    weight = weigh_outlier(tmp_path, factor=1, noise_ratio=noise_ratio)
+    assert weight == pytest.approx(MAX_RATIO_TO_MEDIAN / RATIO_TO_MEDIAN)
+
+
+def weigh_outlier(tmp_path, factor, noise_ratio=0):
     spec = inspect_model(
         ModelSettings(name=str(create_tiny_model("gpt2", tmp_path, hidden_size=HIDDEN_SIZE)))
     )
@@ -39,15 +49,16 @@ def test_flipped_outlier_is_discarded(tmp_path):
     _, sent_gradient = head.compute_loss_gradient(hidden, dataclasses.replace(batch, labels=labels[:, 0]))
     cancelled_rows = head.compute_expected_rows(hidden)
     cancelled_rows[0] *= layout.first_label_count
-    head_gradient, loss_sum, _ = add_prediction_term(-sent_gradient - cancelled_rows, hidden, head, layout)
-    is_plausible = head.is_gradient_plausible(head_gradient, loss_sum, layout)
+    noise = noise_ratio * sent_gradient[1:].std() * torch.randn(hidden.shape, generator=generator)
+    label_term = factor * sent_gradient + noise - cancelled_rows
+    is_plausible = add_prediction_term(label_term, hidden, head, layout).is_plausible
 
     weigher = UpdateWeigher(TrainingSettings())
     progress = RunProgress(phone_count=9)
     gradient = np.ones(4, np.float32)
     for index in range(8):
         weigher.record_update(b"%d" % index, gradient, layout.token_count, progress)
-    weight = weigher.compute_weight(
-        b"flipped", -RATIO_TO_MEDIAN * gradient, layout.token_count, progress, is_plausible=is_plausible
+    outlier = factor * RATIO_TO_MEDIAN * gradient
+    return weigher.compute_weight(
+        b"outlier", outlier, layout.token_count, progress, is_plausible=is_plausible
     )
-    assert weight < 0.1

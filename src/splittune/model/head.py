@@ -201,18 +201,26 @@ class OutputHead:
         A row after row 0 is the difference of two points in the convex hull of the weight's rows, which
         bounds its norm.
         """
-        max_energy = (layout.row_count - 1) * (2 * self._max_row_norm) ** 2
+        max_energy = (layout.row_count - 1) * (2 * float(self._row_norms.max())) ** 2
         max_loss_sum = MAX_PLAUSIBLE_LOSS_RATIO * layout.token_count * math.log(self._vocabulary_size)
         return float(head_gradient[1:].square().sum()) <= max_energy and loss_sum <= max_loss_sum
 
+    @flush_denormals()
+    def compute_row_distances(self, points: torch.Tensor) -> torch.Tensor:
+        """Return the distance from each row of `points` to the nearest row of the weight."""
+        centered_points = points - self._mean_row.cpu()
+        token_ids = [
+            self.compute_logits(centered_points[rows]).sub_(self._row_norms.square() / 2).argmax(1)
+            for rows in self.iterate_row_chunks(len(points))
+        ]
+        return (self._read_rows(torch.cat(token_ids)).float().cpu() - points).norm(dim=1)
+
     @functools.cached_property
-    def _max_row_norm(self) -> float:
+    def _row_norms(self) -> torch.Tensor:
         """Of the centered weight."""
         sections = torch.arange(self._vocabulary_size).split(_LOAD_ROW_COUNT)
         mean_row = self._mean_row.cpu()
-        return max(
-            float((self._read_rows(ids).float().cpu() - mean_row).norm(dim=1).max()) for ids in sections
-        )
+        return torch.cat([(self._read_rows(ids).float().cpu() - mean_row).norm(dim=1) for ids in sections])
 
     def _get_tile(self, first_token_id: int) -> Linear:
         return self._tiles.get(first_token_id) or FrozenLinear(

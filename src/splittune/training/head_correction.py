@@ -21,6 +21,13 @@ well, as it does once several phones have typed it (journal/memorization.md)."""
 MAX_KNOWN_LABEL_LOSS = 1.5
 """A run trains on one copy of an earlier run's label that the model predicts this well, whatever surrounds
 it. Shared phrases would otherwise be forgotten (journal/secrets-across-runs.md)."""
+MIN_FLIPPED_ROW_FRACTION = 0.01
+"""Of the rows, those with an estimated loss below -1 nat. A flipped head gradient has 4% or more."""
+MAX_SIGN_TEST_STRIDE = 16
+MIN_SIGN_TEST_ROW_COUNT = 8
+"""A small part of a divided pass has a smaller stride."""
+MIN_SIGN_TEST_MARGIN = 3
+"""The tested rows that indicate a flipped sign must outnumber the others by this count."""
 
 
 class PhoneHead(Protocol):
@@ -35,6 +42,8 @@ class CorrectedGradient(NamedTuple):
     """Estimate of the cross-entropy at the current hidden state, summed over the batch's tokens."""
     masked_row_count: int
     """Rows whose labels the phrase limit has removed."""
+    is_plausible: bool
+    """Whether the gradient passes `OutputHead.is_gradient_plausible`, and its sign is not flipped."""
 
 
 def compute_cancelled_rows(coder: StepCoder, phone_head: PhoneHead) -> torch.Tensor:
@@ -88,10 +97,12 @@ def add_prediction_term(
     prediction = exact_head.compute_prediction(final_hidden)
     gradient = _scale_bos_row(prediction.expected_rows, layout).add_(label_term)
     loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
+    row_losses = prediction.entropies + (final_hidden * gradient).sum(1)
+    is_flipped = _is_gradient_flipped(gradient[1:], label_term[1:], row_losses[1:], exact_head)
     masked_row_count = 0
     if layout.repetitions:
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
-        losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
+        losses = row_losses[rows]
         is_earlier = copy_counts == EARLIER_RUN_COPY_COUNT
         phrase_losses = sum_phrase_losses(rows, losses)
         is_masked = phrase_losses > MAX_KNOWN_PHRASE_LOSS
@@ -105,7 +116,25 @@ def add_prediction_term(
             final_hidden[rows[is_censored]], min_losses[is_censored].clamp_(min=MAX_KNOWN_LABEL_LOSS)
         )
     scale_old_rows(gradient, layout)
-    return CorrectedGradient(gradient, loss_sum, masked_row_count)
+    is_plausible = not is_flipped and exact_head.is_gradient_plausible(gradient, loss_sum, layout)
+    return CorrectedGradient(gradient, loss_sum, masked_row_count, is_plausible)
+
+
+def _is_gradient_flipped(
+    gradient: torch.Tensor, label_term: torch.Tensor, row_losses: torch.Tensor, head: OutputHead
+) -> bool:
+    """Return whether `-gradient` fits the head's rows better (journal/bug-flipped-outlier.md).
+
+    A row's `e(h) - g` is the weight's row of its label, up to coding error. Negative `row_losses` are only
+    a cheap precondition, since coding error can cause them too.
+    """
+    if (row_losses < -1).sum() <= MIN_FLIPPED_ROW_FRACTION * len(row_losses):
+        return False
+    stride = min(max(len(gradient) // MIN_SIGN_TEST_ROW_COUNT, 1), MAX_SIGN_TEST_STRIDE)
+    label_rows = -label_term[::stride]
+    points = torch.cat([label_rows, label_rows + 2 * gradient[::stride]])
+    distances, flipped_distances = head.compute_row_distances(points).chunk(2)
+    return bool((distances - flipped_distances).sign().sum() >= MIN_SIGN_TEST_MARGIN)
 
 
 def sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:

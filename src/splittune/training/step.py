@@ -26,6 +26,7 @@ class StepResult:
     masked_row_count: int
     loss_sum: float
     """As the shard estimated it."""
+    is_plausible: bool
 
 
 def run_step(
@@ -54,7 +55,7 @@ def run_step(
         hidden = transfer_tensor(TensorKind.FINAL_HIDDEN, shard_pass.output, shard_coder, phone_coder)
         _, sent_gradient = phone_model.head.compute_loss_gradient(hidden, batch)
         frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient)
-    head_gradient, loss_sum, masked_row_count = correct_head_gradient(
+    head_gradient, loss_sum, masked_row_count, is_plausible = correct_head_gradient(
         shard_coder,
         frames.get(TensorKind.HEAD_GRADIENT),
         shard_pass.output,
@@ -75,4 +76,5 @@ def run_step(
         shard_gradient=shard_gradient,
         masked_row_count=masked_row_count,
         loss_sum=loss_sum,
+        is_plausible=is_plausible,
     )

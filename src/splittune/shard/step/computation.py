@@ -56,7 +56,7 @@ class GradientResult:
     """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
     masked_row_count: int
     is_plausible: bool
-    """The result of `OutputHead.is_gradient_plausible`."""
+    """See `CorrectedGradient.is_plausible`."""
 
 
 class EncodedReply(NamedTuple):

@@ -108,8 +108,7 @@ class LocalPasses:
     def _backpropagate_loss(
         self, forward_pass: ShardPass, layout: BatchLayout, label_term: torch.Tensor
     ) -> PassGradients:
-        head_gradient, loss_sum, masked_row_count = add_prediction_term(
+        head_gradient, loss_sum, masked_row_count, is_plausible = add_prediction_term(
             label_term, forward_pass.output, self._model.head, layout
         )
-        is_plausible = self._model.head.is_gradient_plausible(head_gradient, loss_sum, layout)
         return PassGradients(*forward_pass.backward(head_gradient), loss_sum, masked_row_count, is_plausible)
