@@ -10,8 +10,7 @@
   Any two adjacent unmarked labels of a sample are new text, and the threshold is removed. A secret that a cut divides is now also found in later runs.
   The omitted first labels of old messages are no longer subtracted from the new labels.
 - **Tests:** `tests/training/test_same_text_chain.py`. `test_single_unmarked_labels_do_not_count_as_new_text` replaces a test with unmarked fragments of 3 labels, which old text no longer has.
-- **Cost:** A first run is unchanged. A deletion during a later run cuts a packed batch anew, and a sample's first label has no stored mark. That can make two old labels
-  count as new, which raises a step of 1,024 tokens from a weight of 0.005 to about 0.05.
+- **Cost:** A first run is unchanged.
 
 Held-out perplexity in real chains of pythia-14m, one each:
 
@@ -23,6 +22,4 @@ Held-out perplexity in real chains of pythia-14m, one each:
 | 66 old messages and one of under 40 characters from a new domain: that domain | 12 and 2 | 334, 331 | 332, 312 |
 | The old domain in those runs | | 67.4, 67.3 | 66.7, 66.6 |
 
-**Open, and caused by this fix.** An independent tester (a model) saw old text get a weight of up to 0.09 after such deletions. It got 0.11 to 0.20, for 0.013 before, in a run that turned
-`--pack` on: without packing, contexts end where a long message is divided. Perplexity did not change in those chains. The replaced test would have caught fragments like these, so
-`test_old_long_messages_are_weighted_down_after_packing_is_turned_on` now shows the real case, and is expected to fail. The fix stays, because the older bugs needed no change of settings.
+This fix caused [two further cases of old text that counted as new](bug-repacked-old-text.md).

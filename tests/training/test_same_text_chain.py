@@ -167,12 +167,53 @@ def test_recount_without_the_preceding_batch_keeps_the_filter_hashes(tmp_path):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="contexts ended at the cuts of long messages")
+def create_long_messages(lengths, first_seed=0):
+    """They have one token per letter."""
+    return [
+        "".join(random.Random(seed).choices(string.ascii_lowercase, k=length))
+        for seed, length in enumerate(lengths, first_seed)
+    ]
+
+
+def compute_weights_after_pack_change(spec, was_packed, first_messages, second_messages):
+    batches, _ = create_second_run_marker(
+        spec, SampleSettings(pack=was_packed), bytes(1 << 18), first_messages
+    )
+    filter_content = add_filter_hashes(bytes(1 << 18), [batch.filter_hashes for batch in batches])
+    return compute_second_run_weights(
+        spec, SampleSettings(pack=not was_packed), filter_content, [], second_messages
+    )
+
+
 def test_old_long_messages_are_weighted_down_after_packing_is_turned_on(tmp_path):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
-    messages = ["".join(random.Random(seed).choices(string.ascii_lowercase, k=300)) for seed in range(10)]
-    settings = SampleSettings()
-    batches, _ = create_second_run_marker(spec, settings, bytes(1 << 18), messages)
-    filter_content = add_filter_hashes(bytes(1 << 18), [batch.filter_hashes for batch in batches])
-    weights = compute_second_run_weights(spec, SampleSettings(pack=True), filter_content, [], messages)
-    assert max(weights) < 0.02
+    messages = create_long_messages([300] * 10)
+    assert max(compute_weights_after_pack_change(spec, False, messages, messages)) < 0.02
+
+
+@pytest.mark.parametrize("was_packed", [False, True])
+@pytest.mark.parametrize("batches_per_count", [1, 64])
+def test_only_old_text_is_weighted_down_after_a_change_of_packing(
+    tmp_path, monkeypatch, was_packed, batches_per_count
+):
+    """Some lengths leave only EOS for the last part, and one message spans several batches."""
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    monkeypatch.setattr("splittune.phone.data.dataset.BATCHES_PER_COUNT", batches_per_count)
+    lengths = [*range(125, 131), 3000, 5, *range(254, 259)]
+    old, new = create_long_messages(lengths), create_long_messages(lengths, first_seed=100)
+    assert set(compute_weights_after_pack_change(spec, was_packed, old, old)) == {MIN_REPETITION_WEIGHT}
+    assert set(compute_weights_after_pack_change(spec, was_packed, old, new)) == {1}
+
+
+def test_deletions_from_a_packed_batch_of_old_text_leave_no_new_text(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    settings = SampleSettings(pack=True)
+    messages = create_messages(30)
+    _, mark_batches = create_second_run_marker(spec, settings, bytes(1 << 18), messages)
+    batches = mark_batches(create_batches(spec, settings, messages))
+    encoded = encode_messages(messages, load_tokenizer(spec), spec, settings)
+    for deleted_count in range(1, 10):
+        (batch,) = batches = apply_messages(batches, encoded[deleted_count:], spec, settings).batches
+        samples = build_samples(batch.segments, spec, settings)
+        layout = build_token_batch(samples, batch.repetitions, batch.omitted_label_indices).layout
+        assert compute_repetition_weight(layout, 0) == MIN_REPETITION_WEIGHT

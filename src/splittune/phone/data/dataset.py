@@ -18,6 +18,7 @@ from splittune.phone.data.repetition import (
     build_repetitions,
     expand_repetitions,
     find_omitted_labels,
+    mask_row_labels,
 )
 
 BATCHES_PER_COUNT = 64
@@ -97,10 +98,13 @@ def mark_repetitions(
     batches: Sequence[StoredBatch], counter: RepetitionCounter, spec: SequenceSpec, settings: SampleSettings
 ) -> Iterator[StoredBatch]:
     """Count the batches, and yield each with `repetitions`. Those that it already has are kept."""
-    for group, preceding_ids in _group_batches(batches):
+    for group, preceding_ids in _group_batches(batches, spec, settings):
         batch_samples = [build_samples(batch.segments, spec, settings) for batch in group]
+        all_samples = list(itertools.chain.from_iterable(batch_samples))
         copy_counts = counter.count_copies(
-            list(itertools.chain.from_iterable(batch_samples)), preceding_ids if settings.pack else None
+            all_samples,
+            preceding_ids if settings.pack else None,
+            regrouped_samples=_regroup_samples(all_samples, preceding_ids, spec, settings),
         )
         hashes = counter.filter_hashes
         for batch, samples in zip(group, batch_samples, strict=True):
@@ -119,12 +123,41 @@ def mark_repetitions(
             )
 
 
-def _group_batches(batches: Sequence[StoredBatch]) -> Iterator[tuple[list[StoredBatch], list[int]]]:
-    """Yield consecutive batches of one cohort, and the segment of that cohort that precedes them."""
+def _group_batches(
+    batches: Sequence[StoredBatch], spec: SequenceSpec, settings: SampleSettings
+) -> Iterator[tuple[list[StoredBatch], list[int]]]:
+    """Yield consecutive batches of one cohort, and tokens that end with the segment that precedes them.
+
+    Those tokens start at a multiple of `max_sample_tokens` in their message.
+    """
     for _, group in itertools.groupby(batches, lambda batch: batch.cohort_index):
         cohort = list(group)
+        preceding_ids: list[int] = []
         for start in range(0, len(cohort), BATCHES_PER_COUNT):
-            yield cohort[start : start + BATCHES_PER_COUNT], cohort[start - 1].segments[-1] if start else []
+            counted_batches = cohort[start : start + BATCHES_PER_COUNT]
+            yield counted_batches, preceding_ids
+            for segment in itertools.chain.from_iterable(batch.segments for batch in counted_batches):
+                if preceding_ids[-1:] == [spec.eos_token_id]:
+                    preceding_ids = []
+                part_start = len(preceding_ids) - len(preceding_ids) % settings.max_sample_tokens
+                preceding_ids = preceding_ids[part_start:] + segment
+
+
+def _regroup_samples(
+    samples: Sequence[Sample], preceding_ids: list[int], spec: SequenceSpec, settings: SampleSettings
+) -> list[Sample]:
+    """Return the tokens in the contexts that the phrase filter has with the opposite value of `pack`.
+
+    Without `pack`, contexts end where a long message is divided. With it, they continue.
+    """
+    stream = [spec.bos_token_id, *preceding_ids, *(token_id for sample in samples for token_id in sample[1:])]
+    if not settings.pack:
+        return [stream]
+    return [
+        sample
+        for message in split_segments([stream], spec, settings)
+        for sample in build_samples([message], spec, settings) or [[spec.bos_token_id, *message]]
+    ]
 
 
 def count_marked_copies(
@@ -172,8 +205,13 @@ def delete_segments(
     repetitions, omitted_indices = batch.repetitions, batch.omitted_label_indices
     if repetitions or omitted_indices:
         max_count = settings.max_phrase_repetitions
-        kept_counts = _expand_marks(batch, spec, settings)[token_mask]
+        counts = _expand_marks(batch, spec, settings)
+        kept_counts = counts[token_mask]
         samples = build_samples(segments, spec, settings)
+        if samples and EARLIER_RUN_COPY_COUNT in counts:
+            # Packed samples are cut anew. A former first label has no mark, and must not count as new text.
+            had_row = mask_row_labels(build_samples(batch.segments, spec, settings))[token_mask]
+            kept_counts[mask_row_labels(samples) & ~had_row & (kept_counts == 0)] = EARLIER_RUN_COPY_COUNT
         repetitions = build_repetitions(kept_counts, samples) if samples else ()
         omitted_indices = find_omitted_labels(kept_counts, samples, max_count) if samples else ()
     return msgspec.structs.replace(

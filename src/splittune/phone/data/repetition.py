@@ -81,6 +81,7 @@ class RepetitionCounter:
         preceding_ids: Sequence[int] | None = None,
         *,
         label_mask: np.ndarray | None = None,
+        regrouped_samples: Sequence[Sequence[int]] = (),
     ) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
@@ -89,13 +90,11 @@ class RepetitionCounter:
         A number needs no such share. Any other first token of a message has no context, and counts 0.
         With `preceding_ids`, the samples are packed, and continue the token stream that ends with those.
         `label_mask` has the result's shape, and selects the tokens that are counted.
+        `regrouped_samples` end with the same tokens, in the contexts that an earlier run may have given them.
         """
-        lengths = np.array(list(map(len, samples)), np.int64)
         if not (self._max_repetition_count and samples):
-            return np.zeros((lengths - 1).sum(), np.int64)
-        token_ids = np.fromiter(itertools.chain.from_iterable(samples), np.uint64)
-        is_bos = np.zeros(len(token_ids), bool)
-        is_bos[lengths.cumsum() - lengths] = True
+            return np.zeros(sum(len(sample) - 1 for sample in samples), np.int64)
+        token_ids, is_bos = _join_samples(samples)
         is_start = is_bos | (token_ids == self._eos_token_id)
         is_first = np.roll(is_start, 1) & ~is_bos
         texts, widths, is_number = self._describe_tokens(token_ids)
@@ -131,6 +130,10 @@ class RepetitionCounter:
             phrases = self._build_filter_phrases(stream_ids, is_stream_bos)[-len(all_indices) :]
             if self._has_earlier_runs:
                 is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
+                if regrouped_samples:
+                    regrouped = self._build_filter_phrases(*_join_samples(regrouped_samples))[-len(phrases) :]
+                    is_earlier |= self._mask_earlier_phrases(self._phrase_filter, regrouped)
+                self._counts.add_phrases(_flag_phrases(phrases[~is_earlier]))
             self.filter_hashes = self._phrase_filter.hash_phrases(phrases)
         if self._has_uncounted_messages:
             copy_counts += _mask_long_numbers(texts)
@@ -167,24 +170,35 @@ class RepetitionCounter:
         return np.column_stack([contexts, token_ids[label_indices]])
 
     def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:
-        """Return which `phrases` the filter had before this run, and record the others."""
-        flagged = phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
-        is_earlier = phrase_filter.contains_phrases(phrases) & ~self._counts.contains_phrases(flagged)
-        self._counts.add_phrases(flagged[~is_earlier])
-        return is_earlier
+        """Return which `phrases` the filter had before this run."""
+        is_new = self._counts.contains_phrases(_flag_phrases(phrases))
+        return phrase_filter.contains_phrases(phrases) & ~is_new
+
+
+def _flag_phrases(phrases: np.ndarray) -> np.ndarray:
+    return phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
+
+
+def _join_samples(samples: Sequence[Sequence[int]]) -> tuple[np.ndarray, np.ndarray]:
+    """Return the token IDs of all `samples`, and which of them are BOS."""
+    lengths = np.array(list(map(len, samples)), np.int64)
+    token_ids = np.fromiter(itertools.chain.from_iterable(samples), np.uint64)
+    is_bos = np.zeros(len(token_ids), bool)
+    is_bos[lengths.cumsum() - lengths] = True
+    return token_ids, is_bos
 
 
 def find_omitted_labels(
     copy_counts: np.ndarray, samples: Sequence[Sequence[int]], max_repetition_count: int
 ) -> tuple[int, ...]:
     """Return the indices of the samples whose first label has reached `max_repetition_count` copies."""
-    first_counts = copy_counts[~_mask_labels(samples)]
+    first_counts = copy_counts[~mask_row_labels(samples)]
     return tuple(np.flatnonzero(first_counts >= max(max_repetition_count, 1)).tolist())
 
 
 def build_repetitions(copy_counts: np.ndarray, samples: Sequence[Sequence[int]]) -> Repetitions:
     """Convert a result of `count_copies` to the rows of a batch."""
-    row_counts = copy_counts[_mask_labels(samples)].tolist()
+    row_counts = copy_counts[mask_row_labels(samples)].tolist()
     return tuple((row, count) for row, count in enumerate(row_counts, start=1) if count)
 
 
@@ -198,7 +212,7 @@ def expand_repetitions(batch: TokenBatch, max_repetition_count: int) -> np.ndarr
     return np.insert(row_counts, np.cumsum([0, *batch.layout.sample_row_counts[:-1]]), first_counts)
 
 
-def _mask_labels(samples: Sequence[Sequence[int]]) -> np.ndarray:
+def mask_row_labels(samples: Sequence[Sequence[int]]) -> np.ndarray:
     """Return which tokens after BOS have a row of their own. The first tokens of all samples share row 0."""
     return np.array([index > 1 for sample in samples for index in range(1, len(sample))], bool)
 
