@@ -12,6 +12,8 @@
 - **Test:** `tests/cli/test_export.py`.
 - **Cost:** An export of an earlier release has no list, so all of its tokenizer files are replaced. With a chat
   template, the caller must pass `split_special_tokens`.
+- **Failed attempt:** Setting `split_special_tokens` despite a chat template passes the test that is expected to fail. But `apply_chat_template` then
+  spells out the template's own tokens: with SmolLM2's tokenizer and a ChatML template, one turn had 18 tokens instead of 6, none of them special.
 - **Why the chat template's case stays open:** `apply_chat_template` renders a string and passes it to the same tokenizer. A message with that
   spelling is the same string, so no setting encodes the two differently. Respelling the special tokens in the vocabulary and the template would,
   but it breaks every stop string and prompt that names them.
