@@ -23,8 +23,8 @@ Real runs of the original case, one for each cell:
 | The flipped phone's weights | 0.04 to 0.2 | 0.6 to 1 | 0.04 to 0.2 |
 | Held-out perplexity, four seeds | 81.7, 78.2, 71.0, 73.4 | 98.9, 93.8, 73.5, 86.2 | 86.5, 78.7, 70.7, 81.3 |
 
-The order of the phones varies between runs, so the perplexities are noisy. No step of an Arabic phone failed the test in four runs, nor did any of 432 steps
-in 18 default runs of the bundled example, whole or in parts of 64 rows.
+The order of the phones varies between runs, so the perplexities are noisy. No step of an Arabic phone failed the test in four runs, nor did any of 576 steps
+in 24 default runs of the bundled example, whole or in parts of 64 rows.
 
 ## Rejected
 

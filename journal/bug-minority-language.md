@@ -49,8 +49,8 @@ With pythia-14m, `svd` and `calibrated`, a pair on `languages` and a pair with a
 ## Cost, and what stays open
 
 - A head gradient scaled by up to about 4, and garbage with an ordinary loss, are clipped instead of discarded.
-- An honest outlier with a loss above the limit is still discarded, as is any outlier of the phone stream. In 18 default runs of the bundled example,
-  2 of 432 steps passed that limit, with losses of 8.3 and 8.9. One got a weight of 0.005, and its run ended at 48.8, where the others had 39.8 to 48.4.
+- An honest outlier with a loss above the limit is still discarded, as is any outlier of the phone stream. In 24 default runs of the bundled example,
+  2 of 576 steps passed that limit, with losses of 8.3 and 8.9. One got a weight of 0.005, and its run ended at 48.8, where the others had 39.8 to 50.8.
 - A phone with only three steps did not gain: its language varies more between seeds than between the rules. In one seed it ended at 90 or more
   under both, where the base model has about 26.
 
