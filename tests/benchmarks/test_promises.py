@@ -117,7 +117,7 @@ def test_gradients_delivered_detects_an_interrupted_session_and_a_missing_cut_gr
     assert len(check.run_check("gradients_delivered", record)[1]) > 1
 
 
-def test_refusals_accepts_an_update_conflict_only_for_a_partial_overlap(tmp_path):
+def test_refusals_accepts_an_update_conflict_only_if_the_ledger_shows_it(tmp_path):
     record = read_stored_record(tmp_path)
     exchange = next(
         exchange
@@ -126,7 +126,14 @@ def test_refusals_accepts_an_update_conflict_only_for_a_partial_overlap(tmp_path
     )
     exchange["reply"]["update"] = {"refusal": {"code": "step_conflict", "hint_milliseconds": 0, "detail": ""}}
     assert len(check.run_check("refusals", record)[1]) == 1
-    exchange["request"]["update"]["step_indexes"].pop()
+    update = exchange["request"]["update"]
+    update["token_count"] += 1
+    assert len(check.run_check("refusals", record)[1]) == 1
+    session = exchange["session"]
+    exchange["session"] = dict(session)
+    assert not check.run_check("refusals", record)[1]
+    exchange["session"] = session
+    update["step_indexes"].pop()
     assert not check.run_check("refusals", record)[1]
 
 

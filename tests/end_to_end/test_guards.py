@@ -154,18 +154,20 @@ def test_invalid_backward_request_saves_nothing(phone, changes):
 def test_invalid_phone_update_is_refused_and_its_step_continues(phone, harness):
     not_finite = b"\x7e" * (1 + 2 * harness.runtime.spec.phone_layout.value_count)
     phone.run_step(0)
+    miscounted = phone.build_update(0, token_count=100 * TOKEN_COUNT)
     for update in (
         phone.build_update(0, gradient_frame=build_frame(AdapterKind.ADAPTER_GRADIENT, not_finite)),
         phone.build_update(0, gradient_frame=b"broken"),
         phone.build_update(0, gradient_value=1e30),
         phone.build_update(0, token_count=0),
-        phone.build_update(0, token_count=100 * TOKEN_COUNT),
+        miscounted,
         phone.build_update(0, 0),
         phone.build_update(0, 7),
     ):
         reply = phone.backward(phone.start_step(1), update=update)
         assert reply.receipt.step_index == 1
-        assert (reply.update.receipt, reply.update.refusal.code) == (None, RefusalCode.MALFORMED)
+        expected_code = RefusalCode.STEP_CONFLICT if update is miscounted else RefusalCode.MALFORMED
+        assert (reply.update.receipt, reply.update.refusal.code) == (None, expected_code)
     assert harness.ledger.find_phone_update(phone.phone_id, 0) is None
 
 

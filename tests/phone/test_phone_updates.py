@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from splittune.errors import ShardUnreachableError
 from splittune.phone.client.shard_client import ShardClient
@@ -87,6 +88,26 @@ def test_replay_that_a_delayed_update_overtakes_is_a_conflict(phone, monkeypatch
         phone.train(["hello there"], {"pipeline_depth": 1})
     monkeypatch.setattr(ShardClient, "send_request", deliver_update_after_join)
     assert phone.train(None).is_finished
+    codes = {event.code for event in phone.read_events(RefusalEvent) if event.request == "update"}
+    assert codes == {"step_conflict"}
+    assert_all_steps_covered(phone)
+    assert_run_verifies(phone.harness)
+
+
+def test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_conflict(phone, monkeypatch):
+    crash_session(phone, ["keep this", "delete that one"], StepStage.COMMITTED)
+    send_request = ShardClient.send_request
+    hidden_steps = []
+
+    async def join_before_commit(client, url, path, *arguments, **options):
+        reply = await send_request(client, url, path, *arguments, **options)
+        if path == "join" and not hidden_steps:
+            hidden_steps.extend(reply.saved_steps)
+            return replace(reply, saved_steps=())
+        return reply
+
+    monkeypatch.setattr(ShardClient, "send_request", join_before_commit)
+    assert phone.train(["keep this"]).is_finished
     codes = {event.code for event in phone.read_events(RefusalEvent) if event.request == "update"}
     assert codes == {"step_conflict"}
     assert_all_steps_covered(phone)

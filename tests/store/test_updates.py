@@ -89,10 +89,11 @@ def test_invalid_phone_updates_cover_nothing(ledger):
         build_phone_update(0, (0, 1)),
         build_phone_update(0, (0, 0)),
         build_phone_update(0, (), token_count=1),
-        build_phone_update(0, token_count=TOKEN_COUNT + 1),
         build_phone_update(0, gradient=np.zeros(VALUE_COUNT, np.float32)),
     ]
     assert ledger.commit_group("s", invalid) == [RefusalCode.MALFORMED] * len(invalid)
+    miscounted = build_phone_update(0, token_count=TOKEN_COUNT + 1)
+    assert ledger.commit_group("s", [miscounted]) == [RefusalCode.STEP_CONFLICT]
     assert ledger.commit_group("s", [build_phone_update()]) == [build_phone_receipt()]
 
 

@@ -41,14 +41,25 @@ def find_retirement_times(record: Record) -> dict[str, float]:
     }
 
 
-def overlaps_saved_update(record: Record, exchange: Row) -> bool:
-    """Return whether the ledger has an update of some, but not exactly all, steps of the request's update."""
-    step_indexes = set(exchange["request"]["update"]["step_indexes"])
+def has_update_conflict(record: Record, exchange: Row) -> bool:
+    """Return whether the ledger contradicts the request's phone update, for a reason that the phone missed.
+
+    Either another update overlaps it in part, or another session saved its steps with other token counts.
+    """
+    update = exchange["request"]["update"]
+    step_indexes = set(update["step_indexes"])
+    steps = [step for step in record.tables["shard_updates"] if step["phone_id"] == exchange["phone_id"]]
     covered_indexes = collections.defaultdict(set)
-    for step in record.tables["shard_updates"]:
-        if step["phone_id"] == exchange["phone_id"] and step["phone_update_index"] is not None:
+    for step in steps:
+        if step["phone_update_index"] is not None:
             covered_indexes[step["phone_update_index"]].add(step["step_index"])
-    return any(indexes & step_indexes and indexes != step_indexes for indexes in covered_indexes.values())
+    if any(indexes & step_indexes and indexes != step_indexes for indexes in covered_indexes.values()):
+        return True
+    steps = [step for step in steps if step["step_index"] in step_indexes]
+    attempts = record.index_attempts()
+    return sum(step["token_count"] for step in steps) != update["token_count"] and any(
+        attempts[step["attempt_id"]].admission["session"] is not exchange["session"] for step in steps
+    )
 
 
 def check_refusals(record: Record) -> Comparisons:
@@ -68,7 +79,7 @@ def check_refusals(record: Record) -> Comparisons:
         elif code == "unauthorized":
             holds = exchange["session"]["phone"] in revoked_phones
         elif code == "step_conflict" and refusal is exchange["reply"].get("update", {}).get("refusal"):
-            holds = overlaps_saved_update(record, exchange)
+            holds = has_update_conflict(record, exchange)
         elif code == "rebalanced":
             url, shard = refusal["detail"].split()
             holds = shard != exchange["shard"] and url == f"https://{record.deployment.addresses[shard]}"

@@ -180,8 +180,11 @@ class LedgerExcerpt:
                 return original if is_duplicate else RefusalCode.STEP_CONFLICT
         if refusal := self._find_refusal(update):
             return refusal
-        if len(steps) < len(keys) or sum(step.token_count for step in steps) != update.token_count:
+        if len(steps) < len(keys):
             return RefusalCode.MALFORMED
+        # A delayed attempt of an earlier session can save a step with messages that were since deleted.
+        if sum(step.token_count for step in steps) != update.token_count:
+            return RefusalCode.STEP_CONFLICT
         if refusal := self._find_participation_refusal(update):
             return refusal
         saved = SavedPhoneUpdate(attempt_id=update.attempt_id, step_indices=tuple(index for _, index in keys))
