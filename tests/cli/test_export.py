@@ -93,6 +93,27 @@ def test_exported_tokenizer_encodes_special_token_text_as_in_training(tmp_path, 
     assert AutoTokenizer.from_pretrained(tmp_path / "export").encode(text) == expected
 
 
+@pytest.mark.parametrize(
+    "family",
+    [
+        "qwen3",
+        pytest.param(
+            "qwen2",
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="transformers ignores tokenizer_class for qwen2"
+            ),
+        ),
+    ],
+)
+def test_merged_export_keeps_the_normalizer_of_training(tmp_path, family):
+    """The result depends on the release of transformers."""
+    spec = create_spec(family, tmp_path / "model")
+    export_merged_model(spec, create_random_adapters(spec), tmp_path / "export")
+    text = "cafe\N{COMBINING ACUTE ACCENT}"
+    expected = [spec.bos_token_id, *load_tokenizer(spec).encode(text).ids]
+    assert AutoTokenizer.from_pretrained(tmp_path / "export").encode(text) == expected
+
+
 def test_export_does_not_claim_zero_epsilon_for_a_non_private_adapter(tmp_path):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path / "model"))))
     export_adapter(spec, create_random_adapters(spec), tmp_path / "initial")
