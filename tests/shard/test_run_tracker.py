@@ -163,6 +163,24 @@ def test_store_that_loses_a_rotation_halts_the_run(sqlite_ledger):
     run_scenario(sqlite_ledger, scenario)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [schema.runs.update().values(rotations=None), schema.rounds.delete().filter_by(number=1)],
+    ids=["rotation", "version"],
+)
+def test_shard_keeps_contact_with_the_store_whose_rollback_it_detected(sqlite_ledger, statement):
+    commit_rounds(sqlite_ledger, 0)
+    sqlite_ledger.append_rotation(Rotation(SecretKind.ADMIN_SECRET, b"hash"))
+
+    async def scenario(tracker):
+        execute_statement(sqlite_ledger.settings, statement)
+        await wait_for_condition(lambda: tracker.view.run_state is RunState.HALTED)
+        with pytest.raises(RefusalError, match="ledger_rollback"):
+            tracker.require_current()
+
+    run_scenario(sqlite_ledger, scenario)
+
+
 def test_halt_whose_write_fails_is_repeated(sqlite_ledger):
     async def scenario(tracker):
         with (

@@ -219,9 +219,14 @@ class RunTracker:
         unverified_urls = self._find_unverified_urls(view, lease.url)
         aggregators = tuple(item for item in view.aggregators if item.url not in unverified_urls.values())
         self._aggregators.follow_view(dataclasses.replace(view, aggregators=aggregators), lease.shard_id)
-        self._adopt_rotations(view.rotations)
-        for stream, number in view.version_numbers.items():
-            await self._reconcile_version(stream, number, earlier_numbers.get(stream, 0), is_refresh)
+        try:
+            self._adopt_rotations(view.rotations)
+            for stream, number in view.version_numbers.items():
+                await self._reconcile_version(stream, number, earlier_numbers.get(stream, 0), is_refresh)
+        except LedgerRollbackError:
+            # After the halt, every renewal finds the same contradiction, which is no loss of contact.
+            if not (self.has_view and self._is_halt_saved and view.run_state is RunState.HALTED):
+                raise
         if view.revocation_count > self._revocation_count:
             await self._apply_revocations(lease.shard_id)
         if view.run_state is not RunState.HALTED:
