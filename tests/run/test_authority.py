@@ -79,6 +79,14 @@ def test_edited_shard_list_reaches_the_enrolment_file(run):
     assert read_enrolment_file(run.enrolment_path).shard_urls == ("https://localhost:1234",)
 
 
+def test_run_without_an_enrolment_file_gets_one(run):
+    """Release 0.1.0 wrote none."""
+    content = run.enrolment_path.read_bytes()
+    run.enrolment_path.unlink()
+    run_command("admin", run, "update-enrolment")
+    assert run.enrolment_path.read_bytes() == content
+
+
 @pytest.mark.parametrize("name", ["authority.pem", "shards.txt"])
 def test_unusable_edit_does_not_reach_the_enrolment_file(run, name):
     content = run.enrolment_path.read_bytes()

@@ -16,11 +16,15 @@ from splittune.run.directory import RunDirectory
 _KEY_MARKER = "PRIVATE KEY-----"
 
 
+def read_package_urls(run: RunDirectory) -> tuple[str, ...]:
+    """A run of release 0.1.0 has no `enrolment.json`."""
+    return read_enrolment_file(run.enrolment_path).package_urls if run.enrolment_path.exists() else ()
+
+
 def update_enrolment_file(run: RunDirectory) -> None:
     """Write `enrolment.json` from `phone/`, unless phones could not use the result."""
     require_loadable_authority(run.bundle.authority_pem)
-    package_urls = read_enrolment_file(run.enrolment_path).package_urls
-    content = encode_enrolment_file(run.bundle, package_urls)
+    content = encode_enrolment_file(run.bundle, read_package_urls(run))
     decode_enrolment_file(content.decode(), f"the enrolment file for {run.phone_path}")
     replace_file(run.enrolment_path, content)
 

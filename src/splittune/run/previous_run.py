@@ -16,12 +16,12 @@ from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import compute_file_digest
 from splittune.model.spec import ModelSpec
-from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.run.certificates import read_certificate_chain
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import read_public_key
 from splittune.run.keyring import list_valid_values, prepend_initial_secrets
+from splittune.run.phone_files import read_package_urls
 from splittune.run.revocation_records import PHONE_KIND, read_revoked_values
 from splittune.store.rotations import SecretKind
 from splittune.store.succession import INHERITED_SECRET_KINDS, EnrolmentPolicy
@@ -67,8 +67,7 @@ class PreviousRun:
         return Settings(**values, store=self.directory.server_configuration.store)
 
     def list_package_urls(self) -> tuple[str, ...]:
-        path = self.directory.enrolment_path
-        return read_enrolment_file(path).package_urls if path.exists() else ()
+        return read_package_urls(self.directory)
 
     def list_host_names(self) -> list[str]:
         certificate = read_certificate_chain(self.directory.certificate_path)[0]
