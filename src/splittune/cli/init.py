@@ -133,7 +133,7 @@ def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "Prev
         if state is RunState.HALTED:
             raise ConfigurationError(
                 f"--after {path} is halted, so its store may lack revocations and rotations; `export` its "
-                "adapter, and start a new run with --initial-adapter"
+                "adapter, and start a new run with --initial-adapter and its options, such as --epsilon"
             )
         if state is not RunState.SEALED:
             raise ConfigurationError(
