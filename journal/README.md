@@ -6,8 +6,8 @@ The project's [known issues](../README.md#known-issues) describe the open ones f
 | Rows | Fixed | Partly fixed | Refuted | Open |
 | --- | --- | --- | --- | --- |
 | Known at 0.3.0 | 64 | 13 | 0 | 5 |
-| Found later | 144 | 20 | 2 | 19 |
-| All | 208 | 33 | 2 | 24 |
+| Found later | 156 | 22 | 2 | 13 |
+| All | 220 | 35 | 2 | 18 |
 
 A row can cover several related faults, and many later finds are regressions of earlier fixes. The entry names the limits of each fix.
 Test paths are under `tests/`. A test marked "xfail" shows what is still open, and is expected to fail.
@@ -23,7 +23,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [K3](bug-long-messages-truncated.md) | Long messages were silently truncated | fixed | `phone/test_batches.py::test_long_message_is_divided_into_samples` |  |
 | [K4](fleet-limit-claims.md) | Keyframes exceeded the fleet's budget | partly fixed | `end_to_end/test_fleet_limits.py::test_new_shard_admits_no_keyframe_while_another_has_reserved_the_whole_budget`<br>xfail: `shard/admission/test_keyframe_budget.py::test_keyframes_that_exceed_their_estimate_stay_within_the_budget` | Reserving the 16-bit size left 68% to 97% of the budget unused |
 | [K5](bug-lost-phone-updates.md) | Acknowledged steps never got their phone update | partly fixed | `phone/test_phone_updates.py::test_steps_of_a_crashed_session_are_replayed`<br>xfail: `phone/test_phone_updates.py::test_step_of_a_deleted_batch_gets_its_phone_update`<br>xfail: `phone/test_phone_updates.py::test_step_of_a_phone_that_returns_to_a_closed_run_gets_its_phone_update` | Steps are replayed. Argued impossible once the text is erased |
-| [K6](bug-histories-split-in-one-term.md) | After several old disks, an election dropped commits | partly fixed | `replication/test_disks.py::test_restarted_store_waits_if_an_old_disk_has_commits_after_the_branch`<br>xfail: `replication/test_rule.py::test_restarted_store_waits_if_only_the_last_commit_of_a_disk_is_after_the_branch` | A stricter rule stopped the store after one old disk. The rest is argued impossible |
+| [K6](bug-histories-split-in-one-term.md) | After several old disks, an election dropped commits | partly fixed | `replication/test_disks.py::test_restarted_store_waits_if_an_old_disk_has_commits_after_the_branch`<br>xfail: `replication/test_rule.py::test_restarted_store_waits_if_only_the_last_commit_of_a_disk_is_after_the_branch` | A stricter rule and more frequent samples both failed. The rest is argued impossible |
 | [K7](bug-patroni-old-disk.md) | Patroni loses commits after an old disk | open | xfail: `deploy/test_patroni_known_issues.py::test_old_disk_is_not_promoted`<br>xfail: `deploy/test_patroni_known_issues.py::test_promotion_fence_stops_a_deposed_primary_beside_an_old_disk`<br>xfail: `deploy/test_patroni_known_issues.py::test_commits_resume_if_the_standby_takes_the_vacant_leader_key` | A `pre_promote` hook that refuses every promotion still lost commits |
 | [K8](bug-old-store-trains-on.md) | Phones trained on a restored old store | partly fixed | `faults/test_store_rollback.py::test_restarted_shard_halts_an_old_store_before_any_phone_trains_on_it`<br>xfail: `faults/test_store_rollback.py::test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost` | Shards keep a watermark. Argued impossible if their disks are lost too |
 | [K9](edited-manifest.md) | A server trained with an edited manifest | fixed | `run/test_operator_commands.py::test_server_with_an_edited_manifest_exits` |  |
@@ -51,7 +51,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [K31](update-weight-statistics.md) | Unsaved requests set other phones' weights near 0 | fixed | `training/test_update_weight.py::test_unsaved_requests_have_no_effect` |  |
 | [K32](bug-large-round-never-commits.md) | A round with gigabytes of sums never committed | fixed | `aggregator/test_large_rounds.py::test_large_round_commits_whole_and_another_aggregator_deletes_its_sums_in_batches` |  |
 | [K33](bug-zeroed-block-spreads.md) | One zeroed block erased steps on all three members | partly fixed | `replication/test_undetected_damage.py::test_damaged_member_with_the_newest_wal_serves_no_client`<br>xfail: `replication/test_undetected_damage.py::test_file_that_is_truncated_under_the_primary_erases_no_copy` | Copies are compared. Three attempts to refuse a serving primary's write failed |
-| [K34](bug-stale-store-copy.md), [2](bug-deposed-primary-serves-dump.md) | Backups and store moves read a stale server | partly fixed | `run/test_operator_commands.py::test_stale_copy_of_the_store_is_refused`<br>xfail: `replication/test_failover.py::test_deposed_primary_is_read_only_before_its_successor_is_promoted` | A fence leaves seconds. A login lease made `pg_dump` fail beside a healthy primary |
+| [K34](bug-stale-store-copy.md), [2](bug-deposed-primary-serves-dump.md) | Backups and store moves read a stale server | partly fixed | `run/test_operator_commands.py::test_stale_copy_of_the_store_is_refused`<br>xfail: `replication/test_failover.py::test_deposed_primary_is_read_only_before_its_successor_is_promoted` | A fence leaves seconds. A login lease and a table lock both hindered healthy dumps |
 | [K35](bug-old-store-stays-open.md) | The old store acknowledged steps after `set-store` | fixed | `run/test_operator_commands.py::test_move_closes_only_the_old_store_and_can_be_repeated` |  |
 | [K36](bug-decoded-directory-deletes-app-files.md) | `decoded_directory` deleted the app's files | fixed | `phone/test_runtime.py::test_only_stale_decoded_matrices_are_deleted_from_decoded_directory` |  |
 | [K37](bug-csv-row-read-as-header.md) | A CSV data row was read as a header | fixed | `phone/test_data_file.py::test_data_row_that_holds_both_column_names_is_no_header` |  |
@@ -138,7 +138,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [corrupt-timeline-history](bug-corrupt-timeline-history.md) | One flipped bit in a timeline history stopped the store | fixed | `replication/test_undetected_damage.py::test_damaged_timeline_history_reaches_no_other_member` |  |
 | [csv-header-in-ignored-columns](bug-csv-header-in-ignored-columns.md) | CSV headers and rows were still confused after K37's fix | fixed | `phone/test_data_file.py::test_data_row_does_not_replace_a_header_that_lacks_a_column` |  |
 | [csv-message-is-column-name](bug-csv-message-is-column-name.md) | A message naming a column made its row a header | fixed | `phone/test_data_file.py::test_row_whose_message_is_a_column_name_is_not_taken_for_a_header` |  |
-| [cutoff-covers-untrained-messages](bug-cutoff-covers-untrained-messages.md) | A cutoff of 0.3.0 makes the app skip untrained messages | open | xfail: `phone/test_keyboard_app.py::test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run` | No attempt |
+| [cutoff-covers-untrained-messages](bug-cutoff-covers-untrained-messages.md) | A cutoff of 0.3.0 made the app skip untrained messages | partly fixed | `phone/test_keyboard_app.py::test_message_that_0_3_0_did_not_reach_is_trained_in_the_next_run`<br>xfail: `phone/test_keyboard_app.py::test_message_that_0_3_0_did_not_reach_is_trained_after_a_withdrawal[False]` | Sent messages are read from the state. No attempt if a withdrawal comes first |
 | [damaged-average-is-exported](bug-damaged-average-is-exported.md) | A damaged running average passed `verify` and was exported | fixed | `store/test_damaged_weights.py::test_damaged_average_is_refused_until_a_round_restarts_it` |  |
 | [damaged-optimizer-state](bug-damaged-optimizer-state.md) | Momentum, covariances and pending averaging weights had no digest | fixed | `store/test_damaged_weights.py::test_damaged_optimizer_state_is_restarted` |  |
 | [damaged-watermark-halts-run](bug-damaged-watermark-halts-run.md) | A damaged watermark halted an intact run | fixed | `shard/test_run_tracker.py::test_watermark_with_a_flipped_bit_is_ignored` |  |
@@ -151,7 +151,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [download-not-durable](bug-download-not-durable.md) | A power loss could leave a manifest without its files | fixed | `phone/test_errors.py::test_download_syncs_its_files_directory_before_the_manifest_exists` |  |
 | [drain-outlasts-restart](bug-drain-outlasts-restart.md) | A drain outlasted a restart after SIGKILL | fixed | `end_to_end/test_administration.py::test_restart_ends_the_drain_of_a_killed_shard` |  |
 | [dropped-runtimes-stay-in-memory](bug-dropped-runtimes-stay-in-memory.md) | Runtimes that an app had dropped stayed in memory | fixed | `phone/test_dropped_runtime.py::test_runtime_of_an_earlier_session_is_freed_before_the_next_is_loaded` |  |
-| [edit-of-untrained-message](bug-edit-of-untrained-message.md) | An edit of an untrained message counts as a repetition | partly fixed | `phone/test_phrase_marking.py::test_edit_of_an_untrained_message_is_not_a_repetition`<br>xfail: `phone/test_phrase_marking.py::test_edit_after_a_lost_request_is_not_a_repetition` | Untrained batches are recounted. After a lost request, that would allow a further secret copy |
+| [edit-of-untrained-message](bug-edit-of-untrained-message.md) | An edit of an untrained message counts as a repetition | partly fixed | `phone/test_phrase_marking.py::test_deleted_copy_is_counted_only_if_its_step_may_be_saved`<br>xfail: `phone/test_phrase_marking.py::test_edit_after_a_lost_request_is_not_a_repetition` | Recounting after a lost request too allowed further copies of a secret |
 | [edited-first-copy-is-a-repetition](bug-edited-first-copy-is-a-repetition.md) | Editing an untrained first copy left no unmarked copy | partly fixed | `phone/test_phrase_marking.py::test_edited_first_copy_stays_unmarked_after_a_later_copy_is_trained`<br>xfail: `phone/test_phrase_marking.py::test_trained_copy_is_unmarked_after_the_deletion_of_the_first_copy` | Edits are fixed. No attempt for deletions |
 | [elected-clone-of-damaged-primary](bug-elected-clone-of-damaged-primary.md) | An elected clone of a damaged primary stopped commits | fixed | `replication/test_damaged_voters.py::test_commits_resume_promptly_after_two_primaries_in_a_row_are_damaged` |  |
 | [erasure-power-loss](bug-erasure-power-loss.md) | A power loss during an erasure corrupted the snapshot | fixed | `phone/test_full_storage.py::test_power_loss_during_an_erasure_keeps_the_identity` |  |
@@ -167,30 +167,33 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [expiry-ignores-authority](bug-expiry-ignores-authority.md) | The expiry metric ignored the authorities | fixed | `run/test_certificate_expiry.py::test_expiry_time_is_the_earliest_on_the_path_to_the_authority` |  |
 | [export-awaits-irrelevant-baseline](bug-export-awaits-irrelevant-baseline.md) | `export` waited for an irrelevant baseline | fixed | `evaluation/test_export_decision.py::test_export_does_not_wait_if_the_final_candidate_is_better_than_all_baselines` |  |
 | [export-keeps-old-epsilon](bug-export-keeps-old-epsilon.md) | A failed export left new weights beside the old epsilon | fixed | `cli/test_export.py::test_export_that_fails_at_its_privacy_guarantee_does_not_load` |  |
-| [export-metadata](bug-export-metadata.md) | The exported tokenizer encodes spelled special tokens unlike training | partly fixed | `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[False]`<br>xfail: `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[True]` | No attempt with a chat template, which the setting would break |
+| [export-metadata](bug-export-metadata.md) | The exported tokenizer encodes spelled special tokens unlike training | partly fixed | `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[False]`<br>xfail: `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[True]` | With a chat template, the setting spelled out the template's own tokens |
 | [export-skips-last-evaluation](bug-export-skips-last-evaluation.md) | After a regression, `export` skipped the last evaluation | fixed | `evaluation/test_federated_run.py::test_earlier_candidate_is_not_exported_before_the_last_evaluation` |  |
 | [failed-primary-ignores-standby](bug-failed-primary-ignores-standby.md) | A failed primary did not resign for its own standby | fixed | `replication/test_rule.py::test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up` |  |
+| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | open | xfail: `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` | No attempt |
 | [finish-refuses-phone-updates](bug-finish-refuses-phone-updates.md) | `admin finish` refused the phone updates of acknowledged steps | fixed | `aggregator/test_aggregator.py::test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down` |  |
 | [first-reports-choose-export](bug-first-reports-choose-export.md) | The first five evaluating phones decided the export | fixed | `evaluation/test_federated_run.py::test_late_phone_compares_the_last_version_with_the_best_one_before_it` |  |
 | [fleet-erases-unassigned-directory](bug-fleet-erases-unassigned-directory.md) | `fleet` erased a directory that was not its own | fixed | `simulation/test_kept_state.py::test_unassigned_directory_with_a_numeric_name_is_not_erased` |  |
 | [fleet-exits](bug-fleet-exits.md) | A revoked phone or second part ended a whole fleet | fixed | `simulation/test_fleet.py::test_revoked_phone_does_not_stop_the_fleet` |  |
-| [fleet-keeps-removed-user](bug-fleet-keeps-removed-user.md) | `fleet` kept a removed user's text | partly fixed | `simulation/test_kept_state.py::test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`<br>xfail: `simulation/test_kept_state.py::test_user_removed_from_the_start_of_the_file_is_erased`<br>xfail: `simulation/test_kept_state.py::test_removed_user_is_erased_without_an_assignment` | The file's last users are erased. No attempt for others, or without a stored assignment |
+| [fleet-keeps-removed-user](bug-fleet-keeps-removed-user.md) | `fleet` kept a removed user's text | partly fixed | `simulation/test_kept_state.py::test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`<br>xfail: `simulation/test_kept_state.py::test_removed_user_is_erased_without_an_assignment` | Removed users are erased. Argued impossible without a stored assignment, as after 0.3.0 |
 | [fleet-next-run-skips-text](bug-fleet-next-run-skips-text.md) | A fleet with `nights` skipped the next run's text | fixed | `simulation/test_kept_state.py::test_next_run_starts_with_the_first_night` |  |
 | [fleet-next-run-swaps-identities](bug-fleet-next-run-swaps-identities.md) | In a next run, `fleet` swapped users' phones | partly fixed | `simulation/test_kept_state.py::test_next_run_gives_no_user_the_phone_of_another`<br>xfail: `simulation/test_kept_state.py::test_next_run_checks_the_users_of_a_fleet_without_an_assignment` | No attempt for runs of 0.3.0, which stored no users |
 | [fleet-nights-train-twice](bug-fleet-nights-train-twice.md) | A restarted fleet with `nights` trained text twice | fixed | `simulation/test_kept_state.py::test_more_messages_are_refused_only_with_several_nights` |  |
 | [fleet-parts-download](bug-fleet-parts-download.md) | A `fleet --part` process exited during another's download | fixed | `simulation/test_fleet.py::test_parts_that_share_a_state_directory_both_download_and_train` |  |
-| [fleet-refusal-keeps-last-user](bug-fleet-refusal-keeps-last-user.md) | `fleet` refuses a file before erasing its removed last user | open | xfail: `simulation/test_kept_state.py::test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` | No attempt |
+| [fleet-refusal-keeps-deleted-row](bug-fleet-refusal-keeps-deleted-row.md) | `fleet` kept a deleted row that reordered the users | fixed | `simulation/test_kept_state.py::test_deleted_first_row_is_erased_although_it_moves_its_user` |  |
+| [fleet-refusal-keeps-last-user](bug-fleet-refusal-keeps-last-user.md) | `fleet` refused a file before erasing its removed last user | fixed | `simulation/test_kept_state.py::test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` |  |
 | [fleet-swaps-evaluating-phones](bug-fleet-swaps-evaluating-phones.md) | `fleet` gave an evaluating user another user's phone | open | xfail: `simulation/test_kept_state.py::test_evaluating_users_keep_their_phones` | A stored map of users orphaned phones, and was undone |
-| [flipped-outlier](bug-flipped-outlier.md) | A flipped outlier is only clipped | open | xfail: `training/test_flipped_outlier.py::test_flipped_outlier_is_discarded` | No attempt |
+| [flipped-outlier](bug-flipped-outlier.md) | A flipped outlier was only clipped | fixed | `training/test_flipped_outlier.py::test_flipped_outlier_is_discarded` |  |
 | [forked-process-keeps-lock](bug-forked-process-keeps-lock.md) | A forked process kept the state directory locked | fixed | `phone/test_app_threads.py::test_lock_is_released_although_a_child_process_has_its_descriptor` |  |
-| [forked-process-keeps-lock](bug-forked-process-keeps-lock.md) | `train_phone` fails after the main thread has returned | open | xfail: `phone/test_app_threads.py::test_session_runs_after_the_main_thread_has_returned` | No attempt |
+| [forked-process-keeps-lock](bug-forked-process-keeps-lock.md) | `train_phone` fails after the main thread has returned | open | xfail: `phone/test_app_threads.py::test_session_runs_after_the_main_thread_has_returned` | A thread pool of the phone's own aborted or blocked the process's exit |
 | [full-storage-reports-trained-messages-as-untrained](bug-full-storage-reports-trained-messages-as-untrained.md) | After full storage, a closed run misreported its untrained messages | partly fixed | `phone/test_keyboard_app.py::test_closed_run_lists_no_message_as_untrained_that_was_trained_on_full_storage`<br>xfail: `phone/test_state.py::test_record_that_does_not_fit_covers_no_unsent_batch` | The record is overwritten in place. No attempt if it has no block |
 | [full-storage-shrinks-sent-list](bug-full-storage-shrinks-sent-list.md) | After a session on full storage, `record_sent_messages` retracted trained messages | fixed | `phone/test_keyboard_app.py::test_session_after_full_storage_retracts_no_trained_message` |  |
+| [halted-shard-without-contact](bug-halted-shard-without-contact.md) | After detecting a rollback, a shard reported no store contact | fixed | `shard/test_run_tracker.py::test_shard_keeps_contact_with_the_store_whose_rollback_it_detected` |  |
 | [harmful-phone-among-few](bug-harmful-phone-among-few.md) | Harmful phones among four, or consecutive ones, keep full weight | open | xfail: `training/test_update_weight.py::test_harmful_phone_among_four_is_weighted_down`<br>xfail: `training/test_update_weight.py::test_consecutive_harmful_phones_are_weighted_down` | A limit from fewer phones discarded recoveries from loss spikes, and was undone |
 | [history-copy-without-run](bug-history-copy-without-run.md) | `verify` failed on a copy of a 0.3.0 history | fixed | `audit/test_verification.py::test_history_that_names_no_run_is_a_copy_unless_its_versions_are_foreign` |  |
 | [idle-share-below-one-step](bug-idle-share-below-one-step.md) | A restarted shard's first step exceeded the token limit | fixed | `shard/admission/test_service.py::test_share_of_an_idle_shard_holds_one_step` |  |
 | [inferred-owner-blocks-erasure](bug-inferred-owner-blocks-erasure.md) | `splittune phone` refused a directory's own user | fixed | `phone/test_command.py::test_deleted_row_that_another_user_shares_is_erased_without_a_record` |  |
-| [inferred-owner-keeps-last-rows](bug-inferred-owner-keeps-last-rows.md) | `splittune phone` keeps deleted text that another user shares | open | xfail: `phone/test_command.py::test_last_rows_that_another_user_shares_are_erased_without_a_record` | No attempt |
+| [inferred-owner-keeps-last-rows](bug-inferred-owner-keeps-last-rows.md) | `splittune phone` keeps deleted text that another user shares | open | xfail: `phone/test_command.py::test_last_rows_that_another_user_shares_are_erased_without_a_record` | No attempt. Argued impossible: a mistyped `--user` gives the same input |
 | [intact-disk-votes-as-empty](bug-intact-disk-votes-as-empty.md) | A brief start failure made an intact disk vote empty | fixed | `replication/test_misjudged_damage.py::test_data_is_damaged_only_if_it_fails_again_after_the_trial` |  |
 | [intact-primary-judged-damaged](bug-intact-primary-judged-damaged.md) | The check of a new primary discarded an intact copy | fixed | `replication/test_undetected_damage.py::test_two_old_disks_do_not_replace_a_primary_that_fails_its_check` |  |
 | [interrupted-withdrawal-keeps-history](bug-interrupted-withdrawal-keeps-history.md) | An interrupted withdrawal could keep the history | fixed | `phone/test_keyboard_app.py::test_interrupted_withdrawal_is_completed` |  |
@@ -217,11 +220,11 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [old-authority-stays-trusted](bug-old-authority-stays-trusted.md) | The manual's change of authority left the old one trusted | fixed | `run/test_authority.py::test_removed_authority_leaves_the_enrolment_file` | Only the manual changed, so the test also passed before |
 | [old-server-after-upgrade](bug-old-server-after-upgrade.md) | An old aggregator, partitioned during an upgrade, damaged the store | fixed | `upgrade/test_release_0_2_0.py::test_old_server_that_was_paused_or_partitioned_cannot_use_the_upgraded_store` |  |
 | [old-store-lost-but-reachable](old-store-lost-but-reachable.md) | `set-store --old-store-lost` closed a store that was in use | fixed | `run/test_store_moves.py::test_store_that_servers_use_is_not_closed_as_lost` |  |
-| [old-text-misclassified](bug-old-text-misclassified.md) | Later runs confused new and old text | partly fixed | `training/test_same_text_chain.py::test_one_short_new_message_is_trained_beside_old_ones`<br>xfail: `training/test_same_text_chain.py::test_old_long_messages_are_weighted_down_after_packing_is_turned_on` | Contexts continue across cuts. No attempt for a run that turns `--pack` on |
+| [old-text-misclassified](bug-old-text-misclassified.md) | Later runs confused new and old text | fixed | `training/test_same_text_chain.py::test_one_short_new_message_is_trained_beside_old_ones` |  |
 | [one-stale-update-lowers-learning-rate](bug-one-stale-update-lowers-learning-rate.md) | One very old update lowered a round's learning rate | fixed | `aggregator/test_aggregator.py::test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate` |  |
 | [outage-ends-cool-down](bug-outage-ends-cool-down.md) | An outage during the cool-down sealed the run | fixed | `aggregator/test_aggregator.py::test_store_outage_does_not_end_the_cool_down` |  |
-| [overlapping-update-malformed](bug-overlapping-update-malformed.md) | A correct phone's update was refused as malformed | fixed | `phone/test_phone_updates.py::test_replay_that_a_delayed_update_overtakes_is_a_conflict` |  |
-| [package-recovery-keeps-deleted-text](bug-package-recovery-keeps-deleted-text.md) | The recovery of a lost package can keep deleted text | open | xfail: `phone/test_keyboard_app.py::test_recovery_of_a_lost_package_prevents_no_erasure` | No attempt |
+| [overlapping-update-malformed](bug-overlapping-update-malformed.md) | An update that a delayed request overtook was called malformed | fixed | `phone/test_phone_updates.py::test_replay_that_a_delayed_update_overtakes_is_a_conflict` |  |
+| [package-recovery-keeps-deleted-text](bug-package-recovery-keeps-deleted-text.md) | The recovery of a lost package kept deleted text | fixed | `phone/test_keyboard_app.py::test_recovery_of_a_lost_package_prevents_no_erasure` |  |
 | [packed-batch-of-one-token](bug-packed-batch-of-one-token.md) | A packed batch with one token left stopped the phone | fixed | `phone/test_dataset.py::test_batch_of_one_token_can_be_recounted` |  |
 | [packed-perplexity](bug-packed-perplexity.md) | With `--pack`, perplexity read 10% low | fixed | `cli/test_results.py::test_held_out_messages_are_not_packed` |  |
 | [pending-checksum-of-any-record](bug-pending-checksum-of-any-record.md) | Every record accepted the checksum of an erasure in progress | fixed | `phone/test_state.py::test_only_the_snapshot_file_may_have_a_pending_checksum` |  |
@@ -231,9 +234,11 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [private-rounds-after-upgrade](private-rounds-after-upgrade.md) | An upgraded private run had a quarter of its `round_count` | fixed | `training/test_round_plan.py::test_private_run_of_release_0_3_0_keeps_its_round_size` |  |
 | [proxy-exceeds-timeouts](bug-proxy-exceeds-timeouts.md) | A silent proxy made calls exceed their timeouts | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_ends_with_a_download_or_withdrawal` |  |
 | [proxy-uses-all-time](bug-proxy-uses-all-time.md) | Behind a proxy, one unreachable server used the whole timeout | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_leaves_time_for_other_servers` |  |
+| [qwen2-merged-tokenizer](bug-qwen2-merged-tokenizer.md) | A merged `qwen2` export can encode text unlike training | open | xfail: `cli/test_export.py::test_merged_export_keeps_the_normalizer_of_training[qwen2]` | No attempt |
 | [random-page-header-counts-as-copy](bug-random-page-header-counts-as-copy.md) | A standby with a random page header was counted | fixed | `replication/test_undetected_damage.py::test_standby_that_returns_with_a_random_page_header_is_cloned` |  |
-| [read-error-replaces-sent-batches](bug-read-error-replaces-sent-batches.md) | One read error replaces the intact record of sent batches | open | xfail: `phone/test_keyboard_app.py::test_transient_read_error_of_the_sent_batches_skips_no_message` | No attempt |
+| [read-error-replaces-sent-batches](bug-read-error-replaces-sent-batches.md) | One read error replaced the intact record of sent batches | fixed | `phone/test_keyboard_app.py::test_transient_read_error_of_the_sent_batches_skips_no_message` |  |
 | [recount-masks-every-copy](bug-recount-masks-every-copy.md) | A recount marked every copy of a repeated phrase | fixed | `phone/test_phrase_marking.py::test_first_copy_stays_unmarked_after_a_later_copy_is_trained` |  |
+| [recovery-manual-drops-settings](bug-recovery-manual-drops-settings.md) | The manual's recovery dropped the run's settings | fixed |  | Only text changed, so no test shows it |
 | [redo-file-keeps-storage](bug-redo-file-keeps-storage.md) | A failed snapshot write left an enlarged redo file | fixed | `phone/test_full_storage.py::test_failed_write_does_not_enlarge_the_redo_file` |  |
 | [reelected-damaged-primary](bug-reelected-damaged-primary.md) | A damaged primary never resigned after its second election | fixed | `replication/test_undetected_damage.py::test_damaged_primary_is_replaced_after_its_second_election` |  |
 | [reference-after-revocation](bug-reference-after-revocation.md) | A step wrote its reference after a revocation | fixed | `shard/test_step_references.py::test_step_that_ends_after_a_revocation_leaves_no_reference` |  |
@@ -241,6 +246,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [refused-phones-lower-mean-traffic](bug-refused-phones-lower-mean-traffic.md) | Refused phones lowered the reported traffic per phone | fixed | `store/test_phones.py::test_traffic_omits_phones_that_were_only_refused_or_withdrawn` |  |
 | [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Faults changed a frozen model's gradients under `svd` | refuted |  | The differences are the codec's permitted error |
 | [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Terminated store connections stayed in pipeline mode | refuted |  | 1,709 terminations lost no transaction |
+| [repacked-old-text](bug-repacked-old-text.md) | Repacked old text counted as new | fixed | `training/test_same_text_chain.py::test_old_long_messages_are_weighted_down_after_packing_is_turned_on` |  |
 | [replay-blocks-byte-limited-phone](bug-replay-blocks-byte-limited-phone.md) | A replay above `max_bytes` blocked the steps that fit | fixed | `phone/test_plan.py::test_last_epoch_replay_that_exceeded_the_byte_limit_follows_the_unsaved_steps` |  |
 | [replay-refused-after-cool-down](bug-replay-refused-after-cool-down.md) | A finishing run awaited phone updates, but refused their replays | fixed | `phone/test_phone_updates.py::test_only_replays_are_admitted_after_the_cool_down` |  |
 | [report-fails-on-incomplete-version](bug-report-fails-on-incomplete-version.md) | `report` failed on a version that 0.3.0 had partly pruned | fixed | `store/test_damaged_weights.py::test_version_whose_phone_weights_an_earlier_release_pruned_is_skipped` |  |
@@ -265,7 +271,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [slow-proxy-blocks-withdrawal](bug-slow-proxy-blocks-withdrawal.md) | Behind a slow proxy, withdrawals were not confirmed | fixed | `phone/test_dialing.py::test_withdrawal_with_several_shards_waits_for_a_slow_proxy` |  |
 | [sqlite-upgrade-beside-old-servers](sqlite-upgrade-beside-old-servers.md) | A SQLite store was upgraded while old servers used it | fixed | `store/test_ledger.py::test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open` |  |
 | [standby-checkpoint-failure](bug-standby-checkpoint-failure.md) | A standby whose checkpoints failed was never cloned | fixed | `replication/test_undetected_damage.py::test_standby_that_cannot_write_a_checkpoint_is_cloned` |  |
-| [standby-reader-prevents-failover](bug-standby-reader-prevents-failover.md) | A reader on a standby prevents the failover | open | xfail: `replication/test_other_clients.py::test_reader_on_a_standby_prevents_no_failover` | No attempt |
+| [standby-reader-prevents-failover](bug-standby-reader-prevents-failover.md) | A reader on a standby prevented the failover | fixed | `replication/test_other_clients.py::test_reader_on_a_standby_prevents_no_failover` |  |
 | [stop-skips-messages](bug-stop-skips-messages.md) | A stop can make the app skip a step's messages | open | xfail: `phone/test_keyboard_app.py::test_withdrawal_after_a_stop_during_an_upload_skips_no_untrained_message` | No attempt |
 | [stop-waits-for-tokenization](bug-stop-waits-for-tokenization.md) | A stopped session tokenized all messages a second time | fixed | `phone/test_session_limits.py::test_stop_does_not_wait_for_tokenization_after_the_change_is_applied` |  |
 | [store-member-stalls](bug-store-member-stalls.md) | Paused processes, lost files and permissions misled a store member | fixed | `replication/test_partial_failures.py::test_standby_whose_wal_sender_hangs_is_not_counted` |  |
@@ -277,16 +283,18 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [trial-restore-halts-original](bug-trial-restore-halts-original.md) | A trial restore halted the original run | fixed | `store/test_leases.py::test_servers_of_a_restored_store_do_not_see_those_of_the_original` |  |
 | [two-damaged-members-match](bug-two-damaged-members-match.md) | Two equally damaged members serve before the third has compared | open | xfail: `replication/test_damaged_voters.py::test_two_members_with_the_same_damage_await_the_comparison_of_the_third` | Delaying the voter set stopped commits, and a damaged member still served |
 | [two-damaged-standbys-outrank-intact-primary](bug-two-damaged-standbys-outrank-intact-primary.md) | After two damaged primaries, the intact member is not elected | open | xfail: `replication/test_damaged_voters.py::test_intact_former_primary_is_elected_after_both_standbys_fail_as_primaries` | No attempt |
-| [uncreated-sent-batches-repeat-messages](bug-uncreated-sent-batches-repeat-messages.md) | Storage without inodes leaves no record of sent batches | open | xfail: `phone/test_state.py::test_record_that_cannot_be_created_covers_the_sent_batch` | No attempt |
+| [uncreated-sent-batches-repeat-messages](bug-uncreated-sent-batches-repeat-messages.md) | Storage without inodes left no record of sent batches | partly fixed | `phone/test_state.py::test_record_that_cannot_be_created_covers_the_sent_batch[False]`<br>xfail: `phone/test_state.py::test_record_that_cannot_be_created_covers_the_sent_batch[True]` | The record is created early. No attempt without any inode since the upgrade |
 | [unequal-keyframe-budgets](bug-unequal-keyframe-budgets.md) | A shard with a lower keyframe budget admitted nothing | fixed | `shard/admission/test_fleet_claims.py::test_shard_with_a_lower_keyframe_budget_keeps_its_share` |  |
 | [unreadable-progress-blocks-erasure](bug-unreadable-progress-blocks-erasure.md) | An unreadable progress or redo file stopped the app's erasure | fixed | `phone/test_keyboard_app.py::test_unreadable_state_file_prevents_no_erasure_or_withdrawal` |  |
 | [unreplicated-files-called-damage](bug-unreplicated-files-called-damage.md) | Files that PostgreSQL does not replicate were called damage | fixed | `replication/test_undetected_damage.py::test_standby_with_files_of_an_uncommitted_database_deposes_no_primary` |  |
 | [untrained-text-marked-used](bug-untrained-text-marked-used.md) | A failed session and a withdrawal skipped untrained text | fixed | `phone/test_keyboard_app.py::test_withdrawal_after_a_failed_session_skips_no_untrained_message` |  |
+| [update-enrolment-of-0.1.0](bug-update-enrolment-of-0.1.0.md) | `admin update-enrolment` failed on a run of 0.1.0 | fixed | `run/test_authority.py::test_run_without_an_enrolment_file_gets_one` |  |
 | [upgrade-forgets-sent-step](bug-upgrade-forgets-sent-step.md) | An unacknowledged step of 0.3.0 was trained again | fixed | `phone/test_keyboard_app.py::test_step_that_0_3_0_sent_without_a_receipt_is_trained_in_one_run` |  |
-| [upgrade-without-join-repeats-messages](bug-upgrade-without-join-repeats-messages.md) | An upgraded app repeats a killed 0.3.0 session's messages | open | xfail: `phone/test_keyboard_app.py::test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run` | No attempt |
+| [upgrade-without-join-repeats-messages](bug-upgrade-without-join-repeats-messages.md) | An upgraded app repeated a killed 0.3.0 session's messages | partly fixed | `phone/test_keyboard_app.py::test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run`<br>xfail: `phone/test_keyboard_app.py::test_message_that_0_3_0_did_not_reach_is_trained_after_a_withdrawal[False]` | No attempt if a withdrawal comes first. The xfail test covers only a stopped session |
 | [upgraded-app-never-erases](bug-upgraded-app-never-erases.md) | An upgraded example app on nearly full storage never erased | fixed | `phone/test_keyboard_app.py::test_upgraded_app_erases_on_full_storage` |  |
 | [verify-skips-older-metrics](bug-verify-skips-older-metrics.md) | `verify` missed a failed audit in an older metrics log | fixed | `audit/test_verification.py::test_failed_audit_that_only_an_older_copy_of_the_metrics_records_is_caught` |  |
 | [verify-unsent-last-update](bug-verify-unsent-last-update.md) | `verify` passes an unsent update after a history's last step | open | xfail: `audit/test_verification.py::test_update_after_the_last_step_that_a_phone_sent_is_caught` | A stricter check failed correct runs. Signed attempts were not built |
+| [voter-set-change-cancels-election](bug-voter-set-change-cancels-election.md) | A voter set change cancelled a failing primary's replacement | fixed | `replication/test_suspicion.py::test_suspicion_of_an_earlier_voter_set_counts_for_the_same_primary` |  |
 | [wal-test-flipped-padding](bug-wal-test-flipped-padding.md) | A test of corrupt WAL could corrupt nothing | fixed | `replication/test_server_restarts.py::test_standby_that_cannot_replay_the_wal_that_it_confirmed_has_no_vote` |  |
 | [withdrawal-before-cutoff-migration](bug-withdrawal-before-cutoff-migration.md) | An upgraded app that first withdrew trained text twice | fixed | `phone/test_keyboard_app.py::test_withdrawal_before_the_migration_of_cutoff_files_keeps_the_trained_times` |  |
 | [withdrawn-reports-decide-export](bug-withdrawn-reports-decide-export.md) | Reports of withdrawn phones decided the export | fixed | `evaluation/test_export_decision.py::test_withdrawal_of_phones_that_have_reported_does_not_decide_the_export` |  |
