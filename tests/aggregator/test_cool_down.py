@@ -116,6 +116,23 @@ def test_resumed_run_awaits_the_retry_hint_of_its_pause(run, ledger, restarts_ag
     assert_run_drains_after_hint(run, HINT_SECONDS)
 
 
+@pytest.mark.parametrize("sends_update", [True, False])
+def test_run_without_planned_tokens_left_awaits_its_last_phone_update(ledger, clock, sends_update):
+    for phone_id in PHONE_IDS:
+        ledger.report_plan(phone_id, 0)
+    aggregator = Aggregator(ledger, TRAINING, OPTIMIZERS, quantize, clock)
+    ledger.commit_group("s", [build_update()])
+    ledger.finish_run()
+    aggregator.poll_ledger()
+    assert ledger.read_status().state is RunState.OPEN
+    if sends_update:
+        assert isinstance(ledger.commit_group("s", [build_phone_update()])[0], SavedPhoneUpdate)
+    else:
+        clock.seconds += LAST_UPDATE_TIMEOUT_SECONDS + 1
+    aggregator.poll_ledger()
+    assert ledger.read_status().state is RunState.DRAINING
+
+
 def commit_initial_steps(ledger):
     """A cool-down after these steps has 250 tokens, which is two and a half steps."""
     ledger.commit_group("s", [build_update(0, index) for index in range(50)])

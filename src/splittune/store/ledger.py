@@ -233,12 +233,13 @@ class Ledger(EvaluationLedger):
     def finish_run(self) -> None:
         """Start the cool-down, after which an aggregator drains the run.
 
-        A run that is not open, or whose phones have no planned tokens left, drains at once.
+        A run drains at once if it is not open, or has no planned tokens left and all its phone updates.
         """
+        covered_token_count = self.read_status().phone_stream.token_count
         with self._open_transaction(Access.WRITE, shared_lock=False) as transaction:
             token_count = transaction.progress.acknowledged_token_count
-            has_planned_tokens = transaction.progress.reported_token_count > token_count
-            if transaction.run_state is RunState.OPEN and has_planned_tokens:
+            expects_updates = transaction.progress.reported_token_count > covered_token_count
+            if transaction.run_state is RunState.OPEN and expects_updates:
                 is_first_request = runs.c.cool_down_start_token_count.is_(None)
                 transaction.update_rows(runs, is_first_request, cool_down_start_token_count=token_count)
                 return
