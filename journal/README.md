@@ -6,8 +6,8 @@ The project's [known issues](../README.md#known-issues) describe the open ones f
 | Rows | Fixed | Partly fixed | Refuted | Open |
 | --- | --- | --- | --- | --- |
 | Known at 0.3.0 | 64 | 13 | 0 | 5 |
-| Found later | 156 | 22 | 2 | 13 |
-| All | 220 | 35 | 2 | 18 |
+| Found later | 157 | 22 | 2 | 14 |
+| All | 221 | 35 | 2 | 19 |
 
 A row can cover several related faults, and many later finds are regressions of earlier fixes. The entry names the limits of each fix.
 Test paths are under `tests/`. A test marked "xfail" shows what is still open, and is expected to fail.
@@ -171,6 +171,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [export-skips-last-evaluation](bug-export-skips-last-evaluation.md) | After a regression, `export` skipped the last evaluation | fixed | `evaluation/test_federated_run.py::test_earlier_candidate_is_not_exported_before_the_last_evaluation` |  |
 | [failed-primary-ignores-standby](bug-failed-primary-ignores-standby.md) | A failed primary did not resign for its own standby | fixed | `replication/test_rule.py::test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up` |  |
 | [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | open | xfail: `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` | No attempt |
+| [finish-after-last-step](bug-finish-after-last-step.md) | `admin finish` after the last step refused phone updates | fixed | `aggregator/test_cool_down.py::test_run_without_planned_tokens_left_awaits_its_last_phone_update` |  |
 | [finish-refuses-phone-updates](bug-finish-refuses-phone-updates.md) | `admin finish` refused the phone updates of acknowledged steps | fixed | `aggregator/test_aggregator.py::test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down` |  |
 | [first-reports-choose-export](bug-first-reports-choose-export.md) | The first five evaluating phones decided the export | fixed | `evaluation/test_federated_run.py::test_late_phone_compares_the_last_version_with_the_best_one_before_it` |  |
 | [fleet-erases-unassigned-directory](bug-fleet-erases-unassigned-directory.md) | `fleet` erased a directory that was not its own | fixed | `simulation/test_kept_state.py::test_unassigned_directory_with_a_numeric_name_is_not_erased` |  |
@@ -227,6 +228,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [package-recovery-keeps-deleted-text](bug-package-recovery-keeps-deleted-text.md) | The recovery of a lost package kept deleted text | fixed | `phone/test_keyboard_app.py::test_recovery_of_a_lost_package_prevents_no_erasure` |  |
 | [packed-batch-of-one-token](bug-packed-batch-of-one-token.md) | A packed batch with one token left stopped the phone | fixed | `phone/test_dataset.py::test_batch_of_one_token_can_be_recounted` |  |
 | [packed-perplexity](bug-packed-perplexity.md) | With `--pack`, perplexity read 10% low | fixed | `cli/test_results.py::test_held_out_messages_are_not_packed` |  |
+| [partly-trained-message](bug-partly-trained-message.md) | A partly trained message is trained again in full | open | xfail: `phone/test_partly_trained_messages.py::test_no_token_of_a_partly_trained_message_is_trained_again_with_new_state` | No attempt |
 | [pending-checksum-of-any-record](bug-pending-checksum-of-any-record.md) | Every record accepted the checksum of an erasure in progress | fixed | `phone/test_state.py::test_only_the_snapshot_file_may_have_a_pending_checksum` |  |
 | [phrase-filter-reveals-codes](bug-phrase-filter-reveals-codes.md) | The phrase filter and its key revealed a repeated code | partly fixed | `phone/test_phrase_filter.py::test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences`<br>xfail: `phone/test_phrase_filter.py::test_filter_and_its_key_do_not_confirm_a_guess`<br>xfail: `phone/test_phrase_filter.py::test_filter_and_its_key_do_not_reveal_a_repeated_secret_of_words` | A code's entries no longer add up. No attempt for words, or for guesses |
 | [previous-progress-file](bug-previous-progress-file.md) | The previous run's progress file closed an open run | fixed | `phone/test_roles.py::test_previous_runs_progress_file_is_ignored` |  |
