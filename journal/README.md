@@ -6,8 +6,8 @@ The project's [known issues](../README.md#known-issues) describe the open ones f
 | Rows | Fixed | Partly fixed | Refuted | Open |
 | --- | --- | --- | --- | --- |
 | Known at 0.3.0 | 64 | 13 | 0 | 5 |
-| Found later | 157 | 22 | 2 | 14 |
-| All | 221 | 35 | 2 | 19 |
+| Found later | 158 | 22 | 2 | 13 |
+| All | 222 | 35 | 2 | 18 |
 
 A row can cover several related faults, and many later finds are regressions of earlier fixes. The entry names the limits of each fix.
 Test paths are under `tests/`. A test marked "xfail" shows what is still open, and is expected to fail.
@@ -170,7 +170,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [export-metadata](bug-export-metadata.md) | The exported tokenizer encodes spelled special tokens unlike training | partly fixed | `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[False]`<br>xfail: `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[True]` | With a chat template, the setting spelled out the template's own tokens |
 | [export-skips-last-evaluation](bug-export-skips-last-evaluation.md) | After a regression, `export` skipped the last evaluation | fixed | `evaluation/test_federated_run.py::test_earlier_candidate_is_not_exported_before_the_last_evaluation` |  |
 | [failed-primary-ignores-standby](bug-failed-primary-ignores-standby.md) | A failed primary did not resign for its own standby | fixed | `replication/test_rule.py::test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up` |  |
-| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | open | xfail: `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` | No attempt |
+| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion failed won every election | fixed | `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` |  |
 | [finish-after-last-step](bug-finish-after-last-step.md) | `admin finish` after the last step refused phone updates | fixed | `aggregator/test_cool_down.py::test_run_without_planned_tokens_left_awaits_its_last_phone_update` |  |
 | [finish-refuses-phone-updates](bug-finish-refuses-phone-updates.md) | `admin finish` refused the phone updates of acknowledged steps | fixed | `aggregator/test_aggregator.py::test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down` |  |
 | [first-reports-choose-export](bug-first-reports-choose-export.md) | The first five evaluating phones decided the export | fixed | `evaluation/test_federated_run.py::test_late_phone_compares_the_last_version_with_the_best_one_before_it` |  |

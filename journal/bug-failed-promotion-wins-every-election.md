@@ -3,5 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** A standby had 8 MB of free space, and the primary was restarted. No commit followed in 90 s, in 3 of 3 runs, although the other two members were intact. Commits resumed 8 to 14 s after space was freed, and none was lost. Release 0.3.0 has the bug too.
 - **Cause:** A new timeline needs a WAL segment of 16 MB. The failed promotion ends the incarnation, and the next one inherits no `resigned_position`. So the member with the lowest index among equal WALs ranks first again.
-- **Open:** No fix was attempted. A member could publish its failed promotion, and then stand only if no other can.
-- **Test:** `test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]`, in the model, is expected to fail.
+- **Fix:** The next incarnation publishes that term as `failed_term`, and ranks last among equal WALs until another term begins. Only the choice of the candidate changes, not the rule for a promotion. The field expires after 10 s without an election, because a member of 0.3.0 ignores it, and each would wait for the other.
+- **Test:** `tests/replication/test_failed_promotion.py`. With 8 MB free, commits resumed 2.6 to 4.1 s after the primary's restart, in 4 of 4 runs. In the model, 500 seeds of random faults with 2,167 failed promotions lost no commit.
+- **Limits:** The member loses its vote, so the next election needs all three. It is elected again if its WAL is newer than both others. If two members' promotions fail, they can alternate.
+- **Cost:** One optional field in a member's state.

@@ -26,7 +26,7 @@ from splittune.replication.records import (
     Term,
 )
 from splittune.replication.status import StoreStatus
-from splittune.replication.transitions import advance_member
+from splittune.replication.transitions import advance_member, find_failed_term
 from tests.replication.test_timeline_segments import PAGE_BYTES, write_timeline
 
 END_OF_STREAM = None
@@ -146,7 +146,8 @@ class StoreModel:
         """Restart the server under its supervisor, whose streams stay open."""
         if index in self.processes:
             self.processes[index].reset_server()
-            self.apply_state(self._create_incarnation(index))
+            failed_term = find_failed_term(self.processes[index].state)
+            self.apply_state(replace(self._create_incarnation(index), failed_term=failed_term))
 
     def block_member(self, index):
         self.blocked_index = index

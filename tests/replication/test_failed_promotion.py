@@ -1,16 +1,25 @@
 """A member whose promotion fails must not prevent the election of another."""
 
-import pytest
+import itertools
+import types
+from unittest import mock
 
-from splittune.replication.records import Role
+import pytest
+from msgspec.structs import replace
+
+from splittune.config.replicated_store import MemberAddress, MemberSettings
+from splittune.replication import watchdog
+from splittune.replication.credentials import write_tls_files
+from splittune.replication.records import LogOrigin, MemberState, Role, ServerStatus, Term
+from splittune.replication.supervisor import _Supervisor
+from splittune.replication.transitions import advance_member
 from tests.replication.test_rule import assert_full_recovery, start_store
 
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restarted member forgets its failed promotion"
-)
+FAILED_TERM = Term(2, "exited")
+ORIGIN = LogOrigin(source_term=Term(1), synced_term=Term(1))
 
 
-@pytest.mark.parametrize("has_full_disk", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("has_full_disk", [False, True])
 def test_standby_that_cannot_create_a_wal_segment_prevents_no_failover(monkeypatch, has_full_disk):
     model, *_ = start_store(0)
     # Member 0 becomes a standby, and ranks first among equal WALs.
@@ -35,3 +44,53 @@ def test_standby_that_cannot_create_a_wal_segment_prevents_no_failover(monkeypat
     model.run_events(40)
     model.start_member(primary)
     assert model.makes_progress()
+
+
+@pytest.mark.parametrize(
+    ("term", "end_lsns", "expected_index"),
+    [
+        (FAILED_TERM, (900, 900, 900), 1),
+        (FAILED_TERM, (900, 899, 900), 2),
+        (FAILED_TERM, (900, 899, 899), 0),
+        (Term(3, "exited"), (900, 900, 900), 0),
+    ],
+)
+def test_failed_promotion_only_breaks_ties_in_the_next_election(term, end_lsns, expected_index):
+    states = [
+        MemberState(
+            index=index,
+            incarnation=name,
+            term=term,
+            origin=ORIGIN,
+            end_lsn=end_lsns[index],
+            visible_peers=frozenset("abc") - {name},
+            failed_term=FAILED_TERM if index == 0 else None,
+        )
+        for index, name in enumerate("abc")
+    ]
+    for state in states:
+        peers = [peer for peer in states if peer is not state]
+        role = advance_member(state, ServerStatus(origin=ORIGIN, end_lsn=state.end_lsn), peers, {}).role
+        assert role is (Role.CANDIDATE if state.index == expected_index else Role.DETACHED)
+
+
+def test_supervisor_keeps_failed_term_until_the_election_times_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(watchdog, "time", types.SimpleNamespace(monotonic=itertools.count().__next__))
+    address, *peers = (MemberAddress(host="127.0.0.1", port=port) for port in (5440, 5445, 5450))
+    settings = MemberSettings(address=address, peers=tuple(peers), directory=tmp_path, secret="s" * 32)
+    supervisor = _Supervisor(settings, write_tls_files(settings), stop=None)
+    term = Term(2, supervisor._state.incarnation)
+    supervisor._state = replace(supervisor._state, role=Role.CANDIDATE, term=term, origin=ORIGIN)
+    supervisor._end_incarnation("the promotion failed")
+    supervisor._end_incarnation("the next start failed")
+    server = mock.Mock(reported_damage="")
+    server.data = types.SimpleNamespace(origin=ORIGIN, clone_error="", page_error="", clone_count=0)
+
+    def advance_state(end_lsn):
+        server.observe_status.return_value = ServerStatus(origin=ORIGIN, end_lsn=end_lsn)
+        supervisor._advance_state(server)
+        return supervisor._state.failed_term
+
+    # Each call takes 1 s. The timeout of 10 s starts once the server has replayed its WAL.
+    assert [advance_state(None) for _ in range(30)] == [term] * 30
+    assert [advance_state(900) for _ in range(12)] == [term] * 11 + [None]

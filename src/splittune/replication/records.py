@@ -162,6 +162,8 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     """On the primary: the LSN that the standbys of the proposal must reach."""
     resigned_position: tuple[Term, int] | None = None
     """On a primary that resigned before it could confirm a commit: its `parent_position`."""
+    failed_term: Term | None = None
+    """The term in which an earlier incarnation's promotion failed. It only breaks ties between equal WALs."""
     is_damaged: bool = False
     """The disk has data that no server can use. `origin` is that of an empty disk."""
     damaged_origin: LogOrigin = LogOrigin()

@@ -31,8 +31,8 @@ from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
 from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
 from splittune.replication.status import StatusWriter, StoreStatus, describe_member
-from splittune.replication.transitions import advance_member, force_membership
-from splittune.replication.watchdog import Watchdog
+from splittune.replication.transitions import advance_member, find_failed_term, force_membership
+from splittune.replication.watchdog import StallTimer, Watchdog
 
 logger = logging.getLogger(__name__)
 
@@ -100,6 +100,7 @@ class _Supervisor:
         self._comparison: CopyComparison | None = None
         self._clone_counts: dict[str, int] = {}
         """The highest of each peer's incarnation, which the retries of a failed clone do not change."""
+        self._election_timer = StallTimer()
         self._state = self._create_incarnation("")
 
     def run_incarnations(self) -> None:
@@ -134,7 +135,7 @@ class _Supervisor:
 
     def _end_incarnation(self, last_error: str) -> None:
         """Give up the vote: once the server has stopped, the data is as unknown as after a reboot."""
-        self._state = self._create_incarnation(last_error)
+        self._state = replace(self._create_incarnation(last_error), failed_term=find_failed_term(self._state))
         self._publisher.publish_state(self._state)
         with contextlib.suppress(OSError):
             self._status_writer.write_status(self._get_status())
@@ -174,6 +175,7 @@ class _Supervisor:
         peer_states, final_terms = self._peers.get_snapshot()
         server_status = replace(server_status, suspected_membership=self._find_suspected_membership(server))
         state = advance_member(previous, server_status, peer_states, final_terms)
+        state = self._expire_failed_term(state)
         # A clone can have its source's damage, which a clone of the next primary repairs.
         has_new_source = state.origin.source_term != server.data.origin.source_term
         if state.is_voter or (has_new_source and state.origin.synced_term != NO_TERM):
@@ -200,6 +202,13 @@ class _Supervisor:
         if describe_member(state) != describe_member(previous):
             logger.info("%s", describe_member(state))
         return True
+
+    def _expire_failed_term(self, state: MemberState) -> MemberState:
+        """A peer of release 0.3.0 ignores `failed_term`, so each member could wait for the other to stand."""
+        progress = time.monotonic() if state.end_lsn is None else state.term
+        if self._election_timer.measure_stall(progress) > self._settings.stall_timeout_seconds:
+            return replace(state, failed_term=None)
+        return state
 
     def _verify_files(
         self, state: MemberState, primary: MemberState | None, peer_states: list[MemberState]

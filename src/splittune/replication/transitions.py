@@ -75,6 +75,12 @@ def force_membership(state: MemberState, incarnations: frozenset[str]) -> Member
     return replace(_detach(state), term=term, membership=membership)
 
 
+def find_failed_term(state: MemberState) -> Term | None:
+    """Return the `failed_term` of the next incarnation, after that of `state` has ended."""
+    is_promoting = state.term.candidate == state.incarnation and state.origin.synced_term != state.term
+    return state.term if is_promoting else state.failed_term
+
+
 def _suspects_primary(member: MemberState, membership: Membership) -> bool:
     """Ignore `membership.version`, which the primary increments when the first standby detaches."""
     if (suspected := member.suspected_membership) is None:
@@ -126,14 +132,16 @@ def _advance_election(state: MemberState, server: ServerStatus, peers: Sequence[
 def _has_better_candidate(state: MemberState, detached: Sequence[MemberState]) -> bool:
     """Return whether a peer with a newer WAL, or the same WAL and a lower index, reaches the same members.
 
-    A member that has resigned stands only if no other can.
+    A member that has resigned stands only if no other can. One whose promotion failed in the current term
+    ranks last among equal WALs.
     """
 
-    def rank_candidate(member: MemberState) -> tuple[bool, tuple[Term, int], int]:
+    def rank_candidate(member: MemberState) -> tuple[bool, tuple[Term, int], bool, int]:
         is_preferred = member.resigned_position is None and all(
             rule.has_all_commits(member, other) for other in detached if other.resigned_position
         )
-        return is_preferred and not member.is_empty, member.log_position, -member.index
+        has_failed = member.failed_term == member.term
+        return is_preferred and not member.is_empty, member.log_position, not has_failed, -member.index
 
     incarnations = {member.incarnation for member in detached}
     return any(
