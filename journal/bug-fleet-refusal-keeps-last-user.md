@@ -3,6 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** With `--phones 3`, the last of three users was removed. `fleet` failed with "user 'ann' would move", and that phone kept its 6 messages. It also kept them for a file without rows.
 - **Cause:** Another user is then divided among two phones, so `register_assignment` raises before `_erase_removed_users`. An empty file is refused when it is read.
-- **Fix:** Before `fleet` fails with a refusal, it erases the text of each user who is in the stored assignment and not in the file. The assignment names each phone's owners, so nothing is inferred, and a shared phone keeps the messages of its other owners. A file without rows has no users. A file that cannot be parsed erases nothing.
-- **Tests:** `test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file`, `test_refused_fleet_keeps_the_text_of_remaining_users`, `test_new_user_of_a_removed_users_phone_remains_its_owner`.
-- **Cost:** A mistaken file erases the users that it lacks although it is refused, as an accepted one did. The correct file then trains them again.
+- **Open.** a24298d and 68a5c90 erased before the refusal: each phone kept only the messages that the file listed for its recorded owners. Both were undone.
+  An independent tester (a model) showed that one refused call with a mistaken file, such as an empty one or a wrong `--text-column`, then erased every phone.
+  The correct file trained all text a second time, in 4 of 4 runs. That is silent and permanent, whereas the refusal is explicit.
+- **Test:** `test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` is expected to fail.

@@ -2,21 +2,12 @@
 
 import argparse
 import dataclasses
-import logging
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.phone import PACKAGE_DIRECTORY_NAME
-from splittune.config.loading import Settings
 from splittune.config.simulation import FleetSettings
-from splittune.errors import ConfigurationError, DataError, NoMessagesError, SplittuneError
 from splittune.processes import configure_allocator, raise_open_file_limit
-
-if TYPE_CHECKING:
-    from splittune.simulation.corpus import Corpus
-
-logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -52,42 +43,6 @@ def run_command(arguments: argparse.Namespace) -> None:
     raise_open_file_limit()
 
     from splittune.cli.progress import LogObserver
-    from splittune.simulation.corpus import read_corpus
-
-    try:
-        corpus = read_corpus(arguments.data, settings.data, LogObserver().report_task)
-    except NoMessagesError:
-        _erase_before_refusal(arguments, {})
-        raise
-    try:
-        _run_fleet(arguments, settings, corpus)
-    except (ConfigurationError, DataError):
-        _erase_before_refusal(arguments, corpus)
-        raise
-
-
-def _erase_before_refusal(arguments: argparse.Namespace, corpus: "Corpus") -> None:
-    """A refused fleet runs no session, which would erase the text that `corpus` lacks."""
-    from splittune.phone.runtime import TextRuntime
-    from splittune.protocol.manifest import read_phone_bundle
-    from splittune.simulation.assignment import has_assignment
-    from splittune.simulation.fleet import erase_unlisted_text
-
-    try:
-        if has_assignment(arguments.state_dir):
-            runtime = TextRuntime(read_phone_bundle(_get_package_directory(arguments)), arguments.model)
-            erase_unlisted_text(arguments.state_dir, runtime, corpus)
-    except (SplittuneError, OSError) as error:
-        logger.warning("cannot erase deleted text in %s: %s", arguments.state_dir, error)
-
-
-def _get_package_directory(arguments: argparse.Namespace) -> Path:
-    source: Path = arguments.bundle_directory
-    return Path(arguments.state_dir, PACKAGE_DIRECTORY_NAME) if source.is_file() else source
-
-
-def _run_fleet(arguments: argparse.Namespace, settings: Settings, corpus: "Corpus") -> None:
-    from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package
     from splittune.phone.runtime import load_phone_runtime
     from splittune.simulation.assignment import lock_assignment
@@ -96,7 +51,9 @@ def _run_fleet(arguments: argparse.Namespace, settings: Settings, corpus: "Corpu
     from splittune.simulation.population import Population
     from splittune.simulation.simulated_phone import SessionEnd
 
-    population = Population(corpus, settings.fleet)
+    population = Population(
+        read_corpus(arguments.data, settings.data, LogObserver().report_task), settings.fleet
+    )
     evaluating_corpus = (
         read_corpus(arguments.eval_data, settings.data, LogObserver().report_task)
         if arguments.eval_data
@@ -105,9 +62,10 @@ def _run_fleet(arguments: argparse.Namespace, settings: Settings, corpus: "Corpu
     evaluating = Population(evaluating_corpus, FleetSettings())
     # Phones are forked, and a forked process cannot use its parent's CUDA context.
     compute = dataclasses.replace(settings.compute, device="cpu")
-    bundle_directory = _get_package_directory(arguments)
-    enrolment_path = arguments.bundle_directory if arguments.bundle_directory.is_file() else None
+    bundle_directory = arguments.bundle_directory
+    enrolment_path = bundle_directory if bundle_directory.is_file() else None
     if enrolment_path:
+        bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
         with lock_assignment(arguments.state_dir):
             download_phone_package(
                 enrolment_path, bundle_directory, timeout_seconds=settings.phone.offline_timeout_seconds

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import hashlib
 import re
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -42,32 +41,8 @@ def register_assignment(directory: Path, run_id: bytes, population: Population) 
 
 def list_assigned_phones(directory: Path, run_ids: Iterable[str]) -> set[int]:
     """Return the index of each phone that had a user in one of the runs."""
-    return set(_read_owners(directory, run_ids))
-
-
-def has_assignment(directory: Path) -> bool:
-    return any(directory.glob("assignment-*.json"))
-
-
-def find_remaining_users(
-    directory: Path, run_ids: Iterable[str], users: Iterable[str]
-) -> dict[int, list[str]]:
-    """Return the index of each assigned phone, and those of its owners who are in `users`."""
-    users_by_hash = {_hash_user(user): user for user in users}
-    return {
-        index: [users_by_hash[owner] for owner in owners if owner in users_by_hash]
-        for index, owners in _read_owners(directory, run_ids).items()
-    }
-
-
-def _read_owners(directory: Path, run_ids: Iterable[str]) -> dict[int, set[str]]:
-    """Return the hashes of the users that each phone had in one of the runs."""
-    owners = defaultdict[int, set[str]](set)
-    for run_id in run_ids:
-        for user, phones in _read_assignment(directory / f"assignment-{run_id}.json").items():
-            for index in _parse_phones(phones):
-                owners[index].add(user)
-    return owners
+    assignments = (_read_assignment(directory / f"assignment-{run_id}.json") for run_id in run_ids)
+    return {index for stored in assignments for phones in stored.values() for index in _parse_phones(phones)}
 
 
 def require_same_owners(directory: Path, previous_run_ids: Iterable[str], population: Population) -> None:

@@ -18,18 +18,16 @@ from splittune.config.phone import PhoneSettings
 from splittune.config.simulation import FleetSettings
 from splittune.errors import RefusalCode, RefusalError, SplittuneError
 from splittune.model.batch import build_token_batch
-from splittune.phone.runtime import PhoneRuntime, TextRuntime
+from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue
 from splittune.simulation.assignment import (
-    find_remaining_users,
     list_assigned_phones,
     lock_assignment,
     register_assignment,
     require_same_owners,
 )
 from splittune.simulation.compute_slots import ComputeSlots
-from splittune.simulation.corpus import Corpus
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.population import Population
 from splittune.simulation.simulated_phone import (
@@ -54,19 +52,6 @@ FINAL_EVALUATION_DELAY_SECONDS = 1.0
 WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call you later.", "Thanks!")
 
 logger = logging.getLogger(__name__)
-
-
-def erase_unlisted_text(directory: Path, runtime: TextRuntime, corpus: Corpus) -> None:
-    """Keep on each assigned phone only the messages that `corpus` lists for its owners, at any position."""
-    run_ids = [*runtime.bundle.manifest.previous_runs, runtime.bundle.run_id.hex()]
-    with lock_assignment(directory):
-        for index, users in find_remaining_users(directory, run_ids, corpus).items():
-            key = PhoneKey(index)
-            if (path := key.get_directory(directory)).exists():
-                try:
-                    erase_phone_text(path, runtime, [text for user in users for text in corpus[user]])
-                except (SplittuneError, OSError) as error:
-                    logger.warning("%s may keep deleted text: %s", key, error)
 
 
 class Fleet:

@@ -22,7 +22,7 @@ from splittune.phone.client.transport import Link
 from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
-from splittune.phone.runtime import PhoneRuntime, TextRuntime
+from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import erase_unlisted_messages, train_phone
 from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
 from splittune.phone.state.records import decode_snapshot_file
@@ -58,12 +58,12 @@ def list_phone_keys(fleet_directory: Path) -> list[PhoneKey]:
     return [PhoneKey(int(match[2]), bool(match[1])) for match in matches if match]
 
 
-def erase_phone_text(directory: Path, runtime: TextRuntime, kept_messages: Sequence[str] = ()) -> None:
+def erase_phone_text(directory: Path, runtime: PhoneRuntime) -> None:
     _delete_previous_run_state(directory, runtime)
-    erase_unlisted_messages(lambda: runtime, list(kept_messages), directory)
+    erase_unlisted_messages(lambda: runtime, [], directory)
 
 
-def _delete_previous_run_state(directory: Path, runtime: TextRuntime) -> None:
+def _delete_previous_run_state(directory: Path, runtime: PhoneRuntime) -> None:
     """Each run starts with the first night."""
     path = directory / SNAPSHOT_FILE_NAME
     if (previous_runs := runtime.bundle.manifest.previous_runs) and path.exists():
