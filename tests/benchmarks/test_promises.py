@@ -1,4 +1,5 @@
 import ast
+import dataclasses
 import fcntl
 import shutil
 import tarfile
@@ -119,22 +120,28 @@ def test_gradients_delivered_detects_an_interrupted_session_and_a_missing_cut_gr
 
 def test_refusals_accepts_an_update_conflict_only_if_the_ledger_shows_it(tmp_path):
     record = read_stored_record(tmp_path)
-    exchange = next(
+    original = next(
         exchange
         for exchange, _ in record.list_replies("update", "receipt")
         if len(exchange["request"]["update"]["step_indexes"]) > 1
     )
-    exchange["reply"]["update"] = {"refusal": {"code": "step_conflict", "hint_milliseconds": 0, "detail": ""}}
-    assert len(check.run_check("refusals", record)[1]) == 1
-    update = exchange["request"]["update"]
-    update["token_count"] += 1
-    assert len(check.run_check("refusals", record)[1]) == 1
-    session = exchange["session"]
-    exchange["session"] = dict(session)
-    assert not check.run_check("refusals", record)[1]
-    exchange["session"] = session
-    update["step_indexes"].pop()
-    assert not check.run_check("refusals", record)[1]
+    update = original["request"]["update"] | {"update_id": "refused"}
+    refusal = {"code": "step_conflict", "hint_milliseconds": 0, "detail": ""}
+
+    def count_violations(session, **changes):
+        request, reply = {"update": update | changes}, {"update": {"refusal": refusal}}
+        exchange = original | {"session": session, "request": request, "reply": reply, "name": "update"}
+        changed_record = dataclasses.replace(record, exchanges=[*record.exchanges, exchange])
+        return len(check.run_check("refusals", changed_record)[1])
+
+    other_session = dict(original["session"])
+    assert count_violations(other_session) == 1
+    first_index = update["step_indexes"][0]
+    first_step = record.index_updates("shard")[original["phone_id"], first_index]
+    overlap = {"step_indexes": [first_index], "token_count": first_step["token_count"]}
+    for changes in (overlap, {"token_count": update["token_count"] + 1}):
+        assert count_violations(original["session"], **changes) == 1
+        assert count_violations(other_session, **changes) == 0
 
 
 def test_checks_import_nothing_from_the_package():

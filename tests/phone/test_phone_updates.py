@@ -94,7 +94,13 @@ def test_replay_that_a_delayed_update_overtakes_is_a_conflict(phone, monkeypatch
     assert_run_verifies(phone.harness)
 
 
-def test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_conflict(phone, monkeypatch):
+@pytest.mark.parametrize(
+    "max_step_count", [1, EPOCH_COUNT], ids=["refused in training", "refused at the end"]
+)
+def test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_conflict(
+    phone, monkeypatch, max_step_count
+):
+    monkeypatch.setattr("splittune.phone.step.updates.MAX_LIST_LENGTH", max_step_count)
     crash_session(phone, ["keep this", "delete that one"], StepStage.COMMITTED)
     send_request = ShardClient.send_request
     hidden_steps = []
@@ -112,6 +118,22 @@ def test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_confl
     assert codes == {"step_conflict"}
     assert_all_steps_covered(phone)
     assert_run_verifies(phone.harness)
+
+
+def test_refused_update_of_a_new_step_does_not_lose_a_later_replay(phone, monkeypatch):
+    crash_session(phone, ["hello there"], count=EPOCH_COUNT)
+    state = PhoneState(phone.directory, phone.harness.runtime)
+    state.progress.defers_replays = True
+    state.write_progress()
+    create_update = UpdateOutbox._create_update
+    frames = [b"malformed"]
+    monkeypatch.setattr(
+        UpdateOutbox,
+        "_create_update",
+        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
+    )
+    assert phone.train(["hello there", "a new message"], {"pipeline_depth": 1}).is_finished
+    assert_all_steps_covered(phone)
 
 
 def test_sessions_that_are_stopped_after_one_step_finish(phone):

@@ -1,7 +1,6 @@
 """Refuse rather than pile up."""
 
 import bisect
-import collections
 import itertools
 import math
 
@@ -42,20 +41,26 @@ def find_retirement_times(record: Record) -> dict[str, float]:
 
 
 def has_update_conflict(record: Record, exchange: Row) -> bool:
-    """Return whether the ledger contradicts the request's phone update, for a reason that the phone missed.
+    """Return whether a request of another session contradicts the phone update of `exchange`.
 
-    Either another update overlaps it in part, or another session saved its steps with other token counts.
+    Either its update overlaps this one in part, or it saved one of the steps with another token count.
     """
     update = exchange["request"]["update"]
     step_indexes = set(update["step_indexes"])
-    steps = [step for step in record.tables["shard_updates"] if step["phone_id"] == exchange["phone_id"]]
-    covered_indexes = collections.defaultdict(set)
-    for step in steps:
-        if step["phone_update_index"] is not None:
-            covered_indexes[step["phone_update_index"]].add(step["step_index"])
-    if any(indexes & step_indexes and indexes != step_indexes for indexes in covered_indexes.values()):
-        return True
-    steps = [step for step in steps if step["step_index"] in step_indexes]
+    other_updates = {
+        other["request"]["update"]["update_id"]: set(other["request"]["update"]["step_indexes"])
+        for other in record.exchanges
+        if other["request"].get("update") and other["session"] is not exchange["session"]
+    }
+    for row in record.tables["phone_updates"]:
+        indexes = other_updates.get(row["attempt_id"], set())
+        if row["phone_id"] == exchange["phone_id"] and indexes & step_indexes and indexes != step_indexes:
+            return True
+    steps = [
+        step
+        for step in record.tables["shard_updates"]
+        if step["phone_id"] == exchange["phone_id"] and step["step_index"] in step_indexes
+    ]
     attempts = record.index_attempts()
     return sum(step["token_count"] for step in steps) != update["token_count"] and any(
         attempts[step["attempt_id"]].admission["session"] is not exchange["session"] for step in steps

@@ -64,8 +64,8 @@ class UpdateOutbox:
     async def add_gradient(self, attempt: AdmittedStep, gradient: torch.Tensor | None) -> None:
         """Add a saved step's gradient to the open sum.
 
-        The sum closes when it is full or spans two versions, and at a step without a gradient. It also closes
-        at a replay, so that sessions that are too short to fill a sum do not replay the same steps for ever.
+        The sum closes when it is full or spans two versions, and at a step without a gradient. A replay has a
+        sum of its own, so that sessions that are too short to fill one do not replay the same steps for ever.
         """
         step = attempt.step
         if gradient is None:
@@ -77,6 +77,9 @@ class UpdateOutbox:
             )
             await self.close_sum()
             return
+        if step.is_replay:
+            # A session replays a step only once, so another step must not cause its update's refusal.
+            self._enqueue_open_sum()
         total = self._open_sum
         if total is None:
             total = self._open_sum = _GradientSum(gradient=gradient, version_number=attempt.version_number)
@@ -94,9 +97,7 @@ class UpdateOutbox:
 
     async def close_sum(self) -> None:
         """Turn the open sum, if any, into an update."""
-        if self._open_sum is not None:
-            self._closed_sums.append(self._open_sum)
-            self._open_sum = None
+        self._enqueue_open_sum()
         while self._closed_sums:
             total = self._closed_sums.popleft()
             try:
@@ -108,6 +109,11 @@ class UpdateOutbox:
                 self._closed_sums.append(total)
                 raise
             self._unsent_updates.append(self._create_update(total, frame))
+
+    def _enqueue_open_sum(self) -> None:
+        if self._open_sum is not None:
+            self._closed_sums.append(self._open_sum)
+            self._open_sum = None
 
     def discard_updates(self) -> None:
         self._unsent_updates.clear()
