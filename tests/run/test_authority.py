@@ -80,7 +80,6 @@ def test_edited_shard_list_reaches_the_enrolment_file(run):
 
 
 def test_run_without_an_enrolment_file_gets_one(run):
-    """Release 0.1.0 wrote none."""
     content = run.enrolment_path.read_bytes()
     run.enrolment_path.unlink()
     run_command("admin", run, "update-enrolment")

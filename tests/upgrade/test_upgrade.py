@@ -31,6 +31,13 @@ def test_update_that_the_old_release_would_clip_keeps_its_weight(run):
     assert weigher.compute_weight(b"phone", np.array([30.0], np.float32), 1, RunProgress()) == 1
 
 
+def test_update_enrolment_names_only_the_phone_directory(run):
+    """The run has no package that a phone could download with an enrolment file."""
+    result = run_command("admin", run.path, "update-enrolment")
+    assert (result.returncode, result.stdout) == (0, f"Give phones {run.phone_path}\n")
+    assert not run.enrolment_path.exists()
+
+
 def test_every_receipt_version_and_weight_survives_the_migration(run, old_tables):
     with run.open_ledger() as ledger:
         for row in old_tables["updates"]:

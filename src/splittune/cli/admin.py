@@ -114,6 +114,10 @@ def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> No
 def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.run.phone_files import update_enrolment_file
 
+    if not run.bundle.has_package:
+        # A run of release 0.1.0 has nothing that an enrolment file could download.
+        print(f"Give phones {run.phone_path}")
+        return
     update_enrolment_file(run)
     print(f"Give phones {run.enrolment_path} or {run.phone_path}")
 
