@@ -7,8 +7,10 @@ import pytest
 
 from splittune.config.training import TrainingSettings
 from splittune.phone.session.training import TrainingSession
+from splittune.protocol.messages import encode_row_mask
 from splittune.training.round_plan import plan_rounds
 from tests.cluster_harness import create_messages, start_harness
+from tests.end_to_end.manual_phone import ROW_COUNTS, ManualPhone, retry_refused
 
 
 def test_repetitive_first_phone_has_little_effect_in_both_streams(tmp_path):
@@ -59,3 +61,23 @@ def test_repetitive_text_of_a_returning_phone_is_discounted(tmp_path, is_repetit
     assert 0 < progress.acknowledged_token_count < progress.reported_token_count
     effective_fraction = progress.effective_token_count / progress.reported_token_count
     assert effective_fraction < 0.25 if is_repetitive else effective_fraction == 1
+
+
+LOST_WEIGHT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weight is only in memory")
+
+
+@pytest.mark.parametrize("restarts_shard", [False, pytest.param(True, marks=LOST_WEIGHT)])
+def test_phone_update_has_the_repetition_weight_of_its_step(tmp_path, restarts_shard):
+    row_count = sum(ROW_COUNTS)
+    with start_harness(tmp_path, {"codec.name": "none"}) as harness:
+        with ManualPhone(harness) as phone:
+            marks = {"row_mask": encode_row_mask(range(1, row_count + 1)), "copy_counts": b"\x09" * row_count}
+            phone.run_step(0, omitted_label_count=len(ROW_COUNTS), **marks)
+            if restarts_shard:
+                harness.stop_shard(0)
+                harness.start_shard(0)
+                harness.wait_for_shards(1)
+            retry_refused(phone.join)
+            phone.send_update(phone.build_update(0))
+        (step,), (update,) = harness.ledger.iterate_updates(), harness.ledger.iterate_phone_updates()
+        assert update.weight == pytest.approx(step.weight) and step.weight < 1

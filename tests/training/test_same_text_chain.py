@@ -175,14 +175,23 @@ def create_long_messages(lengths, first_seed=0):
     ]
 
 
-def compute_weights_after_pack_change(spec, was_packed, first_messages, second_messages):
-    batches, _ = create_second_run_marker(
-        spec, SampleSettings(pack=was_packed), bytes(1 << 18), first_messages
-    )
+def compute_weights_after_change(spec, first_settings, second_settings, first_messages, second_messages):
+    batches, _ = create_second_run_marker(spec, first_settings, bytes(1 << 18), first_messages)
     filter_content = add_filter_hashes(bytes(1 << 18), [batch.filter_hashes for batch in batches])
-    return compute_second_run_weights(
-        spec, SampleSettings(pack=not was_packed), filter_content, [], second_messages
-    )
+    return compute_second_run_weights(spec, second_settings, filter_content, [], second_messages)
+
+
+def compute_weights_after_pack_change(spec, was_packed, first_messages, second_messages):
+    settings = (SampleSettings(pack=was_packed), SampleSettings(pack=not was_packed))
+    return compute_weights_after_change(spec, *settings, first_messages, second_messages)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="contexts end where a message was divided")
+def test_old_long_messages_are_weighted_down_after_a_change_of_the_sample_length(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    messages = create_long_messages([300] * 10)
+    settings = (SampleSettings(max_sample_tokens=128), SampleSettings(max_sample_tokens=96))
+    assert max(compute_weights_after_change(spec, *settings, messages, messages)) < 0.02
 
 
 def test_old_long_messages_are_weighted_down_after_packing_is_turned_on(tmp_path):
