@@ -7,6 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from splittune.replication import comparison
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.records import Role
@@ -85,6 +86,33 @@ def test_file_of_a_dropped_table_is_ignored_in_a_database_whose_name_is_not_utf_
         store.restore_members()
         assert read_own_state(store, primary).incarnation == incarnation
         connection.execute('DROP DATABASE "thé & co"')
+
+
+@pytest.mark.parametrize("terminated_connection", ["server", "database"])
+def test_terminated_connection_does_not_make_a_dropped_file_count_as_damage(
+    store, monkeypatch, terminated_connection
+):
+    _, standby, _ = find_roles(store)
+    monkeypatch.setattr(comparison.CopyComparison, "_run_attempts", lambda self: None)
+    check = comparison.CopyComparison(store.members[standby], None, lambda: None)
+    oid = run_query(store, standby, "SELECT oid FROM pg_database WHERE datname = current_database()")
+    connect_to_database = comparison.connect_to_database
+
+    def terminate_backend(connection):
+        run_query(store, standby, f"SELECT pg_terminate_backend({connection.info.backend_pid}, 60000)")
+        return connection
+
+    def connect_and_terminate_once(*arguments):
+        monkeypatch.setattr(comparison, "connect_to_database", connect_to_database)
+        return terminate_backend(connect_to_database(*arguments))
+
+    with check._connect(is_primary=False) as connection:
+        if terminated_connection == "server":
+            with pytest.raises(psycopg.OperationalError):
+                check._is_dropped(terminate_backend(connection), f"base/{oid}/999999")
+        else:
+            monkeypatch.setattr(comparison, "connect_to_database", connect_and_terminate_once)
+            assert check._is_dropped(connection, f"base/{oid}/999999")
 
 
 def test_store_restarts_after_a_crash_with_100_open_savepoints():
@@ -196,8 +224,11 @@ def test_log_settings_do_not_prevent_a_restart_with_open_savepoints():
         assert store.find_primary(timeout_seconds=60) in range(3)
 
 
+CONFLICT_QUERY = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'"
+
+
 @contextlib.contextmanager
-def block_replay(store, primary, standby, is_output_blocked):
+def block_replay(store, primary, standby, is_output_blocked, conflict_query=CONFLICT_QUERY):
     """Hold the snapshot of `pg_dump` on `standby`, which conflicts with the replay of a vacuum."""
     run_query(store, primary, "CREATE TABLE queue AS SELECT generate_series(1, 5000) AS value")
     wait_until(lambda: run_query(store, standby, "SELECT to_regclass('queue')"))
@@ -205,17 +236,31 @@ def block_replay(store, primary, standby, is_output_blocked):
         reader.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
         reader.execute("SELECT count(*) FROM queue")
         if is_output_blocked:
-            # PostgreSQL cannot cancel a backend that waits for its client to read.
-            reader.pgconn.send_query(b"COPY (SELECT repeat('x', 100000) FROM queue) TO STDOUT")
+            # PostgreSQL cannot cancel a backend that waits for its client. One row exceeds the TCP buffers.
+            reader.pgconn.send_query(b"COPY (SELECT repeat('x', 20000000) FROM queue) TO STDOUT")
         run_query(store, primary, "DELETE FROM queue WHERE value % 2 = 0")
-        query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'"
 
         def has_conflict():
             run_query(store, primary, "VACUUM queue")
-            return run_query(store, standby, query)
+            return run_query(store, standby, conflict_query)
 
         wait_until(has_conflict)
         yield
+
+
+def assert_failover_without_restart(store, primary, standby):
+    term = read_own_state(store, standby).term
+    incarnation = read_own_state(store, standby).incarnation
+    store.kill_member(primary)
+
+    def has_election_or_restart():
+        state = read_own_state(store, standby)
+        return state.incarnation != incarnation or (state.term > term and state.role != Role.DETACHED)
+
+    wait_until(has_election_or_restart, 90)
+    # A standby that restarts loses its vote, and the other one is no quorum.
+    assert read_own_state(store, standby).incarnation == incarnation
+    assert store.find_primary() != primary
 
 
 @pytest.mark.parametrize("is_output_blocked", [False, True])
@@ -223,18 +268,23 @@ def test_reader_on_a_standby_prevents_no_failover(is_output_blocked):
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
         primary, standby, _ = find_roles(store)
         with block_replay(store, primary, standby, is_output_blocked):
-            term = read_own_state(store, standby).term
-            incarnation = read_own_state(store, standby).incarnation
-            store.kill_member(primary)
+            assert_failover_without_restart(store, primary, standby)
 
-            def has_election_or_restart():
-                state = read_own_state(store, standby)
-                return state.term > term or state.incarnation != incarnation
 
-            wait_until(has_election_or_restart, 90)
-            # A standby that restarts loses its vote, and the other one is no quorum.
-            assert read_own_state(store, standby).incarnation == incarnation
-            assert store.find_primary() != primary
+def test_reader_that_outlasts_max_standby_streaming_delay_prevents_no_failover():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        primary, standby, _ = find_roles(store)
+        run_query(store, standby, "ALTER SYSTEM SET max_standby_streaming_delay = '3s'")
+        run_query(store, standby, "SELECT pg_reload_conf()")
+        # The second condition ends the wait if the reader was cancelled or terminated in the meantime.
+        query = """
+            SELECT bool_or(backend_type = 'startup' AND wait_event IS NULL
+                    AND pg_last_xact_replay_timestamp() < now() - interval '4s')
+                OR NOT bool_or(query ^@ 'COPY' AND backend_xmin IS NOT NULL)
+            FROM pg_stat_activity
+        """
+        with block_replay(store, primary, standby, is_output_blocked=True, conflict_query=query):
+            assert_failover_without_restart(store, primary, standby)
 
 
 def test_reader_on_a_standby_causes_no_restart():

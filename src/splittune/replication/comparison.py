@@ -5,7 +5,6 @@ transactions. A primary would reuse that space, and its WAL would overwrite the 
 See journal/bug-zeroed-block-spreads.md.
 """
 
-import contextlib
 import itertools
 import select
 import struct
@@ -294,13 +293,19 @@ class CopyComparison:
     def _is_dropped(self, standby: psycopg.Connection[Any], path: str) -> bool:
         """A primary keeps a dropped relation's files until the commit is confirmed. A clone may copy them."""
         directory, *database_oid, name = path.split("/")
-        if directory == "base":
-            with contextlib.suppress(psycopg.Error):
+        if directory != "base":
+            return False
+        # Only a repeated error indicates damaged catalogs. A reader that blocks the replay is terminated.
+        for _ in range(1 + _RECHECK_COUNT):
+            try:
                 for (database,) in standby.execute(f"{DATABASES_QUERY} AND oid = %s::oid", database_oid):
                     with connect_to_database(standby, database) as connection:
                         query = "SELECT WHERE pg_filenode_relation(0, %s::oid) IS NULL"
                         return bool(connection.execute(query, [name.partition(".")[0]]).rowcount)
                 return True
+            except psycopg.Error:
+                if standby.broken:
+                    raise
         return False
 
 

@@ -46,6 +46,8 @@ logger = logging.getLogger(__name__)
 _MIN_REPLAY_TIMEOUT_SECONDS = 20.0
 _READER_TIMEOUT_FACTOR = 0.75
 """The fraction of the replay timeout for which readers may block a standby that follows a primary."""
+_BUSY_REPLAY_TIMEOUT_SECONDS = 1.0
+"""After this stall, a startup process without a wait event counts as blocked by readers."""
 _MISSING_WAL_TIMEOUT_SECONDS = 10.0
 _LOST_WAL_TIMEOUT_SECONDS = 3.0
 _SNAPSHOT_TIMEOUT_SECONDS = 1.0
@@ -64,12 +66,14 @@ _STANDBY_QUERY = """
         (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint AS received_lsn,
         pg_is_wal_replay_paused() AS is_paused
 """
-# `max_standby_streaming_delay` cannot cancel a backend that waits for its client to read.
+# `max_standby_streaming_delay` cannot cancel a backend that waits for its client to read. After that delay,
+# the startup process repeats the cancellation, and has no wait event.
 _TERMINATE_READERS = """
     SELECT count(pg_terminate_backend(pid)) AS reader_count FROM pg_stat_activity
     WHERE backend_type = 'client backend' AND state <> 'idle' AND pid <> pg_backend_pid() AND EXISTS (
         SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-            AND (wait_event ^@ 'RecoveryConflict' OR wait_event_type IN ('Lock', 'BufferPin'))
+            AND (wait_event ^@ 'RecoveryConflict' OR wait_event_type IN ('Lock', 'BufferPin')
+                OR (wait_event IS NULL AND %s))
     )
 """
 _WAL_END_QUERY = """
@@ -325,8 +329,12 @@ class Server:
         is_stalled = stall_seconds > self._replay_timeout_seconds
         # A detached member cannot vote until it has replayed all its WAL.
         reader_timeout_seconds = _READER_TIMEOUT_FACTOR * self._replay_timeout_seconds if is_attached else 0
-        if stall_seconds > reader_timeout_seconds and postmaster.run_query(_TERMINATE_READERS).reader_count:
-            logger.warning("readers have blocked the replay for %.1f s, and are terminated", stall_seconds)
+        if stall_seconds > reader_timeout_seconds:
+            result = postmaster.run_query(_TERMINATE_READERS, stall_seconds > _BUSY_REPLAY_TIMEOUT_SECONDS)
+            if result.reader_count:
+                logger.warning(
+                    "readers have blocked the replay for %.1f s, and are terminated", stall_seconds
+                )
         if is_attached:
             return self._build_status(lsn=row.lsn, received_lsn=row.received_lsn, is_stalled=is_stalled)
         if not has_replayed_all:
