@@ -6,4 +6,4 @@
 - **Fix:** Both belong to the primary's term, and to whether it is established.
 - **Rejected:** A primary that keeps its set while it is suspected. The suspicion can reach it after the standby has left.
 - **Test:** `tests/replication/test_suspicion.py`. Under the same load, 42 of 42 runs of the original test took 8.5 to 12.5 s. A failing store test now prints the members' logs.
-- **Cost:** Two short outages in a minute start an election even if the voter set changed between them.
+- **Cost:** Two short outages in a minute start an election even if the voter set changed between them. If the sole standby hangs while the other returns, [commits stop for 26 to 30 s](bug-hung-receiver-doubles-outage.md) instead of 15 to 16 s.

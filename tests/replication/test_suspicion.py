@@ -71,3 +71,23 @@ def test_outage_is_measured_across_changes_of_the_voter_set(
     suspicions = [find_suspicion(FULL_MEMBERSHIP) for _ in range(10)]
     assert suspicions == [None] * 9 + [FULL_MEMBERSHIP]
     assert find_suspicion(next_membership) == (next_membership if is_suspicion_expected else None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outage includes the time with one standby")
+def test_primary_that_adds_a_standby_beside_a_hung_one_is_not_suspected_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(watchdog, "time", types.SimpleNamespace(monotonic=itertools.count().__next__))
+    address, *peers = (MemberAddress(host="127.0.0.1", port=port) for port in (5440, 5445, 5450))
+    settings = MemberSettings(address=address, peers=tuple(peers), directory=tmp_path, secret="s" * 32)
+    supervisor = _Supervisor(settings, write_tls_files(settings), stop=None)
+    server = types.SimpleNamespace(data=types.SimpleNamespace(clone_failure_count=0))
+    sole_membership = Membership(term=TERM, voter_sets=(VoterSet(term=TERM, standbys=frozenset("c")),))
+    extended_membership = replace(sole_membership, version=1, proposal=FULL_MEMBERSHIP.voter_sets[0])
+
+    # Each call is one second without a commit, because the WAL receiver of `c` hangs.
+    for membership in [sole_membership] * 6 + [extended_membership] * 6:
+        primary, standby, peer = create_states(membership)
+        status = StoreStatus(addresses=[], own_state=standby, peer_states=[primary, peer])
+        monkeypatch.setattr(supervisor, "_get_status", lambda status=status: status)
+        suspicion = supervisor._find_suspected_membership(server)
+    # The primary removes `c` only after `wal_sender_timeout`, 15 s.
+    assert suspicion is None
