@@ -13,6 +13,7 @@ generated tokens instead of 32,768. The full text adds 0.2 GB of activations at 
 
 **Cost.** The calibration takes longer on a machine with less memory.
 
-**Still open.** One thread needs an estimated 12 GB, or 16 GB in float32. A smaller machine still runs out of memory.
+**Remaining limit.** The bug, a thread count that ignored the memory, is fixed. The fix does not lower what one thread needs: an
+estimated 12 GB, or 16 GB in float32. A smaller machine still runs out of memory. The README states that as a requirement.
 
 **Test.** `tests/codec/test_calibration_threads.py`.

@@ -12,6 +12,7 @@ import threading
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 import splittune
@@ -20,6 +21,7 @@ from splittune.errors import ShardUnreachableError
 from splittune.files import get_partial_path
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, HandshakeError
+from splittune.phone.data.batches import build_samples
 from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.directory import PhoneState
@@ -33,7 +35,7 @@ from splittune.phone.state.ownership import (
 from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
 from splittune.store.records import RunState
-from tests.cluster_harness import list_files, start_harness
+from tests.cluster_harness import create_messages, list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
 
@@ -952,3 +954,35 @@ def test_transient_read_error_of_the_sent_batches_skips_no_message(tmp_path, mon
         phone.harness.seal_run()
         start_next_run(phone.harness, "second")
         assert phone.train(messages).untrained_message_indexes == (1,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the truncated remainder was never sent")
+def test_first_part_of_a_message_that_0_3_0_truncated_is_not_trained_in_the_next_run(tmp_path):
+    def count_first_epoch_tokens():
+        steps = phone.harness.ledger.iterate_updates()
+        return sum(step.token_count for step in steps if step.epoch_index == 0)
+
+    text = " ".join(create_messages(7))
+    with start_app(tmp_path) as (app, phone):
+        runtime = phone.harness.runtime
+        samples = runtime.settings.samples
+        token_ids = phone.encode_text(text)
+        batches = [build_samples([token_ids[: samples.max_sample_tokens]], runtime.spec, samples)]
+        list_offered_texts(app, [])
+        phone.directory.mkdir(exist_ok=True)
+        snapshot = {
+            "format_version": 1,
+            "run_id": runtime.bundle.run_id,
+            "secret": bytes(32),
+            "batches": batches,
+        }
+        (phone.directory / "snapshot.msgpack").write_bytes(msgspec.msgpack.encode(snapshot))
+        phone.train(None)
+        previous_token_count = count_first_epoch_tokens()
+        for name in ("sent-times", "next-used-times", f"state/{SENT_BATCHES_FILE_NAME}"):
+            (app.directory / name).unlink(missing_ok=True)
+        (app.directory / "next-cutoff-time").write_text("1\n")
+        phone.harness.seal_run()
+        start_next_run(phone.harness, "second")
+        app.train_when_idle([Message(1, text)], threading.Event())
+        assert previous_token_count + count_first_epoch_tokens() <= len(token_ids) + 1

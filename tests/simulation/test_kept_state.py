@@ -183,3 +183,18 @@ def test_deleted_first_row_is_erased_although_it_moves_its_user(fleet_harness):
     write_users(path, ["bob", "ann"])
     run_command("fleet", fleet_harness.run.phone_path, *options)
     assert [read_stored_text(fleet_harness, name) for name in ("000000", "000001")] == ["ann", "bob"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either file is refused before any erasure")
+@pytest.mark.parametrize(
+    ("users", "evaluating_users"),
+    [(["ann"], []), (["bob", "ann"], ["cy"])],
+    ids=["empty-eval-data", "refused-data"],
+)
+def test_removed_evaluating_user_is_erased_despite_a_refused_file(fleet_harness, users, evaluating_users):
+    run_evaluating_fleet(fleet_harness, ["ann"], ["cy", "dan"])
+    directory = fleet_harness.phones_directory
+    options = ["--state-dir", directory, "--data", write_users(directory.with_name("data.csv"), users)]
+    options += ["--eval-data", write_users(directory.with_name("eval-data.csv"), evaluating_users)]
+    result = run_command("fleet", fleet_harness.run.phone_path, *options)
+    assert read_stored_text(fleet_harness, "evaluating-000001") != "dan", result.stderr
