@@ -6,8 +6,8 @@ The project's [known issues](../README.md#known-issues) describe the open ones f
 | Rows | Fixed | Partly fixed | Refuted | Open |
 | --- | --- | --- | --- | --- |
 | Known at 0.3.0 | 64 | 13 | 0 | 5 |
-| Found later | 158 | 22 | 2 | 13 |
-| All | 222 | 35 | 2 | 18 |
+| Found later | 159 | 22 | 2 | 20 |
+| All | 223 | 35 | 2 | 25 |
 
 A row can cover several related faults, and many later finds are regressions of earlier fixes. The entry names the limits of each fix.
 Test paths are under `tests/`. A test marked "xfail" shows what is still open, and is expected to fail.
@@ -170,19 +170,20 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [export-metadata](bug-export-metadata.md) | The exported tokenizer encodes spelled special tokens unlike training | partly fixed | `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[False]`<br>xfail: `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[True]` | With a chat template, the setting spelled out the template's own tokens |
 | [export-skips-last-evaluation](bug-export-skips-last-evaluation.md) | After a regression, `export` skipped the last evaluation | fixed | `evaluation/test_federated_run.py::test_earlier_candidate_is_not_exported_before_the_last_evaluation` |  |
 | [failed-primary-ignores-standby](bug-failed-primary-ignores-standby.md) | A failed primary did not resign for its own standby | fixed | `replication/test_rule.py::test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up` |  |
-| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion failed won every election | fixed | `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` |  |
+| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | fixed | `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` |  |
 | [finish-after-last-step](bug-finish-after-last-step.md) | `admin finish` after the last step refused phone updates | fixed | `aggregator/test_cool_down.py::test_run_without_planned_tokens_left_awaits_its_last_phone_update` |  |
 | [finish-refuses-phone-updates](bug-finish-refuses-phone-updates.md) | `admin finish` refused the phone updates of acknowledged steps | fixed | `aggregator/test_aggregator.py::test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down` |  |
 | [first-reports-choose-export](bug-first-reports-choose-export.md) | The first five evaluating phones decided the export | fixed | `evaluation/test_federated_run.py::test_late_phone_compares_the_last_version_with_the_best_one_before_it` |  |
 | [fleet-erases-unassigned-directory](bug-fleet-erases-unassigned-directory.md) | `fleet` erased a directory that was not its own | fixed | `simulation/test_kept_state.py::test_unassigned_directory_with_a_numeric_name_is_not_erased` |  |
 | [fleet-exits](bug-fleet-exits.md) | A revoked phone or second part ended a whole fleet | fixed | `simulation/test_fleet.py::test_revoked_phone_does_not_stop_the_fleet` |  |
-| [fleet-keeps-removed-user](bug-fleet-keeps-removed-user.md) | `fleet` kept a removed user's text | partly fixed | `simulation/test_kept_state.py::test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`<br>xfail: `simulation/test_kept_state.py::test_removed_user_is_erased_without_an_assignment` | Removed users are erased. Argued impossible without a stored assignment, as after 0.3.0 |
+| [fleet-keeps-removed-user](bug-fleet-keeps-removed-user.md) | `fleet` kept a removed user's text | partly fixed | `simulation/test_kept_state.py::test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`<br>xfail: `simulation/test_kept_state.py::test_removed_user_is_erased_without_an_assignment`<br>xfail: `simulation/test_kept_state.py::test_user_removed_from_the_start_of_the_file_is_erased` | Last users are erased. Erasing before a refusal was undone. Argued impossible after 0.3.0 |
 | [fleet-next-run-skips-text](bug-fleet-next-run-skips-text.md) | A fleet with `nights` skipped the next run's text | fixed | `simulation/test_kept_state.py::test_next_run_starts_with_the_first_night` |  |
 | [fleet-next-run-swaps-identities](bug-fleet-next-run-swaps-identities.md) | In a next run, `fleet` swapped users' phones | partly fixed | `simulation/test_kept_state.py::test_next_run_gives_no_user_the_phone_of_another`<br>xfail: `simulation/test_kept_state.py::test_next_run_checks_the_users_of_a_fleet_without_an_assignment` | No attempt for runs of 0.3.0, which stored no users |
 | [fleet-nights-train-twice](bug-fleet-nights-train-twice.md) | A restarted fleet with `nights` trained text twice | fixed | `simulation/test_kept_state.py::test_more_messages_are_refused_only_with_several_nights` |  |
 | [fleet-parts-download](bug-fleet-parts-download.md) | A `fleet --part` process exited during another's download | fixed | `simulation/test_fleet.py::test_parts_that_share_a_state_directory_both_download_and_train` |  |
-| [fleet-refusal-keeps-deleted-row](bug-fleet-refusal-keeps-deleted-row.md) | `fleet` kept a deleted row that reordered the users | fixed | `simulation/test_kept_state.py::test_deleted_first_row_is_erased_although_it_moves_its_user` |  |
-| [fleet-refusal-keeps-last-user](bug-fleet-refusal-keeps-last-user.md) | `fleet` refused a file before erasing its removed last user | fixed | `simulation/test_kept_state.py::test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` |  |
+| [fleet-refusal-keeps-deleted-row](bug-fleet-refusal-keeps-deleted-row.md) | `fleet` keeps a deleted row that reorders the users | open | xfail: `simulation/test_kept_state.py::test_deleted_first_row_is_erased_although_it_moves_its_user` | Erasing before the refusal made a mistaken file train all text twice. Undone |
+| [fleet-refusal-keeps-evaluating-text](bug-fleet-refusal-keeps-evaluating-text.md) | A refused `fleet` keeps the text of evaluating phones | open | xfail: `simulation/test_kept_state.py::test_removed_evaluating_user_is_erased_despite_a_refused_file` | No attempt |
+| [fleet-refusal-keeps-last-user](bug-fleet-refusal-keeps-last-user.md) | `fleet` refuses a file before erasing its removed last user | open | xfail: `simulation/test_kept_state.py::test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` | Erasing before the refusal made a mistaken file train all text twice. Undone |
 | [fleet-swaps-evaluating-phones](bug-fleet-swaps-evaluating-phones.md) | `fleet` gave an evaluating user another user's phone | open | xfail: `simulation/test_kept_state.py::test_evaluating_users_keep_their_phones` | A stored map of users orphaned phones, and was undone |
 | [flipped-outlier](bug-flipped-outlier.md) | A flipped outlier was only clipped | fixed | `training/test_flipped_outlier.py::test_flipped_outlier_is_discarded` |  |
 | [forked-process-keeps-lock](bug-forked-process-keeps-lock.md) | A forked process kept the state directory locked | fixed | `phone/test_app_threads.py::test_lock_is_released_although_a_child_process_has_its_descriptor` |  |
@@ -192,6 +193,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [halted-shard-without-contact](bug-halted-shard-without-contact.md) | After detecting a rollback, a shard reported no store contact | fixed | `shard/test_run_tracker.py::test_shard_keeps_contact_with_the_store_whose_rollback_it_detected` |  |
 | [harmful-phone-among-few](bug-harmful-phone-among-few.md) | Harmful phones among four, or consecutive ones, keep full weight | open | xfail: `training/test_update_weight.py::test_harmful_phone_among_four_is_weighted_down`<br>xfail: `training/test_update_weight.py::test_consecutive_harmful_phones_are_weighted_down` | A limit from fewer phones discarded recoveries from loss spikes, and was undone |
 | [history-copy-without-run](bug-history-copy-without-run.md) | `verify` failed on a copy of a 0.3.0 history | fixed | `audit/test_verification.py::test_history_that_names_no_run_is_a_copy_unless_its_versions_are_foreign` |  |
+| [hung-receiver-doubles-outage](bug-hung-receiver-doubles-outage.md) | Standbys leave a healthy primary beside a hung standby | open | xfail: `replication/test_suspicion.py::test_primary_that_adds_a_standby_beside_a_hung_one_is_not_suspected_at_once` | No attempt. A regression of a fix for a worse bug |
 | [idle-share-below-one-step](bug-idle-share-below-one-step.md) | A restarted shard's first step exceeded the token limit | fixed | `shard/admission/test_service.py::test_share_of_an_idle_shard_holds_one_step` |  |
 | [inferred-owner-blocks-erasure](bug-inferred-owner-blocks-erasure.md) | `splittune phone` refused a directory's own user | fixed | `phone/test_command.py::test_deleted_row_that_another_user_shares_is_erased_without_a_record` |  |
 | [inferred-owner-keeps-last-rows](bug-inferred-owner-keeps-last-rows.md) | `splittune phone` keeps deleted text that another user shares | open | xfail: `phone/test_command.py::test_last_rows_that_another_user_shares_are_erased_without_a_record` | No attempt. Argued impossible: a mistyped `--user` gives the same input |
@@ -224,6 +226,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [old-text-misclassified](bug-old-text-misclassified.md) | Later runs confused new and old text | fixed | `training/test_same_text_chain.py::test_one_short_new_message_is_trained_beside_old_ones` |  |
 | [one-stale-update-lowers-learning-rate](bug-one-stale-update-lowers-learning-rate.md) | One very old update lowered a round's learning rate | fixed | `aggregator/test_aggregator.py::test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate` |  |
 | [outage-ends-cool-down](bug-outage-ends-cool-down.md) | An outage during the cool-down sealed the run | fixed | `aggregator/test_aggregator.py::test_store_outage_does_not_end_the_cool_down` |  |
+| [overdue-conflict-keeps-reader](bug-overdue-conflict-keeps-reader.md) | A reader that outlasted `max_standby_streaming_delay` still prevented a failover | fixed | `replication/test_other_clients.py::test_reader_that_outlasts_max_standby_streaming_delay_prevents_no_failover` |  |
 | [overlapping-update-malformed](bug-overlapping-update-malformed.md) | An update that a delayed request overtook was called malformed | fixed | `phone/test_phone_updates.py::test_replay_that_a_delayed_update_overtakes_is_a_conflict` |  |
 | [package-recovery-keeps-deleted-text](bug-package-recovery-keeps-deleted-text.md) | The recovery of a lost package kept deleted text | fixed | `phone/test_keyboard_app.py::test_recovery_of_a_lost_package_prevents_no_erasure` |  |
 | [packed-batch-of-one-token](bug-packed-batch-of-one-token.md) | A packed batch with one token left stopped the phone | fixed | `phone/test_dataset.py::test_batch_of_one_token_can_be_recounted` |  |
@@ -246,6 +249,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [reference-after-revocation](bug-reference-after-revocation.md) | A step wrote its reference after a revocation | fixed | `shard/test_step_references.py::test_step_that_ends_after_a_revocation_leaves_no_reference` |  |
 | [reference-eviction](bug-reference-eviction.md) | The reference cache refused references although it had room | fixed | `references/test_cache.py::test_deleted_directory_frees_the_budget_of_phones_that_do_not_return` |  |
 | [refused-phones-lower-mean-traffic](bug-refused-phones-lower-mean-traffic.md) | Refused phones lowered the reported traffic per phone | fixed | `store/test_phones.py::test_traffic_omits_phones_that_were_only_refused_or_withdrawn` |  |
+| [refused-sum-drops-replay](bug-refused-sum-drops-replay.md) | A refused update lost a replayed step's phone update | fixed | `phone/test_phone_updates.py::test_refused_update_of_a_new_step_does_not_lose_a_later_replay` |  |
 | [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Faults changed a frozen model's gradients under `svd` | refuted |  | The differences are the codec's permitted error |
 | [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Terminated store connections stayed in pipeline mode | refuted |  | 1,709 terminations lost no transaction |
 | [repacked-old-text](bug-repacked-old-text.md) | Repacked old text counted as new | fixed | `training/test_same_text_chain.py::test_old_long_messages_are_weighted_down_after_packing_is_turned_on` |  |
@@ -253,6 +257,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [replay-refused-after-cool-down](bug-replay-refused-after-cool-down.md) | A finishing run awaited phone updates, but refused their replays | fixed | `phone/test_phone_updates.py::test_only_replays_are_admitted_after_the_cool_down` |  |
 | [report-fails-on-incomplete-version](bug-report-fails-on-incomplete-version.md) | `report` failed on a version that 0.3.0 had partly pruned | fixed | `store/test_damaged_weights.py::test_version_whose_phone_weights_an_earlier_release_pruned_is_skipped` |  |
 | [report-labels-subset-as-all-phones](bug-report-labels-subset-as-all-phones.md) | `report.html` labelled some phones' payloads as those of all phones | fixed | `cli/test_results.py::test_report_counts_each_history_of_this_run_once` |  |
+| [restart-drops-repetition-weight](bug-restart-drops-repetition-weight.md) | A restart gives a repetitive phone's update its full weight | open | xfail: `end_to_end/test_repetitive_phone.py::test_phone_update_has_the_repetition_weight_of_its_step[True]` | No attempt |
 | [restore-loses-revocations](bug-restore-loses-revocations.md) | `init --after` accepted a restored store that lacked revocations | fixed | `run/test_succession.py::test_next_run_is_refused_after_a_restore_that_readmits_phones` |  |
 | [retry-hint-outlasts-cool-down](bug-retry-hint-outlasts-cool-down.md) | A run was sealed while phones obeyed a retry hint | fixed | `aggregator/test_aggregator.py::test_last_phone_update_is_awaited_until_the_retry_hint_of_an_outage_expires` |  |
 | [returning-repetitive-phone](bug-returning-repetitive-phone.md) | A returning phone's repetitive text weakened all other training | fixed | `end_to_end/test_repetitive_phone.py::test_repetitive_text_of_a_returning_phone_is_discounted` |  |
@@ -260,6 +265,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [revocation-in-run-of-0-3-0](bug-revocation-in-run-of-0-3-0.md) | `revoke-phone` refused absent phones in a next run of 0.3.0 | partly fixed | `run/test_succession.py::test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones[sqlite-True]`<br>xfail: `run/test_succession.py::test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones[sqlite-False]`<br>xfail: `run/test_succession.py::test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones[postgresql-False]` | Previous runs in the same store are searched. No attempt for separate stores |
 | [same-term-clones-delete-intact-copies](bug-same-term-clones-delete-intact-copies.md) | Clones of a damaged primary deleted the intact copies | fixed | `replication/test_undetected_damage.py::test_clone_of_a_serving_primary_makes_the_other_standby_compare_its_files` |  |
 | [same-text-chain](bug-same-text-chain.md) | Each further run on the same text worsened the adapter | fixed | `training/test_same_text_chain.py::test_second_run_weights_down_only_the_text_of_the_first` |  |
+| [sample-length-change-makes-old-text-new](bug-sample-length-change-makes-old-text-new.md) | Old long messages count as partly new after `max_sample_tokens` changes | open | xfail: `training/test_same_text_chain.py::test_old_long_messages_are_weighted_down_after_a_change_of_the_sample_length` | No attempt |
 | [savepoint-commit-deadlock](bug-savepoint-commit-deadlock.md) | A commit with many savepoints deadlocked with the standbys | fixed | `replication/test_other_clients.py::test_commit_with_open_savepoints_does_not_block_the_standbys_that_it_awaits` |  |
 | [savepoints-look-like-zeroed-block](bug-savepoints-look-like-zeroed-block.md) | Many open savepoints made an intact primary count as damaged | partly fixed | `replication/test_undetected_damage.py::test_transaction_with_many_savepoints_is_no_damage`<br>xfail: `replication/test_undetected_damage.py::test_open_savepoints_are_no_damage_in_a_store_without_commit_timestamps` | Turning on commit timestamps in older stores broke recovery, and was undone |
 | [savepoints-prevent-start](bug-savepoints-prevent-start.md) | After a crash, open savepoints made all disks look damaged | fixed | `replication/test_other_clients.py::test_store_restarts_after_a_crash_with_100_open_savepoints` |  |
@@ -280,6 +286,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [store-stalls-and-idle-timeout](bug-store-stalls-and-idle-timeout.md) | Recurring store stalls kept a finished run open | fixed | `aggregator/test_aggregator.py::test_recurring_store_stalls_do_not_prevent_the_end_of_the_cool_down` |  |
 | [stray-quotes-around-first-rows](bug-stray-quotes-around-first-rows.md) | Stray quotes merged a user's first rows into another's message | partly fixed | `phone/test_data_file.py::test_stray_quotes_that_enclose_the_first_rows_of_a_user_are_refused`<br>xfail: `phone/test_data_file.py::test_stray_quotes_that_enclose_only_rows_of_new_users_are_refused` | Later rows count as evidence. Without any, the file is valid CSV for one message |
 | [stray-quotes-merge-rows](bug-stray-quotes-merge-rows.md) | Two stray quotes merged users' rows | fixed | `phone/test_data_file.py::test_stray_quotes_that_enclose_other_rows_are_refused` |  |
+| [terminated-comparison-reports-damage](bug-terminated-comparison-reports-damage.md) | A terminated connection made a dropped table count as damage | fixed | `replication/test_other_clients.py::test_terminated_connection_does_not_make_a_dropped_file_count_as_damage` |  |
 | [token-failure-blocks-erasure](bug-token-failure-blocks-erasure.md) | An unreachable token service stopped the app's erasure | fixed | `phone/test_keyboard_app.py::test_unreachable_token_service_stops_no_session` |  |
 | [trial-phone-trains-original](bug-trial-phone-trains-original.md) | A phone of a trial restore trained the original run | fixed | `end_to_end/test_trial_restore.py::test_manual_procedure_sends_trial_phones_only_to_trial_shards` |  |
 | [trial-restore-halts-original](bug-trial-restore-halts-original.md) | A trial restore halted the original run | fixed | `store/test_leases.py::test_servers_of_a_restored_store_do_not_see_those_of_the_original` |  |
@@ -290,8 +297,9 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [unreadable-progress-blocks-erasure](bug-unreadable-progress-blocks-erasure.md) | An unreadable progress or redo file stopped the app's erasure | fixed | `phone/test_keyboard_app.py::test_unreadable_state_file_prevents_no_erasure_or_withdrawal` |  |
 | [unreplicated-files-called-damage](bug-unreplicated-files-called-damage.md) | Files that PostgreSQL does not replicate were called damage | fixed | `replication/test_undetected_damage.py::test_standby_with_files_of_an_uncommitted_database_deposes_no_primary` |  |
 | [untrained-text-marked-used](bug-untrained-text-marked-used.md) | A failed session and a withdrawal skipped untrained text | fixed | `phone/test_keyboard_app.py::test_withdrawal_after_a_failed_session_skips_no_untrained_message` |  |
-| [update-enrolment-of-0.1.0](bug-update-enrolment-of-0.1.0.md) | `admin update-enrolment` failed on a run of 0.1.0 | fixed | `run/test_authority.py::test_run_without_an_enrolment_file_gets_one` |  |
+| [update-enrolment-of-0.1.0](bug-update-enrolment-of-0.1.0.md) | `admin update-enrolment` failed on a run of 0.1.0 | fixed | `upgrade/test_upgrade.py::test_update_enrolment_names_only_the_phone_directory` |  |
 | [upgrade-forgets-sent-step](bug-upgrade-forgets-sent-step.md) | An unacknowledged step of 0.3.0 was trained again | fixed | `phone/test_keyboard_app.py::test_step_that_0_3_0_sent_without_a_receipt_is_trained_in_one_run` |  |
+| [upgrade-repeats-truncated-message](bug-upgrade-repeats-truncated-message.md) | The upgraded app repeats a truncated message's first part | open | xfail: `phone/test_keyboard_app.py::test_first_part_of_a_message_that_0_3_0_truncated_is_not_trained_in_the_next_run` | No attempt. A regression of a fix for a worse bug |
 | [upgrade-without-join-repeats-messages](bug-upgrade-without-join-repeats-messages.md) | An upgraded app repeated a killed 0.3.0 session's messages | partly fixed | `phone/test_keyboard_app.py::test_step_of_a_killed_session_of_0_3_0_is_not_repeated_in_a_shipped_run`<br>xfail: `phone/test_keyboard_app.py::test_message_that_0_3_0_did_not_reach_is_trained_after_a_withdrawal[False]` | No attempt if a withdrawal comes first. The xfail test covers only a stopped session |
 | [upgraded-app-never-erases](bug-upgraded-app-never-erases.md) | An upgraded example app on nearly full storage never erased | fixed | `phone/test_keyboard_app.py::test_upgraded_app_erases_on_full_storage` |  |
 | [verify-skips-older-metrics](bug-verify-skips-older-metrics.md) | `verify` missed a failed audit in an older metrics log | fixed | `audit/test_verification.py::test_failed_audit_that_only_an_older_copy_of_the_metrics_records_is_caught` |  |
