@@ -9,6 +9,10 @@ dropped the replayed one for good. That step never got its phone update, and `ve
 A replay now has an update of its own: `test_refused_update_of_a_new_step_does_not_lose_a_later_replay`.
 
 That alone moved the loss to the miscounted step, in the tester's case. It was replayed before the next `join` had listed its token count, and was
-refused again. The steps of a refused update now wait for that `join`: `test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_conflict`.
+refused again. `test_update_of_a_step_that_a_delayed_attempt_saved_with_more_text_is_a_conflict` shows that.
 
-The cost is at most one more phone update for each replay.
+A second attempt made those replays wait for the `join` after the session's last step. Another tester showed, in 3 of 3 runs, that a run which closed
+first then lost the updates of the whole sum. The phone now starts no step after a refused update until it has joined again:
+`test_step_of_a_refused_update_is_replayed_before_further_steps`.
+
+The cost is at most one more phone update for each replay, and one `join` for each refusal.

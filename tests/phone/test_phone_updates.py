@@ -32,6 +32,18 @@ def crash_session(phone, messages, stage=StepStage.REFERENCE_STORED, count=1):
         phone.train(messages, {"pipeline_depth": 1}, hooks=create_crash_hooks(stage, count))
 
 
+def corrupt_updates(monkeypatch, update_count):
+    """Return the invalid frames that the next updates have yet to get."""
+    create_update = UpdateOutbox._create_update
+    frames = [b"malformed"] * update_count
+    monkeypatch.setattr(
+        UpdateOutbox,
+        "_create_update",
+        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
+    )
+    return frames
+
+
 def assert_all_steps_covered(phone):
     step_indexes = [step.step_index for step in phone.list_saved_steps()]
     assert step_indexes and phone.list_covered_step_indexes() == step_indexes
@@ -125,14 +137,18 @@ def test_refused_update_of_a_new_step_does_not_lose_a_later_replay(phone, monkey
     state = PhoneState(phone.directory, phone.harness.runtime)
     state.progress.defers_replays = True
     state.write_progress()
-    create_update = UpdateOutbox._create_update
-    frames = [b"malformed"]
-    monkeypatch.setattr(
-        UpdateOutbox,
-        "_create_update",
-        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
-    )
+    corrupt_updates(monkeypatch, 1)
     assert phone.train(["hello there", "a new message"], {"pipeline_depth": 1}).is_finished
+    assert_all_steps_covered(phone)
+
+
+def test_step_of_a_refused_update_is_replayed_before_further_steps(phone, monkeypatch):
+    """The run can close before the session's last step."""
+    monkeypatch.setattr("splittune.phone.step.updates.MAX_LIST_LENGTH", 1)
+    corrupt_updates(monkeypatch, 1)
+    assert phone.train(create_messages(60), {"pipeline_depth": 1}).is_finished
+    step_indexes = [event.step_index for event in phone.read_events(CommitEvent)]
+    assert step_indexes.index(0, 1) < len(step_indexes) // 2
     assert_all_steps_covered(phone)
 
 
@@ -177,13 +193,7 @@ def test_deleted_batch_is_not_replayed(phone):
 
 @pytest.mark.parametrize("refusal_count", [1, 1000])
 def test_steps_of_a_refused_update_are_replayed_once(phone, monkeypatch, refusal_count):
-    create_update = UpdateOutbox._create_update
-    frames = [b"malformed"] * refusal_count
-    monkeypatch.setattr(
-        UpdateOutbox,
-        "_create_update",
-        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
-    )
+    frames = corrupt_updates(monkeypatch, refusal_count)
     assert phone.train(["hello there"]).is_finished
     assert EPOCH_COUNT < len(phone.read_events(CommitEvent)) <= 2 * EPOCH_COUNT
     assert len(phone.list_covered_step_indexes()) == (0 if frames else EPOCH_COUNT)
@@ -249,13 +259,7 @@ def test_reference_is_deleted_once_the_last_epoch_has_its_phone_update(phone):
 
 def test_replay_of_a_refused_last_update_needs_no_keyframes_under_a_byte_limit(phone, monkeypatch):
     phone.train(["hello there"], max_epochs=EPOCH_COUNT - 1)
-    create_update = UpdateOutbox._create_update
-    frames = [b"malformed"]
-    monkeypatch.setattr(
-        UpdateOutbox,
-        "_create_update",
-        lambda outbox, total, frame: create_update(outbox, total, frames.pop() if frames else frame),
-    )
+    corrupt_updates(monkeypatch, 1)
     assert phone.train(None, max_bytes=10**7).is_finished
     assert phone.read_events(CommitEvent)[EPOCH_COUNT].reference_version == EPOCH_COUNT - 1
     assert_all_steps_covered(phone)

@@ -252,7 +252,6 @@ class TrainingSession:
             plan.planned_token_count, self._estimated_discounted_token_count
         )
         self._outbox.has_discarded_update = False
-        plan.record_join()
         if self._progress.is_membership_ended:
             return
         for step in saved_steps:

@@ -66,8 +66,6 @@ class StepPlan:
         self._summed_indexes: set[int] = set()
         """Of the uncovered steps whose gradients the session holds."""
         self._replayed_indexes: set[int] = set()
-        self._refused_indexes: set[int] = set()
-        """Their replays wait for a `join`, which lists their token counts and updates in the ledger."""
         self._queue: list[tuple[int, float, bytes]] = []
         """An epoch index and a sort key, or a replay's priority and step index; then the batch ID."""
         self.drop_uncovered_steps(
@@ -165,14 +163,10 @@ class StepPlan:
         return record.token_count
 
     def record_discarded_gradients(self, step_indexes: Iterable[int]) -> None:
-        """Make the steps of a refused update due after `record_join`. A session replays a step only once."""
+        """Make the steps of a refused update due again. A session replays a step at most once."""
         indexes = set(step_indexes)
         self._summed_indexes -= indexes
-        self._refused_indexes |= indexes
         self.drop_uncovered_steps(indexes & self._replayed_indexes)
-
-    def record_join(self) -> None:
-        self._refused_indexes.clear()
 
     def drop_uncovered_steps(self, step_indexes: Iterable[int]) -> set[bytes]:
         """Call for steps that have their phone update, or that need none.
@@ -212,8 +206,7 @@ class StepPlan:
     def _index_replays(self) -> dict[bytes, int]:
         """Return the step index of each batch's first replay."""
         uncovered_steps = self._progress.uncovered_steps
-        due_indexes = [index for index in self.replay_indexes if index not in self._refused_indexes]
-        return {uncovered_steps[index].batch_id: index for index in reversed(due_indexes)}
+        return {uncovered_steps[index].batch_id: index for index in reversed(self.replay_indexes)}
 
     def _take_replay(self, step_index: int, batch_id: bytes) -> list[Step]:
         """Return no step if the replay was dropped while it was queued."""

@@ -144,6 +144,9 @@ class StepScheduler:
     def _open_admission(self, load: PipelineLoad) -> PendingAdmission | None:
         if self._is_admitting or time.monotonic() < self._next_admission_time or self._error is not None:
             return None
+        if self._outbox.has_discarded_update:
+            # The replays need the token counts that the next `join` lists, and must not wait for other steps.
+            return None
         steps = self._plan.take_steps(self._window.count_startable_steps(load))
         if not steps:
             return None
