@@ -6,4 +6,5 @@
 - **Fix:** The next incarnation publishes that term as `failed_term`, and ranks last among equal WALs until another term begins. Only the choice of the candidate changes, not the rule for a promotion. The field expires after 10 s without an election, because a member of 0.3.0 ignores it, and each would wait for the other.
 - **Test:** `tests/replication/test_failed_promotion.py`. With 8 MB free, commits resumed 2.6 to 4.1 s after the primary's restart, in 4 of 4 runs. In the model, 500 seeds of random faults with 2,167 failed promotions lost no commit.
 - **Limits:** The member loses its vote, so the next election needs all three. It is elected again if its WAL is newer than both others. If two members' promotions fail, they can alternate.
-- **Cost:** One optional field in a member's state.
+- **Open:** Another tester met the second limit after a planned stop of all three, in 4 of 4 runs: a primary with 8 MB free has the newest WAL, because of its shutdown checkpoint. No fix was attempted, since electing an older WAL needs proof that the newer part confirmed nothing. `test_former_primary_that_cannot_create_a_wal_segment_prevents_no_restart` is expected to fail.
+- **Cost:** One optional field in a member's state. During a rolling upgrade from 0.3.0, a failed promotion stops commits for 14 s instead of 4 s.

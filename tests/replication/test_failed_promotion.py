@@ -19,6 +19,20 @@ FAILED_TERM = Term(2, "exited")
 ORIGIN = LogOrigin(source_term=Term(1), synced_term=Term(1))
 
 
+def fail_promotions(monkeypatch, model, index):
+    apply_state = model.apply_state
+
+    def apply_state_or_crash(state, crash_probability=0.0):
+        if state.index == index and state.role is Role.PRIMARY:
+            # The supervisor saves the origin before the promotion, which then writes no record.
+            model.disks[state.index].origin = state.origin
+            model.crash_member(state.index)
+        else:
+            apply_state(state, crash_probability)
+
+    monkeypatch.setattr(model, "apply_state", apply_state_or_crash)
+
+
 @pytest.mark.parametrize("has_full_disk", [False, True])
 def test_standby_that_cannot_create_a_wal_segment_prevents_no_failover(monkeypatch, has_full_disk):
     model, *_ = start_store(0)
@@ -29,20 +43,29 @@ def test_standby_that_cannot_create_a_wal_segment_prevents_no_failover(monkeypat
     primary = model.find_primary()
     for index in range(3):
         model.disks[index].wal = model.disks[primary].wal
-    apply_state = model.apply_state
-
-    def apply_state_or_crash(state, crash_probability=0.0):
-        if has_full_disk and state.index == 0 and state.role is Role.PRIMARY:
-            # The supervisor saves the origin before the promotion, which then writes no record.
-            model.disks[state.index].origin = state.origin
-            model.crash_member(state.index)
-        else:
-            apply_state(state, crash_probability)
-
-    monkeypatch.setattr(model, "apply_state", apply_state_or_crash)
+    if has_full_disk:
+        fail_promotions(monkeypatch, model, 0)
     model.kill_member(primary)
     model.run_events(40)
     model.start_member(primary)
+    assert model.makes_progress()
+
+
+NEWEST_WAL_WINS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no older WAL may be elected")
+
+
+@pytest.mark.parametrize("has_full_disk", [False, pytest.param(True, marks=NEWEST_WAL_WINS)])
+def test_former_primary_that_cannot_create_a_wal_segment_prevents_no_restart(monkeypatch, has_full_disk):
+    model, *_ = start_store(0)
+    primary = model.find_primary()
+    for index in {0, 1, 2} - {primary}:
+        model.kill_member(index)
+    model.run_events(200)
+    model.kill_member(primary)
+    if has_full_disk:
+        fail_promotions(monkeypatch, model, primary)
+    for index in range(3):
+        model.start_member(index)
     assert model.makes_progress()
 
 
