@@ -10,6 +10,7 @@ import pytest
 
 from benchmarks.promises import check
 from benchmarks.promises.checks.aggregation import iterate_rounds
+from benchmarks.promises.checks.limits import is_token_count_unknown
 from benchmarks.promises.deployment import ROLES, Deployment, Fault
 from benchmarks.promises.mutations import MUTATIONS, find_finished_attempt, find_update
 from benchmarks.promises.record import read_record
@@ -142,6 +143,17 @@ def test_refusals_accepts_an_update_conflict_only_if_the_ledger_shows_it(tmp_pat
     for changes in (overlap, {"token_count": update["token_count"] + 1}):
         assert count_violations(original["session"], **changes) == 1
         assert count_violations(other_session, **changes) == 0
+
+
+def test_token_count_of_a_step_that_join_listed_before_its_replay_is_known(tmp_path):
+    record = read_stored_record(tmp_path)
+    steps = record.index_updates("shard")
+    listings = [
+        (join["session"], steps[join["phone_id"], listed["receipt"]["step_index"]])
+        for join, listed_steps in record.list_replies("saved_steps")
+        for listed in listed_steps
+    ]
+    assert listings and not any(is_token_count_unknown(record, *listing) for listing in listings)
 
 
 def test_checks_import_nothing_from_the_package():

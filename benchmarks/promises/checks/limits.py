@@ -40,6 +40,26 @@ def find_retirement_times(record: Record) -> dict[str, float]:
     }
 
 
+def is_token_count_unknown(record: Record, session: Row, step: Row) -> bool:
+    """Return whether `session` ran another session's saved step before a `join` had listed it."""
+    attempts = record.index_attempts()
+    listing_times = [
+        join["reply_time"]
+        for join, listed_steps in record.list_replies("saved_steps")
+        for listed in listed_steps
+        if join["session"] is session and listed["receipt"]["step_index"] == step["step_index"]
+    ]
+    return attempts[step["attempt_id"]].admission["session"] is not session and all(
+        any(
+            attempt.admission["session"] is session
+            and attempt.offer["step_index"] == step["step_index"]
+            and attempt.admission["start_time"] < listing_time
+            for attempt in attempts.values()
+        )
+        for listing_time in listing_times
+    )
+
+
 def has_update_conflict(record: Record, exchange: Row) -> bool:
     """Return whether a request of another session contradicts the phone update of `exchange`.
 
@@ -61,9 +81,8 @@ def has_update_conflict(record: Record, exchange: Row) -> bool:
         for step in record.tables["shard_updates"]
         if step["phone_id"] == exchange["phone_id"] and step["step_index"] in step_indexes
     ]
-    attempts = record.index_attempts()
     return sum(step["token_count"] for step in steps) != update["token_count"] and any(
-        attempts[step["attempt_id"]].admission["session"] is not exchange["session"] for step in steps
+        is_token_count_unknown(record, exchange["session"], step) for step in steps
     )
 
 
