@@ -2,13 +2,14 @@
 
 import contextlib
 import tempfile
+import threading
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from splittune.replication import comparison
-from splittune.replication.credentials import build_superuser_options
+from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
 from splittune.replication.records import Role
 from splittune.simulation.replicated_store import ReplicatedStore
@@ -285,6 +286,43 @@ def test_reader_that_outlasts_max_standby_streaming_delay_prevents_no_failover()
         """
         with block_replay(store, primary, standby, is_output_blocked=True, conflict_query=query):
             assert_failover_without_restart(store, primary, standby)
+
+
+@contextlib.contextmanager
+def run_reconnecting_readers(store, standbys):
+    """Keep a long query running on each of `standbys`, and reconnect whenever its session ends."""
+    stop_event = threading.Event()
+
+    def run_reader(index):
+        options = build_superuser_options(store.members[index])
+        options |= {"dbname": CLIENT_DATABASE, "connect_timeout": 10}
+        while not stop_event.wait(0.01):
+            with contextlib.suppress(psycopg.Error), psycopg.connect(**options) as reader:
+                reader.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+                reader.execute("SELECT pg_sleep(20)")
+
+    for index in standbys:
+        threading.Thread(target=run_reader, args=[index], daemon=True).start()
+    try:
+        query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: all(run_query(store, index, query) for index in standbys), 20)
+        yield
+    finally:
+        stop_event.set()
+
+
+@pytest.mark.xfail(
+    strict=False, reason="A detached standby accepts readers, which race with its replay and block it again"
+)
+def test_reader_that_reconnects_to_a_standby_delays_no_failover():
+    with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:
+        primary, *standbys = find_roles(store)
+        with run_reconnecting_readers(store, standbys):
+            with psycopg.connect(store.url, autocommit=True) as connection:
+                for _ in range(3):
+                    connection.execute("VACUUM FULL")
+            store.kill_member(primary)
+            assert store.find_primary(timeout_seconds=15) != primary
 
 
 def test_reader_on_a_standby_causes_no_restart():
