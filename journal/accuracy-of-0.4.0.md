@@ -36,7 +36,7 @@ Its corpus is `python -m benchmarks.accuracy.corpora` with `--training-users 43 
 | distilgpt2 | none | 43.28 | | |
 | | default | 43.22 | | -0.14%, 100.1% |
 
-Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and spending more bytes was not tried.
+Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and [half the noise was inconclusive](bug-large-model-compression-cost.md).
 `benchmarks/results/accuracy_pythia_1b_languages.jsonl` has the records, and `test_recorded_1b_runs_on_eight_languages_are_within_one_percent` is expected to fail.
 A `none` run of distilgpt2 with seed 602 was stopped to free cores.
 
