@@ -6,8 +6,8 @@ The project's [known issues](../README.md#known-issues) describe the open ones f
 | Rows | Fixed | Partly fixed | Refuted | Open |
 | --- | --- | --- | --- | --- |
 | Known at 0.3.0 | 64 | 13 | 0 | 5 |
-| Found later | 159 | 22 | 2 | 20 |
-| All | 223 | 35 | 2 | 25 |
+| Found later | 158 | 23 | 2 | 21 |
+| All | 222 | 36 | 2 | 26 |
 
 A row can cover several related faults, and many later finds are regressions of earlier fixes. The entry names the limits of each fix.
 Test paths are under `tests/`. A test marked "xfail" shows what is still open, and is expected to fail.
@@ -34,7 +34,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [K14](fleet-limit-claims.md) | Shards together exceeded the limits on tokens and phones | fixed | `end_to_end/test_fleet_limits.py::test_step_of_a_shard_that_was_paused_past_its_lease_is_refused` |  |
 | [K15](bug-final-evaluation-skipped.md) | The last version was exported before its evaluation | fixed | `evaluation/test_federated_run.py::test_unevaluated_adapters_get_no_federated_figures_and_no_default_export` |  |
 | [K16](bug-second-run-on-the-same-text.md) | A second run on the same text ends worse | partly fixed | `training/test_same_text_chain.py::test_second_run_weights_down_only_the_text_of_the_first`<br>xfail: `training/test_known_accuracy_issues.py::test_second_run_on_the_same_text_is_no_worse_than_its_start` | Fixed for phones that keep their state. Otherwise, lower rates still left 1.3% |
-| [K17](accuracy-of-0.4.0.md) | Compression costs pythia-1b 1.2% on eight languages | open | xfail: `benchmarks/test_recorded_accuracy.py::test_recorded_1b_runs_on_eight_languages_are_within_one_percent` | Measured twice. No attempt at a fix for pythia-1b |
+| [K17](accuracy-of-0.4.0.md), [2](bug-large-model-compression-cost.md) | Compression costs pythia-1b 1.2% on eight languages | open | xfail: `benchmarks/test_recorded_accuracy.py::test_recorded_1b_runs_on_eight_languages_are_within_one_percent` | 25% more bytes gave +1.75%, -0.28% and +1.07%, which is inconclusive. Not adopted |
 | [K18](bug-federated-perplexity-bias.md) | Quantized weights bias the federated perplexity | open | xfail: `training/test_known_accuracy_issues.py::test_federated_perplexity_is_close_to_that_of_stock_peft` | No attempt. Measured to have either sign, so no constant corrects it |
 | [K19](bug-paused-sqlite-writer.md), [2](bug-store-double-fault-waits.md) | A paused SQLite writer, or a double fault, stops commits | open | xfail: `store/test_known_issues.py::test_paused_sqlite_writer_does_not_stop_commits`<br>xfail: `replication/test_rule.py::test_commits_resume_with_two_intact_disks_after_a_double_fault` | SQLite: no attempt, argued unsafe. Store: counting restarted voters lost commits in the model |
 | [K20](bug-killed-worker.md) | A killed worker killed its shard; leases preceded readiness | fixed | `shard/test_forked_passes.py::test_shard_continues_without_killed_workers` |  |
@@ -170,7 +170,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [export-metadata](bug-export-metadata.md) | The exported tokenizer encodes spelled special tokens unlike training | partly fixed | `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[False]`<br>xfail: `cli/test_export.py::test_exported_tokenizer_encodes_special_token_text_as_in_training[True]` | With a chat template, the setting spelled out the template's own tokens |
 | [export-skips-last-evaluation](bug-export-skips-last-evaluation.md) | After a regression, `export` skipped the last evaluation | fixed | `evaluation/test_federated_run.py::test_earlier_candidate_is_not_exported_before_the_last_evaluation` |  |
 | [failed-primary-ignores-standby](bug-failed-primary-ignores-standby.md) | A failed primary did not resign for its own standby | fixed | `replication/test_rule.py::test_primary_that_failed_its_check_resigns_for_a_standby_that_has_caught_up` |  |
-| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | fixed | `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]` |  |
+| [failed-promotion-wins-every-election](bug-failed-promotion-wins-every-election.md) | A standby whose promotion fails wins every election | partly fixed | `replication/test_failed_promotion.py::test_standby_that_cannot_create_a_wal_segment_prevents_no_failover[True]`<br>xfail: `replication/test_failed_promotion.py::test_former_primary_that_cannot_create_a_wal_segment_prevents_no_restart[True]` | It ranks last among equal WALs. No attempt for the newest WAL |
 | [finish-after-last-step](bug-finish-after-last-step.md) | `admin finish` after the last step refused phone updates | fixed | `aggregator/test_cool_down.py::test_run_without_planned_tokens_left_awaits_its_last_phone_update` |  |
 | [finish-refuses-phone-updates](bug-finish-refuses-phone-updates.md) | `admin finish` refused the phone updates of acknowledged steps | fixed | `aggregator/test_aggregator.py::test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down` |  |
 | [first-reports-choose-export](bug-first-reports-choose-export.md) | The first five evaluating phones decided the export | fixed | `evaluation/test_federated_run.py::test_late_phone_compares_the_last_version_with_the_best_one_before_it` |  |
@@ -242,6 +242,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [qwen2-merged-tokenizer](bug-qwen2-merged-tokenizer.md) | A merged `qwen2` export can encode text unlike training | open | xfail: `cli/test_export.py::test_merged_export_keeps_the_normalizer_of_training[qwen2]` | No attempt |
 | [random-page-header-counts-as-copy](bug-random-page-header-counts-as-copy.md) | A standby with a random page header was counted | fixed | `replication/test_undetected_damage.py::test_standby_that_returns_with_a_random_page_header_is_cloned` |  |
 | [read-error-replaces-sent-batches](bug-read-error-replaces-sent-batches.md) | One read error replaced the intact record of sent batches | fixed | `phone/test_keyboard_app.py::test_transient_read_error_of_the_sent_batches_skips_no_message` |  |
+| [reconnecting-reader-delays-failover](bug-reconnecting-reader-delays-failover.md) | A reader that reconnects to a standby delays the failover | open | xfail: `replication/test_other_clients.py::test_reader_that_reconnects_to_a_standby_delays_no_failover` | Blocking readers are terminated, but can reconnect. No further attempt |
 | [recount-masks-every-copy](bug-recount-masks-every-copy.md) | A recount marked every copy of a repeated phrase | fixed | `phone/test_phrase_marking.py::test_first_copy_stays_unmarked_after_a_later_copy_is_trained` |  |
 | [recovery-manual-drops-settings](bug-recovery-manual-drops-settings.md) | The manual's recovery dropped the run's settings | fixed |  | Only text changed, so no test shows it |
 | [redo-file-keeps-storage](bug-redo-file-keeps-storage.md) | A failed snapshot write left an enlarged redo file | fixed | `phone/test_full_storage.py::test_failed_write_does_not_enlarge_the_redo_file` |  |
