@@ -38,6 +38,26 @@ class StoreUnavailableError(SplittuneError):
     is_retryable = True
 
 
+class ObjectLostError(StoreUnavailableError):
+    """Every store answered, and none has an intact copy of an object."""
+
+
+class NotLeaderError(StoreUnavailableError):
+    """Another process has claimed the commit log. The outcome of uncommitted records is unknown."""
+
+
+class StaleBlobError(StoreUnavailableError):
+    """A blob may have been deleted before a record referred to it. Write it again under a new name."""
+
+
+class LogNotFoundError(ConfigurationError):
+    """The store holds no commit log under the prefix."""
+
+
+class LogExistsError(ConfigurationError):
+    """The store already holds a commit log under the prefix."""
+
+
 class LedgerRollbackError(SplittuneError):
     """The store lacks something that it once acknowledged. The run is halted."""
 
