@@ -46,7 +46,7 @@ def main() -> None:
     context = StepContext(
         layout=LAYOUT, reference=Reference(), epoch_index=0, random_generator=np.random.default_rng(0)
     )
-    tensor = torch.randn(LAYOUT.row_count, spec.hidden_size)
+    tensor = torch.randn(LAYOUT.row_count, spec.hidden_size).numpy()
     activation_frame = codec.open_step(context).encode(TensorKind.CUT_ACTIVATION, tensor)
     gradient_frame = codec.open_step(context).encode(TensorKind.HEAD_GRADIENT, tensor)
 

@@ -71,7 +71,7 @@ def main() -> None:
         label_term = decode_label_term(coder, frame, *rest)
         if frame is not None:
             rows = 1 + torch.randperm(len(label_term) - 1)[:SAMPLED_ROW_COUNT]
-            flipped_term = label_term - 2 * coder.decode_latest(TensorKind.HEAD_GRADIENT)
+            flipped_term = label_term - 2 * torch.from_numpy(coder.decode_latest(TensorKind.HEAD_GRADIENT))
             error, flipped_error = (
                 torch.cdist(-term[rows], head_rows).amin(1).square().sum()
                 for term in (label_term, flipped_term)

@@ -8,7 +8,7 @@ import torch
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
 from splittune.codec.calibrated.profile import StoredBasis, parse_profile, serialize_profile
-from splittune.codec.calibrated.reflections import fit_reflections
+from splittune.codec.calibrated.reflection_fit import fit_reflections
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.calibrated.stored_axes import ReflectedAxes
 from splittune.codec.interface import Reference, StepContext, TensorKind
@@ -23,18 +23,20 @@ ADAPTER_SHAPES = ((2, 40), (40, 2))
 RANDOM_GENERATOR = np.random.default_rng(0)
 
 
-def draw_normal(*shape: int) -> torch.Tensor:
-    return torch.from_numpy(RANDOM_GENERATOR.standard_normal(shape, np.float32))
+def draw_normal(*shape: int) -> np.ndarray:
+    return RANDOM_GENERATOR.standard_normal(shape, np.float32)
 
 
-def describe_frame(frame: bytes, decoded: torch.Tensor) -> dict[str, object]:
-    return {"frame": frame.hex(), "decoded": decoded.double().flatten().round(decimals=3).tolist()}
+def describe_frame(frame: bytes, decoded: np.ndarray) -> dict[str, object]:
+    return {"frame": frame.hex(), "decoded": decoded.astype(float).ravel().round(decimals=3).tolist()}
 
 
 def draw_basis(kind: TensorKind) -> StoredBasis:
-    first, second = (fit_reflections(draw_normal(HIDDEN_SIZE, 30).double().cov(), 500) for _ in range(2))
+    first, second = (
+        fit_reflections(torch.from_numpy(np.cov(draw_normal(HIDDEN_SIZE, 30))), 500) for _ in range(2)
+    )
     return StoredBasis(
-        means=0.1 * draw_normal(2, HIDDEN_SIZE).numpy() * (kind < TensorKind.HEAD_GRADIENT),
+        means=0.1 * draw_normal(2, HIDDEN_SIZE) * (kind < TensorKind.HEAD_GRADIENT),
         bos_scale=2,
         sensitivity=1,
         axes=ReflectedAxes.from_factors(first, np.linspace(2, 1, HIDDEN_SIZE), second),
@@ -43,7 +45,7 @@ def draw_basis(kind: TensorKind) -> StoredBasis:
 
 def encode_visits(profile: bytes) -> list[list[dict[str, object]]]:
     """Repeated rows cause rotations, the zero sample 16-bit rows, and the change a low-rank layer."""
-    tensor = draw_normal(4, HIDDEN_SIZE)[torch.arange(LAYOUT.row_count) % 4]
+    tensor = draw_normal(4, HIDDEN_SIZE)[np.arange(LAYOUT.row_count) % 4]
     reference = Reference(digest=bytes(DIGEST_BYTES))
     visits = []
     for epoch_index in range(2):
@@ -67,7 +69,7 @@ def encode_visits(profile: bytes) -> list[list[dict[str, object]]]:
 
 def encode_adapter_frames() -> dict[str, object]:
     codec = LatticeAdapterCodec(ADAPTER_SHAPES, gradient_noise_ratio=0.1, weight_error=0.05)
-    weights = torch.cat([draw_normal(40).repeat(2), draw_normal(80)])
+    weights = np.concatenate([np.tile(draw_normal(40), 2), draw_normal(80)])
     first = codec.quantize(weights, None)
     second = codec.quantize(2 * weights + 0.3 * draw_normal(160), first)
     gradient_frame = codec.encode_gradient(draw_normal(160), RANDOM_GENERATOR)

@@ -61,7 +61,7 @@ class PrivateRun:
         phone_weights = optimizers.phone.project(weights[0])
 
         def quantize(weights: np.ndarray, previous: bytes | None) -> bytes:
-            return worker.codec.adapters.quantize(torch.tensor(weights), previous)
+            return worker.codec.adapters.quantize(weights, previous)
 
         create_run(
             store,
@@ -145,7 +145,7 @@ class PrivateRun:
         self._references[step.phone_index, step.batch_index] = reply.references
         layout = self._worker.phones[step.phone_index][step.batch_index].layout
         adapter_codec = self._worker.codec.adapters
-        frame = adapter_codec.encode_gradient(torch.from_numpy(reply.phone_gradient), self._random_generator)
+        frame = adapter_codec.encode_gradient(reply.phone_gradient, self._random_generator)
         shared_fields: dict[str, Any] = {
             "phone_id": get_phone_id(step),
             "attempt_id": b"",
@@ -165,7 +165,7 @@ class PrivateRun:
             **shared_fields,
             step_indices=(step_index,),
             version_number=version_number,
-            gradient=adapter_codec.decode_gradient(frame).numpy(),
+            gradient=adapter_codec.decode_gradient(frame),
         )
         outcomes = self.ledger.commit_group("", [shard_update, phone_update])
         assert not any(isinstance(outcome, RefusalCode) for outcome in outcomes), outcomes

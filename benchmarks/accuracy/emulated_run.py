@@ -11,7 +11,6 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 
 import numpy as np
-import torch
 
 from benchmarks.accuracy.arrivals import Step
 from splittune.codec.interface import AdapterCodec, Reference
@@ -171,7 +170,7 @@ class EmulatedRun:
         self._progress = RunProgress()
         self._phone_token_counts: dict[int, tuple[int, int, int]] = {}
         """Each phone's discounted, acknowledged and planned tokens."""
-        self._canonical = adapter_codec.quantize(torch.from_numpy(self.phone_stream.weights), None)
+        self._canonical = adapter_codec.quantize(self.phone_stream.weights, None)
         self._canonical_version_number = 0
         self._held_versions: dict[int, tuple[int, bytes | None]] = {}
         self._unsent_updates: dict[int, Update] = {}
@@ -339,16 +338,14 @@ class EmulatedRun:
         if update is None:
             return
         token_count = math.ceil(update.token_count / self._plan_traffic(self._progress).gradient_noise_factor)
-        frame = self._adapter_codec.encode_gradient(
-            torch.from_numpy(update.gradient), self._random_generator, token_count
-        )
+        frame = self._adapter_codec.encode_gradient(update.gradient, self._random_generator, token_count)
         self.byte_counts["adapter_gradient"][step.epoch_index] += len(frame)
-        update.gradient = self._adapter_codec.decode_gradient(frame).numpy()
+        update.gradient = self._adapter_codec.decode_gradient(frame)
         self.phone_stream.add_update(update, self._plan_rounds().phone_round_token_count, self._progress)
         self._publish_phone_version()
 
     def _publish_phone_version(self) -> None:
         if self.phone_stream.version_number > self._canonical_version_number:
             self._canonical_version_number = self.phone_stream.version_number
-            weights = torch.from_numpy(self.phone_stream.weights)
+            weights = self.phone_stream.weights
             self._canonical = self._adapter_codec.quantize(weights, self._canonical)

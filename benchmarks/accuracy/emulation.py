@@ -87,7 +87,7 @@ class StepWorker:
             shard_model=self.shard_model,
             phone_coder=coders[0],
             shard_coder=coders[1],
-            phone_adapters=self.codec.adapters.dequantize(request.phone_canonical),
+            phone_adapters=torch.from_numpy(self.codec.adapters.dequantize(request.phone_canonical)),
             shard_adapters=torch.from_numpy(request.shard_weights),
         )
         return StepReply(
@@ -144,7 +144,7 @@ def create_worker(
     spec = inspect_model(settings.model)
     if codec is None:
         profile = build_profile(settings.codec, spec, lambda stage, fraction: None)
-        codec = create_codec(settings.codec, spec, profile, settings.training)
+        codec = create_codec(settings.codec, spec, profile, settings.training, ComputeSettings())
     phone_model, repair = (phone_model, None) if phone_model else load_phone_model(settings, spec)
     shard_head = phone_model.head.replace_logit_weights(Checkpoint(spec.directory, spec.architecture))
     compute = select_shard_precision(

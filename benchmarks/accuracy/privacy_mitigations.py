@@ -63,9 +63,9 @@ class NoisyCodec:
         encode = coder.encode
 
         def encode_with_noise(kind, tensor):
-            frame = encode(kind, add_noise(tensor, self._ratios.get(kind, 0)))
+            frame = encode(kind, add_noise(torch.from_numpy(tensor), self._ratios.get(kind, 0)).numpy())
             self.frame_bytes[kind] += len(frame)
-            self.value_counts[kind] += tensor.numel()
+            self.value_counts[kind] += tensor.size
             return frame
 
         coder.encode = encode_with_noise

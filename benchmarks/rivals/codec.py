@@ -6,6 +6,7 @@ Rivals get splittune's framing, shared BOS row and compressed adapters, so that 
 import io
 from dataclasses import dataclass
 
+import numpy as np
 import torch
 
 from benchmarks.rivals.schemes import Scheme
@@ -27,13 +28,15 @@ class RivalStepCoder(FourTensorCoder):
         super().__init__(context, hidden_size)
         self._schemes = rival.schemes
 
-    def encode_payload(self, kind: TensorKind, tensor: torch.Tensor) -> tuple[bytes, torch.Tensor, bool]:
+    def encode_payload(self, kind: TensorKind, tensor: np.ndarray) -> tuple[bytes, np.ndarray, bool]:
         base = self._replay_reference(kind)
-        payload = self._schemes[kind].encode(tensor, base, self.context)
-        return payload, self._apply_payload(kind, payload, base), base is None
+        payload = self._schemes[kind].encode(torch.from_numpy(tensor), base, self.context)
+        return payload, self._apply_payload(kind, payload, base).numpy(), base is None
 
-    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
-        return self._apply_payload(kind, payload, None if is_keyframe else self._replay_reference(kind))
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray:
+        return self._apply_payload(
+            kind, payload, None if is_keyframe else self._replay_reference(kind)
+        ).numpy()
 
     def build_link(self) -> tuple[bytes, bytes] | None:
         frames = [self.frames[kind] if self._schemes[kind].uses_reference else b"" for kind in TensorKind]

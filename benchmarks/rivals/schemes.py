@@ -38,7 +38,7 @@ class PerToken:
 
     def encode(self, tensor: torch.Tensor, base: torch.Tensor | None, context: StepContext) -> bytes:
         if self.bit_count == 16:
-            return encode_half_precision(tensor)
+            return encode_half_precision(tensor.numpy())
         minima, maxima = torch.aminmax(tensor, dim=1, keepdim=True)
         steps = ((maxima - minima) / (2**self.bit_count - 1)).clamp_min(1e-30)
         offsets = context.random_generator.random(tensor.shape, np.float32) if self.is_stochastic else 0.5
@@ -51,7 +51,9 @@ class PerToken:
         self, stream: io.BytesIO, shape: tuple[int, int], base: torch.Tensor | None, context: StepContext
     ) -> torch.Tensor:
         if self.bit_count == 16:
-            return decode_half_precision(stream.read(count_half_precision_bytes(*shape)), *shape)
+            return torch.from_numpy(
+                decode_half_precision(stream.read(count_half_precision_bytes(*shape)), *shape)
+            )
         minima, steps = np.frombuffer(stream.read(8 * shape[0]), np.float32).reshape(2, shape[0], 1)
         levels = np.zeros(math.prod(shape), np.uint16)
         for index in range(self.bit_count):
@@ -93,7 +95,9 @@ class SkipUnchanged:
     def encode(self, tensor: torch.Tensor, base: torch.Tensor | None, context: StepContext) -> bytes:
         if base is None:
             return self.rows.encode(tensor, None, context)
-        is_sent = compute_sample_errors(base, tensor, context.layout) > self.threshold
+        is_sent = torch.from_numpy(
+            compute_sample_errors(base.numpy(), tensor.numpy(), context.layout) > self.threshold
+        )
         rows = self.rows.encode(tensor[self._select_rows(is_sent, context)], None, context)
         return np.packbits(is_sent.numpy()).tobytes() + rows
 
@@ -132,7 +136,7 @@ class FixedRank:
                 left = torch.linalg.eigh((residual @ residual.T).double())[1][:, -self.rank :].T.float()
                 matrices += [left, left @ residual]
         parts = (self.factors.encode(matrix, None, context) for matrix in matrices)
-        return encode_half_precision(tensor[:1]) + b"".join(parts)
+        return encode_half_precision(tensor[:1].numpy()) + b"".join(parts)
 
     def decode(
         self, stream: io.BytesIO, shape: tuple[int, int], base: torch.Tensor | None, context: StepContext

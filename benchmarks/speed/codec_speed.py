@@ -16,7 +16,8 @@ from typing import Any
 
 import numpy as np
 import torch
-from safetensors.torch import load_file, save_file
+from safetensors.numpy import load_file
+from safetensors.torch import save_file
 
 from splittune.codec.interface import Codec, Reference, StepContext, TensorKind
 from splittune.codec.registry import build_profile, create_codec
@@ -74,13 +75,13 @@ def record_tensors(spec: ModelSpec, settings: RunSettings, corpus: Path) -> dict
 
 
 class Replay:
-    """Both sides of a batch's visits. Results are lists by epoch."""
+    """Both sides of a batch's visits, with the phone's codec and the shard's. Results are lists by epoch."""
 
-    def __init__(self, codec: Codec, recording: dict[str, torch.Tensor], seed: int) -> None:
+    def __init__(self, codecs: list[Codec], recording: dict[str, np.ndarray], seed: int) -> None:
         self.milliseconds, self.byte_counts, self.errors = (
             collections.defaultdict(lambda: np.zeros(EPOCH_COUNT)) for _ in range(3)
         )
-        self._codec = codec
+        self._codecs = codecs
         self._recording = recording
         self._random_generator = np.random.default_rng(seed)
         self._references = [Reference(), Reference()]
@@ -89,7 +90,7 @@ class Replay:
             self._run_visit(epoch_index)
 
     def _run_visit(self, epoch_index: int) -> None:
-        def get_tensor(name: str) -> torch.Tensor:
+        def get_tensor(name: str) -> np.ndarray:
             return self._recording[f"{epoch_index}/{name}"]
 
         def call_timed(side: str, name: str, function: Callable, *arguments: Any) -> Any:
@@ -98,9 +99,11 @@ class Replay:
             milliseconds = 1000 * (time.thread_time() - start_seconds)
             self.milliseconds[f"{side} {name}"][epoch_index] += milliseconds
             self.milliseconds[f"{side} total"][epoch_index] += milliseconds
-            if isinstance(result, torch.Tensor):
+            if isinstance(result, np.ndarray):
                 original = get_tensor(name)[1:]
-                self.errors[name][epoch_index] = (result[1:] - original).norm() / original.norm()
+                self.errors[name][epoch_index] = np.linalg.norm(result[1:] - original) / np.linalg.norm(
+                    original
+                )
             elif result is not None:
                 self.byte_counts[name][epoch_index] = len(result)
             return result
@@ -108,16 +111,16 @@ class Replay:
         def code_tensor(side: str, method: Callable, kind: TensorKind, frame: bytes | None = None) -> Any:
             return call_timed(side, kind.name, method, kind, frame or get_tensor(kind.name))
 
-        def receive_adapters(frame: bytes) -> torch.Tensor:
+        def receive_adapters(frame: bytes) -> np.ndarray:
             return adapters.dequantize(adapters.decode_sync(frame, self._canonical))
 
-        adapters = self._codec.adapters
+        adapters = self._codecs[0].adapters
         canonical = adapters.quantize(get_tensor("ADAPTER_SYNC"), self._canonical)
         frame = call_timed("shard", "ADAPTER_SYNC", adapters.encode_sync, canonical, self._canonical)
         call_timed("phone", "ADAPTER_SYNC", receive_adapters, frame)
         self._canonical = canonical
         phone, shard = coders = [
-            self._codec.open_step(
+            codec.open_step(
                 StepContext(
                     layout=BatchLayout(tuple(self._recording["sample_row_counts"].tolist())),
                     reference=reference,
@@ -126,7 +129,7 @@ class Replay:
                     random_generator=self._random_generator,
                 )
             )
-            for reference in self._references
+            for codec, reference in zip(self._codecs, self._references, strict=True)
         ]
         code_tensor("shard", shard.decode, ACTIVATION, code_tensor("phone", phone.encode, ACTIVATION))
         if phone.exchanges_head_tensors:
@@ -177,9 +180,12 @@ def main() -> None:
     if not arguments.recording.exists():
         save_file(record_tensors(spec, settings, arguments.corpus), arguments.recording)
     profile = build_profile(settings.codec, spec, lambda stage, fraction: None)
-    codec = create_codec(settings.codec, spec, profile, settings.training)
+    codecs = [
+        create_codec(settings.codec, spec, profile, settings.training, compute)
+        for compute in (None, ComputeSettings())
+    ]
     recording = load_file(arguments.recording)
-    replays = [Replay(codec, recording, seed) for seed in range(arguments.repeats)]
+    replays = [Replay(codecs, recording, seed) for seed in range(arguments.repeats)]
     print_table("CPU milliseconds", [replay.milliseconds for replay in replays], 1)
     print_table("Bytes", [replay.byte_counts for replay in replays], 0)
     print_table("Error", [replay.errors for replay in replays], 4)

@@ -66,7 +66,7 @@ def record_visits(
                 activation_frame=result.frames[TensorKind.CUT_ACTIVATION],
                 head_gradient_frame=result.frames.get(TensorKind.HEAD_GRADIENT),
                 adapter_gradient_frame=codec.adapters.encode_gradient(
-                    result.phone_gradient, random_generator
+                    result.phone_gradient.numpy(), random_generator
                 ),
                 extends_reference=link is not None,
             )
@@ -89,7 +89,7 @@ class _ReplayedCoder:
         self._reference = reference
         self._frames: list[bytes] = []
 
-    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+    def encode(self, kind: TensorKind, tensor: np.ndarray) -> bytes:
         is_activation = kind == TensorKind.CUT_ACTIVATION
         frame = self._visit.activation_frame if is_activation else self._visit.head_gradient_frame
         if self._visit.extends_reference:
@@ -98,10 +98,10 @@ class _ReplayedCoder:
         self._frames.append(frame)
         return frame
 
-    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+    def decode(self, kind: TensorKind, frame: bytes) -> np.ndarray:
         self._frames.append(frame)
         # Not zero, or the phone would skip its backward pass.
-        return torch.ones(1)
+        return np.ones(1, np.float32)
 
     def build_link(self) -> tuple[bytes, bytes] | None:
         return (pack_link(self._frames), b"") if self._visit.extends_reference else None
@@ -130,12 +130,12 @@ def replace_computation(runtime: PhoneRuntime, visits: list[RecordedVisit]) -> N
         open_step=open_step,
         adapters=SimpleNamespace(
             decode_sync=runtime.codec.adapters.decode_sync,
-            dequantize=lambda canonical: torch.zeros(1),
+            dequantize=lambda canonical: np.zeros(1, np.float32),
             encode_gradient=lambda *_: visit.adapter_gradient_frame,
         ),
     )
     runtime.model = SimpleNamespace(
         estimate_pass_bytes=lambda layout: 1,
         forward=run_forward,
-        head=SimpleNamespace(compute_loss_gradient=lambda *_: (0.0, None)),
+        head=SimpleNamespace(compute_loss_gradient=lambda *_: (0.0, torch.zeros(1))),
     )

@@ -27,11 +27,11 @@ def send_visits(name, tensors):
             layout=LAYOUT, reference=reference, epoch_index=0, random_generator=np.random.default_rng(0)
         )
         encoder, decoder = (RivalStepCoder(context, HIDDEN_SIZE, RIVALS[name]) for _ in range(2))
-        frames = [encoder.encode(kind, tensor) for kind in TensorKind]
+        frames = [encoder.encode(kind, tensor.numpy()) for kind in TensorKind]
         decoded = [decoder.decode(kind, frame) for kind, frame in zip(TensorKind, frames, strict=True)]
         if link := decoder.build_link():
             reference = Reference((*reference.links, link[0]), bytes(32))
-    return frames[0], decoded[0]
+    return frames[0], torch.from_numpy(decoded[0])
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
-import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -28,7 +28,7 @@ def test_documented_frames_are_what_the_package_and_the_minimal_client_produce()
     documented = [bytes.fromhex(text) for text in re.findall(r"\| `([0-9a-f]+)` \|$", document, re.MULTILINE)]
     activation = [[1.0, -2.0], [0.5, 0.0]]
     assert documented == [
-        build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(torch.tensor(activation))),
+        build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(np.float32(activation))),
         build_frame(TensorKind.CUT_GRADIENT, b"\xaa", REFERENCE),
     ]
     assert documented[0] == minimal_client.encode_frame(minimal_client.CUT_ACTIVATION, activation)

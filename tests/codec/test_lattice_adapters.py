@@ -3,7 +3,6 @@ import math
 
 import numpy as np
 import pytest
-import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -18,34 +17,34 @@ SEEDED = settings(derandomize=True, deadline=None, database=None)
 
 
 def draw_vector(seed, length=VALUE_COUNT):
-    return torch.from_numpy(np.random.default_rng(seed).standard_normal(length, np.float32))
+    return np.random.default_rng(seed).standard_normal(length, np.float32)
 
 
 def assert_unbiased(draws, expected):
     """The mean's squared error is the noise divided by the draw count, and the gain along `expected` is 1."""
-    errors = torch.stack(draws).double() - expected
-    noise_energy = errors.square().sum(dim=1).mean()
-    assert errors.mean(dim=0).square().sum() < 1.4 * noise_energy / len(draws)
-    assert abs(errors.mean(dim=0) @ expected.double()) < 0.005 * expected.square().sum()
+    errors = np.stack(draws).astype(float) - expected
+    noise_energy = np.square(errors).sum(axis=1).mean()
+    assert np.square(errors.mean(axis=0)).sum() < 1.4 * noise_energy / len(draws)
+    assert abs(errors.mean(axis=0) @ expected.astype(float)) < 0.005 * np.square(expected).sum()
 
 
 @pytest.mark.parametrize("noise_ratio", [0.2, 4])
 @pytest.mark.parametrize("is_sparse", [False, True])
 def test_vector_is_unbiased_with_the_requested_noise(noise_ratio, is_sparse):
-    vector = draw_vector(0, 1024) * (torch.arange(1024) < 2 if is_sparse else 1)
+    vector = draw_vector(0, 1024) * (np.arange(1024) < 2 if is_sparse else 1)
     rates = np.log2([1 + 1 / noise_ratio]) / 2
     random_generator = np.random.default_rng(1)
-    codes = (quantize_blocks(vector[None].numpy(), rates, True, random_generator) for _ in range(1000))
-    draws = [torch.from_numpy(dequantize_blocks(code)[0]) for code in codes]
+    codes = (quantize_blocks(vector[None], rates, True, random_generator) for _ in range(1000))
+    draws = [dequantize_blocks(code)[0] for code in codes]
     assert_unbiased(draws, vector)
-    noise_energy = (torch.stack(draws) - vector).square().sum(dim=1).mean()
-    assert noise_energy / vector.square().sum() == pytest.approx(noise_ratio, rel=0.1)
+    noise_energy = np.square(np.stack(draws) - vector).sum(axis=1).mean()
+    assert noise_energy / np.square(vector).sum() == pytest.approx(noise_ratio, rel=0.1)
 
 
 def test_gradient_is_unbiased():
     codec = LatticeAdapterCodec(SHAPES, gradient_noise_ratio=1)
     random_generator = np.random.default_rng(0)
-    gradient = draw_vector(0) + 2 * draw_vector(1, VALUE_COUNT // 4).repeat_interleave(4)
+    gradient = draw_vector(0) + 2 * draw_vector(1, VALUE_COUNT // 4).repeat(4)
     draws = [codec.decode_gradient(codec.encode_gradient(gradient, random_generator)) for _ in range(400)]
     assert_unbiased(draws, gradient)
 
@@ -56,7 +55,7 @@ def test_gradient_noise_ratio_is_inverse_to_the_token_count_within_limits():
     frames = [
         codec.encode_gradient(gradient, np.random.default_rng(0), count) for count in (4096, 1024, 128, 1)
     ]
-    ratios = [float((codec.decode_gradient(frame) - gradient).square().mean()) for frame in frames]
+    ratios = [float(np.square(codec.decode_gradient(frame) - gradient).mean()) for frame in frames]
     assert ratios == pytest.approx([0.01, 0.01, 0.08, 0.08], rel=0.25)
 
 
@@ -65,11 +64,15 @@ def test_gradient_noise_follows_each_block_and_correlation_saves_bits():
     random_generator = np.random.default_rng(0)
     up_matrix = draw_vector(0, (2048, 2)) @ draw_vector(1, (2, 8)) + 0.1 * draw_vector(2, (2048, 8))
     up_matrix[:1024] *= 1e-6
-    frame = codec.encode_gradient(torch.cat([torch.zeros(512), up_matrix.flatten()]), random_generator)
+    frame = codec.encode_gradient(
+        np.concatenate([np.zeros(512, np.float32), up_matrix.flatten()]), random_generator
+    )
     decoded = codec.decode_gradient(frame)
     assert not decoded[:512].any()
-    assert (decoded[512:].view(2048, 8) - up_matrix)[:1024].norm() < 0.6 * up_matrix[:1024].norm()
-    assert 8 * len(frame) / up_matrix.numel() < 0.8
+    assert np.linalg.norm((decoded[512:].reshape(2048, 8) - up_matrix)[:1024]) < 0.6 * np.linalg.norm(
+        up_matrix[:1024]
+    )
+    assert 8 * len(frame) / up_matrix.size < 0.8
 
 
 @SEEDED
@@ -82,10 +85,10 @@ def test_gradient_noise_follows_each_block_and_correlation_saves_bits():
 def test_gradient_of_any_shape_and_scale_keeps_its_direction(rank, length, scale, density):
     codec = LatticeAdapterCodec(((rank, length), (length, rank)), 0.1)
     random_generator = np.random.default_rng(0)
-    mask = torch.from_numpy(random_generator.random(2 * rank * length) < density)
+    mask = random_generator.random(2 * rank * length) < density
     gradient = draw_vector(0, 2 * rank * length) * scale * mask
     decoded = codec.decode_gradient(codec.encode_gradient(gradient, random_generator))
-    assert (decoded - gradient).double().norm() <= gradient.double().norm()
+    assert np.linalg.norm((decoded - gradient).astype(float)) <= np.linalg.norm(gradient.astype(float))
 
 
 @SEEDED
@@ -96,7 +99,7 @@ def test_sync_is_exact_from_every_older_version(scales):
     for index, scale in enumerate(scales):
         weights = scale * (draw_vector(0) + 0.2 * draw_vector(index + 1))
         canonical = codec.quantize(weights, versions[-1])
-        assert (codec.dequantize(canonical) - weights).norm() <= 0.2 * weights.norm()
+        assert np.linalg.norm(codec.dequantize(canonical) - weights) <= 0.2 * np.linalg.norm(weights)
         versions.append(canonical)
         for base in versions:
             assert codec.decode_sync(codec.encode_sync(canonical, base), base) == canonical
@@ -110,7 +113,7 @@ def test_changes_below_one_step_accumulate_and_sync_cheaply():
         weights = weights + 0.005 * draw_vector(1)
         previous = canonical
         canonical = codec.quantize(weights, canonical)
-    assert (codec.dequantize(canonical) - weights).norm() < 0.17 * weights.norm()
+    assert np.linalg.norm(codec.dequantize(canonical) - weights) < 0.17 * np.linalg.norm(weights)
     assert len(codec.encode_sync(canonical, previous)) < len(codec.encode_sync(canonical, None)) / 5
 
 
@@ -123,7 +126,7 @@ def test_sync_against_another_base_is_refused():
 
 def test_non_finite_input_is_refused():
     codec = LatticeAdapterCodec(SHAPES)
-    vector = torch.full((VALUE_COUNT,), math.nan)
+    vector = np.full(VALUE_COUNT, math.nan, np.float32)
     with pytest.raises(FrameError):
         codec.encode_gradient(vector, np.random.default_rng(0))
     with pytest.raises(FrameError):
@@ -148,7 +151,7 @@ def test_corrupted_payloads_give_a_finite_vector_or_a_frame_error():
                 decode(build_frame(kind, payload[:index]))
             flipped = payload[:index] + bytes([payload[index] ^ 0x40]) + payload[index + 1 :]
             with contextlib.suppress(FrameError):
-                assert decode(build_frame(kind, flipped)).isfinite().all()
+                assert np.isfinite(decode(build_frame(kind, flipped))).all()
 
 
 @pytest.mark.parametrize("rank", [8, 11])
@@ -157,7 +160,7 @@ def test_correlated_rank_columns_sync_exactly_in_fewer_bytes(rank):
     frame_sizes = []
     for correlated_rank in (1, 100):
         matrix = draw_vector(0, (512, correlated_rank)) @ draw_vector(1, (correlated_rank, rank))
-        canonical = codec.quantize(torch.cat([matrix.T.flatten(), matrix.flatten()]), None)
+        canonical = codec.quantize(np.concatenate([matrix.T.flatten(), matrix.flatten()]), None)
         frame = codec.encode_sync(canonical, None)
         assert codec.decode_sync(frame, None) == canonical
         frame_sizes.append(len(frame))

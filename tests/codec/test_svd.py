@@ -2,7 +2,6 @@ import hashlib
 
 import numpy as np
 import pytest
-import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -64,7 +63,7 @@ class Batch:
 
 
 def draw_normal(random_generator, *shape):
-    return torch.from_numpy(random_generator.standard_normal(shape, np.float32))
+    return random_generator.standard_normal(shape, np.float32)
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=120)
@@ -165,5 +164,7 @@ def test_gradient_is_unbiased_although_its_change_is_within_the_bound(kind):
     batch.visit(tensor)
     tensor += 0.1 * draw_normal(random_generator, 17, 32)
     frames = [batch.open_step().encode(kind, tensor) for _ in range(200)]
-    errors = torch.stack([batch.open_step().decode(kind, frame) - tensor for frame in frames])
-    assert errors.mean(dim=0).square().sum() < 1.3 * errors.square().sum(dim=(1, 2)).mean() / len(frames)
+    errors = np.stack([batch.open_step().decode(kind, frame) - tensor for frame in frames])
+    assert np.square(errors.mean(axis=0)).sum() < 1.3 * np.square(errors).sum(axis=(1, 2)).mean() / len(
+        frames
+    )

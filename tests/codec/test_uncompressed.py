@@ -2,7 +2,6 @@ import math
 
 import numpy as np
 import pytest
-import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
@@ -28,13 +27,13 @@ def open_step():
 @settings(derandomize=True, deadline=None, database=None, max_examples=300)
 @given(arrays(np.float32, (3, 4), elements=st.floats(width=32, allow_nan=False, allow_infinity=False)))
 def test_every_finite_row_keeps_11_bits(values):
-    decoded = decode_half_precision(encode_half_precision(torch.from_numpy(values)), 3, 4).double().numpy()
+    decoded = decode_half_precision(encode_half_precision(values), 3, 4).astype(float)
     row_norms = np.linalg.norm(values.astype(np.float64), axis=1)
     assert (np.linalg.norm(decoded - values, axis=1) <= 2**-11 * row_norms).all()
 
 
 def test_step_reports_the_activation_error_and_keeps_no_reference():
-    tensor = torch.randn(4, 8, generator=torch.Generator().manual_seed(0))
+    tensor = np.random.default_rng(0).standard_normal((4, 8), np.float32)
     encoder = open_step()
     frame = encoder.encode(TensorKind.CUT_ACTIVATION, tensor)
     errors = compute_sample_errors(open_step().decode(TensorKind.CUT_ACTIVATION, frame), tensor, LAYOUT)
@@ -45,35 +44,35 @@ def test_step_reports_the_activation_error_and_keeps_no_reference():
 
 @pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
 def test_non_finite_values_are_refused_on_both_sides(value):
-    tensor = torch.ones(4, 8)
+    tensor = np.ones((4, 8), np.float32)
     tensor[2, 3] = value
     with pytest.raises(FrameError):
         open_step().encode(TensorKind.CUT_GRADIENT, tensor)
-    frame = build_frame(TensorKind.CUT_GRADIENT, bytes(4) + tensor.half().numpy().tobytes())
+    frame = build_frame(TensorKind.CUT_GRADIENT, bytes(4) + tensor.astype(np.float16).tobytes())
     with pytest.raises(FrameError):
         open_step().decode(TensorKind.CUT_GRADIENT, frame)
 
 
 def test_payload_of_another_shape_is_refused():
-    frame = build_frame(TensorKind.CUT_GRADIENT, encode_half_precision(torch.ones(5, 8)))
+    frame = build_frame(TensorKind.CUT_GRADIENT, encode_half_precision(np.ones((5, 8), np.float32)))
     with pytest.raises(FrameError, match=r"shape \[4, 8\]"):
         open_step().decode(TensorKind.CUT_GRADIENT, frame)
 
 
 def test_sample_errors_exclude_bos_and_handle_zero_samples():
-    original = torch.tensor([[1000.0], [0.0], [3.0], [4.0]])
-    assert compute_sample_errors(torch.tensor([[0.0], [0.0], [3.0], [5.0]]), original, LAYOUT).tolist() == [
+    original = np.float32([[1000.0], [0.0], [3.0], [4.0]])
+    assert compute_sample_errors(np.float32([[0.0], [0.0], [3.0], [5.0]]), original, LAYOUT).tolist() == [
         0,
         0.2,
     ]
-    decoded = torch.tensor([[0.0], [1e-30], [math.nan], [4.0]])
+    decoded = np.float32([[0.0], [1e-30], [math.nan], [4.0]])
     assert compute_sample_errors(decoded, original, LAYOUT).tolist() == [math.inf, math.inf]
 
 
 def test_adapter_sync_is_empty_only_for_an_unchanged_version():
     codec = HalfPrecisionAdapterCodec(100)
-    old = codec.quantize(torch.ones(100), None)
-    new = codec.quantize(torch.arange(100.0), None)
+    old = codec.quantize(np.ones(100, np.float32), None)
+    new = codec.quantize(np.arange(100, dtype=np.float32), None)
     assert codec.dequantize(codec.decode_sync(codec.encode_sync(new, old), old)).tolist() == list(range(100))
     empty_frame = codec.encode_sync(new, new)
     assert len(empty_frame) == 5

@@ -97,15 +97,17 @@ class ManualPhone:
         return self.send_request("admit", request, messages.AdmitReply)
 
     def forward(self, frame=None, **fields):
-        frame = frame or build_frame(TensorKind.CUT_ACTIVATION, encode_half_precision(self.activation))
+        frame = frame or build_frame(
+            TensorKind.CUT_ACTIVATION, encode_half_precision(self.activation.numpy())
+        )
         return self.send_request(f"forward/{self.attempt_id.hex()}", messages.StepRequest(frame, **fields))
 
     def backward(self, forward_reply, audit_scale=1.0, **changes):
-        frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(self.activation / 10))
+        frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(self.activation.numpy() / 10))
         request = messages.StepRequest(frame)
         if forward_reply.audit_sample_index is not None:
             rows = self.activation[1:].split(ROW_COUNTS)[forward_reply.audit_sample_index]
-            request = replace(request, audit_rows=encode_half_precision(audit_scale * rows))
+            request = replace(request, audit_rows=encode_half_precision(audit_scale * rows.numpy()))
         return self.send_request(f"backward/{self.attempt_id.hex()}", replace(request, **changes))
 
     def start_step(self, step_index=0, **offer_changes):
@@ -117,7 +119,7 @@ class ManualPhone:
 
     def build_update(self, *step_indexes, gradient_value=0.01, **changes):
         runtime = self.harness.runtime
-        gradient = torch.full((runtime.spec.phone_layout.value_count,), gradient_value)
+        gradient = np.full(runtime.spec.phone_layout.value_count, gradient_value, np.float32)
         frame = runtime.codec.adapters.encode_gradient(gradient, np.random.default_rng(0))
         token_count = len(step_indexes) * TOKEN_COUNT
         return replace(

@@ -179,7 +179,7 @@ def test_activation_outside_the_error_bound_fails_the_audit(phone, harness):
 
 
 def test_oversized_updates_are_clipped_in_both_streams(phone, harness):
-    frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(1e12 * phone.activation))
+    frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(1e12 * phone.activation.numpy()))
     assert phone.backward(phone.start_step(), frame=frame).receipt
     assert phone.send_update(phone.build_update(0, gradient_value=1e15)).receipt
 

@@ -44,7 +44,7 @@ def wait_for_rounds(phone):
 
 
 def decode_frame(frame, kind):
-    return decode_half_precision(open_frame(frame, kind)[1], *SHAPE)
+    return torch.from_numpy(decode_half_precision(open_frame(frame, kind)[1], *SHAPE))
 
 
 def test_retry_of_a_saved_step_gets_the_original_receipt_and_a_cut_gradient(phone):

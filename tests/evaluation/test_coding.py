@@ -1,5 +1,5 @@
+import numpy as np
 import pytest
-import torch
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -9,7 +9,7 @@ from splittune.model.spec import AdapterLayout
 
 
 def create_matrix(*shape):
-    return torch.randn(shape, generator=torch.Generator().manual_seed(0))
+    return np.random.default_rng(0).standard_normal(shape, np.float32)
 
 
 @pytest.mark.parametrize("row_count", [2, 3, 200])
@@ -18,15 +18,15 @@ def test_every_row_is_precise_despite_one_huge_value(row_count, scale):
     tensor = scale * create_matrix(row_count, 64)
     tensor[-1, 5] *= 3000
     decoded = decode_activation(encode_activation(tensor), row_count, 64)
-    assert ((decoded - tensor).norm(dim=1) <= 0.1 * tensor.norm(dim=1)).all()
+    assert (np.linalg.norm(decoded - tensor, axis=1) <= 0.1 * np.linalg.norm(tensor, axis=1)).all()
 
 
 def test_adapters_are_precise_and_zero_stays_zero():
     layout = AdapterLayout(((8, 64), (96, 8), (8, 64)))
-    weights = torch.cat([create_matrix(512), torch.zeros(768), 1e-4 * create_matrix(512)])
+    weights = np.concatenate([create_matrix(512), np.zeros(768, np.float32), 1e-4 * create_matrix(512)])
     decoded = decode_adapters(encode_adapters(weights, layout), layout)
-    for actual, expected in zip(layout.split_matrices(decoded), layout.split_matrices(weights), strict=True):
-        assert (actual - expected).norm() <= 0.05 * expected.norm()
+    for actual, expected in zip(np.split(decoded, [512, 1280]), np.split(weights, [512, 1280]), strict=True):
+        assert np.linalg.norm(actual - expected) <= 0.05 * np.linalg.norm(expected)
 
 
 @given(st.integers(0, 200), st.binary(max_size=4), st.integers(0, 4))
@@ -37,4 +37,4 @@ def test_corrupt_frame_gives_a_finite_tensor_or_a_frame_error(offset, inserted, 
     except FrameError:
         return
     assert decoded.shape == (12, 16)
-    assert decoded.isfinite().all()
+    assert np.isfinite(decoded).all()

@@ -284,7 +284,7 @@ def send_request(harness, index, name, message, reply_type=Message):
 
 def test_invalid_and_excess_requests_are_refused(harness):
     request = EvaluationRequest(bytes(16), (3,))
-    activation = EvaluationFrame(encode_activation(torch.ones(4, harness.runtime.spec.hidden_size)))
+    activation = EvaluationFrame(encode_activation(torch.ones(4, harness.runtime.spec.hidden_size).numpy()))
     indexes = range(1, MAX_GRANT_COUNT + 2)
     for index in indexes:
         evaluate_phone(harness, index)

@@ -106,8 +106,8 @@ def _open_recorded_step(open_step, context, directory):
         save_frame(
             "encoded",
             frame,
-            original=tensor.detach().numpy(),
-            expected=local_decoder.decode(kind, frame).numpy(),
+            original=tensor,
+            expected=local_decoder.decode(kind, frame),
             row_counts=context.layout.sample_row_counts,
             kind=int(kind),
         )
@@ -116,7 +116,7 @@ def _open_recorded_step(open_step, context, directory):
     def decode_and_save(kind, frame):
         tensor = decode(kind, frame)
         local_decoder.decode(kind, frame)
-        save_frame("decoded", frame, decoded=tensor.numpy(), is_keyframe=read_frame_header(frame).is_keyframe)
+        save_frame("decoded", frame, decoded=tensor, is_keyframe=read_frame_header(frame).is_keyframe)
         return tensor
 
     coder.encode = encode_and_save

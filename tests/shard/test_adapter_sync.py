@@ -1,8 +1,8 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
-import torch
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
 from splittune.protocol.messages import AdmitRequest
@@ -30,7 +30,7 @@ def test_phone_keeps_only_a_recent_version_that_is_its_highest(
 ):
     codec = LatticeAdapterCodec(((2, 8), (8, 2)))
     version = SimpleNamespace(
-        number=NEWEST_NUMBER, digest=bytes(16), canonical=codec.quantize(torch.ones(32), None)
+        number=NEWEST_NUMBER, digest=bytes(16), canonical=codec.quantize(np.ones(32, np.float32), None)
     )
     tracker = SimpleNamespace(phone_version=version, get_canonical=lambda number: None)
     signer = Signer(bytes(32), bytes(16))

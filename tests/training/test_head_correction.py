@@ -58,14 +58,16 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
         phone = codec.open_step(context)
         shard = codec.open_step(context)
         sent_hidden, current_hidden = 4 * torch.randn(2, batch.layout.row_count, 64, generator=generator)
-        shard.decode(TensorKind.CUT_ACTIVATION, phone.encode(TensorKind.CUT_ACTIVATION, sent_hidden))
+        shard.decode(TensorKind.CUT_ACTIVATION, phone.encode(TensorKind.CUT_ACTIVATION, sent_hidden.numpy()))
         frame = None
         if phone.exchanges_head_tensors:
             received = phone.decode(
-                TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, sent_hidden)
+                TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, sent_hidden.numpy())
             )
-            _, phone_gradient = head.compute_loss_gradient(PHONE_LOGIT_SCALE * received, batch)
-            frame = phone.encode(TensorKind.HEAD_GRADIENT, phone_gradient)
+            _, phone_gradient = head.compute_loss_gradient(
+                PHONE_LOGIT_SCALE * torch.from_numpy(received), batch
+            )
+            frame = phone.encode(TensorKind.HEAD_GRADIENT, phone_gradient.numpy())
 
         result = correct_head_gradient(
             shard,
@@ -80,7 +82,7 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
         # An omitted label counts as a token, and the estimate of its loss is the entropy of row 0.
         omitted_loss_sum = len(omitted_indices) * float(head.compute_prediction(current_hidden).entropies[0])
         assert result.loss_sum == pytest.approx(expected_loss_sum + omitted_loss_sum, rel=0.02)
-        shard.encode(TensorKind.CUT_GRADIENT, result.gradient)
+        shard.encode(TensorKind.CUT_GRADIENT, result.gradient.numpy())
         if link := shard.build_link():
             reference = extend_reference(reference, *link)
         assert bool(reference.derived) == (codec_name == "calibrated")
@@ -99,8 +101,10 @@ def test_repeated_label_is_trained_on_only_if_the_model_predicts_it(tmp_path):
     )
     phone = codec.open_step(context)
     shard = codec.open_step(context)
-    received = phone.decode(TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, hidden))
-    frame = phone.encode(TensorKind.HEAD_GRADIENT, head.compute_loss_gradient(received, batch)[1])
+    received = phone.decode(TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, hidden.numpy()))
+    frame = phone.encode(
+        TensorKind.HEAD_GRADIENT, head.compute_loss_gradient(torch.from_numpy(received), batch)[1].numpy()
+    )
 
     gradient = correct_head_gradient(shard, frame, hidden, phone_head=head, exact_head=head).gradient
 

@@ -58,7 +58,7 @@ def run_aggregator(
         move_to_child_process(optimizer)
 
     def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
-        return adapter_codec.quantize(torch.tensor(weights), previous)
+        return adapter_codec.quantize(weights, previous)
 
     async def serve() -> None:
         server = AggregatorServer(

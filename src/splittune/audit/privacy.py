@@ -87,14 +87,14 @@ class StepObserver:
             phone_adapters=self.phone_adapters,
             shard_adapters=self.shard_adapters,
         )
-        frame = self._codec.adapters.encode_gradient(result.phone_gradient, self._random_generator)
+        frame = self._codec.adapters.encode_gradient(result.phone_gradient.numpy(), self._random_generator)
         return Uplink(
             batch=batch,
             cut_activation=result.cut_activation[1:],
             label_rows=(self.shard.head.compute_expected_rows(result.final_hidden) - result.head_gradient)[
                 1:
             ],
-            adapter_gradient=self._codec.adapters.decode_gradient(frame),
+            adapter_gradient=torch.from_numpy(self._codec.adapters.decode_gradient(frame)),
         )
 
 

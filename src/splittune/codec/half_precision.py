@@ -4,7 +4,6 @@ Plain float16 overflows on the largest activations and flushes gradients; bfloat
 """
 
 import numpy as np
-import torch
 
 from splittune.codec.error_bound import require_finite
 from splittune.errors import FrameError
@@ -18,17 +17,18 @@ def count_half_precision_bytes(row_count: int, column_count: int) -> int:
     return row_count * (1 + 2 * column_count)
 
 
-def encode_half_precision(matrix: torch.Tensor) -> bytes:
+@np.errstate(all="ignore")
+def encode_half_precision(matrix: np.ndarray) -> bytes:
     """Encode a float32 matrix. The relative error of each row is at most 2**-11."""
-    matrix = matrix.detach()
-    row_maxima = matrix.abs().amax(dim=1)
+    row_maxima = np.abs(matrix).max(axis=1)
     require_finite(row_maxima, "the tensor to encode")
-    exponents = np.maximum(np.frexp(row_maxima.numpy())[1] - 15, _MIN_EXPONENT)
-    values = (matrix * _compute_scales(-exponents)).clamp_(-_MAX_MAGNITUDE, _MAX_MAGNITUDE).half()
-    return exponents.astype(np.int8).tobytes() + values.numpy().tobytes()
+    exponents = np.maximum(np.frexp(row_maxima)[1] - 15, _MIN_EXPONENT)
+    values = (matrix * _compute_scales(-exponents)).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE).astype("<f2")
+    return exponents.astype(np.int8).tobytes() + values.tobytes()
 
 
-def decode_half_precision(payload: bytes, row_count: int, column_count: int) -> torch.Tensor:
+@np.errstate(all="ignore")
+def decode_half_precision(payload: bytes, row_count: int, column_count: int) -> np.ndarray:
     expected_bytes = count_half_precision_bytes(row_count, column_count)
     if len(payload) != expected_bytes:
         raise FrameError(
@@ -36,11 +36,11 @@ def decode_half_precision(payload: bytes, row_count: int, column_count: int) -> 
             f"needs {expected_bytes}"
         )
     exponents = np.frombuffer(payload, np.int8, row_count)
-    values = torch.from_numpy(np.frombuffer(payload, "<f2", offset=row_count).copy())
-    matrix = values.view(row_count, column_count).float().mul_(_compute_scales(exponents))
+    values = np.frombuffer(payload, "<f2", offset=row_count)
+    matrix = values.reshape(row_count, column_count) * _compute_scales(exponents)
     require_finite(matrix, "the 16-bit payload")
     return matrix
 
 
-def _compute_scales(exponents: np.ndarray) -> torch.Tensor:
-    return torch.from_numpy(np.ldexp(np.float32(1), exponents))[:, None]
+def _compute_scales(exponents: np.ndarray) -> np.ndarray:
+    return np.ldexp(np.float32(1), exponents)[:, None]

@@ -1,18 +1,22 @@
-"""What phones, shards and aggregators require of a codec."""
+"""What phones, shards and aggregators require of a codec.
+
+Tensors are float32 NumPy arrays. A codec never mutates an argument, and the caller owns each result.
+"""
 
 import enum
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import numpy as np
-import torch
 
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
-from splittune.model.batch import BatchLayout
-from splittune.model.spec import ModelSpec
+from splittune.model.batch_layout import BatchLayout
+
+if TYPE_CHECKING:
+    from splittune.model.spec import ModelSpec
 
 ProgressCallback = Callable[[str, float], None]
 """Receives the name of a task and its completed fraction."""
@@ -73,22 +77,22 @@ class StepCoder(Protocol):
     def max_activation_error(self) -> float:
         """Largest relative error of a sample in the encoded cut activation, or an upper bound on it."""
 
-    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+    def encode(self, kind: TensorKind, tensor: np.ndarray) -> bytes:
         """Return the frame of a float32 [row_count, hidden_size] tensor. Raises FrameError if not finite."""
 
-    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+    def decode(self, kind: TensorKind, frame: bytes) -> np.ndarray:
         """Return the tensor of a frame. Raises ReferenceMismatchError or FrameError."""
 
-    def decode_latest(self, kind: TensorKind) -> torch.Tensor:
+    def decode_latest(self, kind: TensorKind) -> np.ndarray:
         """Decode this attempt's frame of `kind` again, or the reference's if the attempt exchanges none."""
 
-    def store_derived_rows(self, rows: torch.Tensor) -> None:
+    def store_derived_rows(self, rows: np.ndarray) -> None:
         """Keep `rows` in `Reference.derived`, with less noise than the head gradient that was just decoded.
 
         A codec that exchanges the head tensors in every attempt keeps nothing.
         """
 
-    def load_derived_rows(self) -> torch.Tensor | None:
+    def load_derived_rows(self) -> np.ndarray | None:
         """Return the rows that an earlier visit stored, or None if the reference holds none."""
 
     def build_link(self) -> tuple[bytes, bytes] | None:
@@ -100,18 +104,18 @@ class AdapterCodec(Protocol):
 
     def encode_gradient(
         self,
-        gradient: torch.Tensor,
+        gradient: np.ndarray,
         random_generator: np.random.Generator,
         token_count: int = NOMINAL_STEP_TOKEN_COUNT,
     ) -> bytes:
         """Return a gradient's frame. `token_count` is its tokens over `StepContext.gradient_noise_factor`."""
 
-    def decode_gradient(self, frame: bytes) -> torch.Tensor: ...
+    def decode_gradient(self, frame: bytes) -> np.ndarray: ...
 
-    def quantize(self, weights: torch.Tensor, previous: bytes | None) -> bytes:
+    def quantize(self, weights: np.ndarray, previous: bytes | None) -> bytes:
         """Return a version's canonical form for phones, given that of the previous version."""
 
-    def dequantize(self, canonical: bytes) -> torch.Tensor: ...
+    def dequantize(self, canonical: bytes) -> np.ndarray: ...
 
     def encode_sync(self, canonical: bytes, base: bytes | None) -> bytes:
         """Return a frame that turns the canonical form `base`, of any older version, into `canonical`."""
@@ -135,10 +139,11 @@ class Codec(Protocol):
 @dataclass(frozen=True, kw_only=True)
 class CodecInputs:
     settings: CodecSettings
-    spec: ModelSpec
+    spec: "ModelSpec"
     profile: bytes
     epoch_count: int
-    compute: ComputeSettings
+    compute: ComputeSettings | None
+    """None on a phone, where a codec must not import torch."""
     adapters: AdapterCodec
 
 
@@ -147,7 +152,7 @@ class CodecProvider:
     """The object that a codec's entry point names."""
 
     create_codec: Callable[[CodecInputs], Codec]
-    create_adapter_codec: Callable[[CodecSettings, ModelSpec], AdapterCodec]
-    build_profile: Callable[[CodecSettings, ModelSpec, ProgressCallback], bytes] | None = None
+    create_adapter_codec: Callable[[CodecSettings, "ModelSpec"], AdapterCodec]
+    build_profile: Callable[[CodecSettings, "ModelSpec", ProgressCallback], bytes] | None = None
     compile_kernels: Callable[[], None] | None = None
     """Fills numba's cache. It needs no profile, so it can run during `build_profile`."""

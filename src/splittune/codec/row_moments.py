@@ -2,7 +2,7 @@
 
 import torch
 
-from splittune.codec.calibrated.products import multiply_transposed
+from splittune.codec.torch_products import multiply_transposed
 
 
 class RowMoments:

@@ -2,7 +2,7 @@
 
 import abc
 
-import torch
+import numpy as np
 
 from splittune.codec.error_bound import compute_sample_errors, require_finite
 from splittune.codec.frames import build_frame, open_frame
@@ -20,8 +20,8 @@ class FramingCoder(abc.ABC):
 
     @abc.abstractmethod
     def encode_payload(
-        self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | float | None, bool]:
+        self, kind: TensorKind, tensor: np.ndarray
+    ) -> tuple[bytes, np.ndarray | float | None, bool]:
         """Return the payload, the tensor that it decodes to, and whether it is a keyframe.
 
         The decoded tensor is required for the cut activation only. An upper bound on the relative error of
@@ -29,28 +29,31 @@ class FramingCoder(abc.ABC):
         """
 
     @abc.abstractmethod
-    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor: ...
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray: ...
 
-    def encode(self, kind: TensorKind, tensor: torch.Tensor) -> bytes:
+    @np.errstate(all="ignore")
+    def encode(self, kind: TensorKind, tensor: np.ndarray) -> bytes:
         assert tensor.shape == self.shape, f"{kind.name} has shape {tensor.shape}; expected {self.shape}"
-        tensor = tensor.detach()
+        assert tensor.dtype == np.float32, f"{kind.name} has dtype {tensor.dtype}; expected float32"
+        tensor = np.ascontiguousarray(tensor)
         require_finite(tensor, kind.name)
         payload, decoded, is_keyframe = self.encode_payload(kind, tensor)
         if kind == TensorKind.CUT_ACTIVATION:
             assert decoded is not None
-            if isinstance(decoded, torch.Tensor):
+            if isinstance(decoded, np.ndarray):
                 decoded = compute_sample_errors(decoded, tensor, self.context.layout).max()
             self.max_activation_error = float(decoded)
         self.frames[kind] = build_frame(kind, payload, None if is_keyframe else self.context.reference)
         return self.frames[kind]
 
-    def decode(self, kind: TensorKind, frame: bytes) -> torch.Tensor:
+    @np.errstate(all="ignore")
+    def decode(self, kind: TensorKind, frame: bytes) -> np.ndarray:
         header, payload = open_frame(frame, kind, self.context.reference)
         tensor = self.decode_payload(kind, payload, header.is_keyframe)
         self.frames[kind] = frame
         return tensor
 
-    def decode_latest(self, kind: TensorKind) -> torch.Tensor:
+    def decode_latest(self, kind: TensorKind) -> np.ndarray:
         return self.decode(kind, self.frames[kind])
 
 
@@ -59,10 +62,10 @@ class FourTensorCoder(FramingCoder):
 
     exchanges_head_tensors = True
 
-    def store_derived_rows(self, rows: torch.Tensor) -> None:
+    def store_derived_rows(self, rows: np.ndarray) -> None:
         pass
 
-    def load_derived_rows(self) -> torch.Tensor | None:
+    def load_derived_rows(self) -> np.ndarray | None:
         return None
 
     def build_link(self) -> tuple[bytes, bytes] | None:

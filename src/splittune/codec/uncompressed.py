@@ -1,7 +1,8 @@
 """Codec `none`, the baseline: every tensor and adapter at 16 bits a value."""
 
+from typing import TYPE_CHECKING
+
 import numpy as np
-import torch
 
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
@@ -10,7 +11,9 @@ from splittune.codec.step_coder import FourTensorCoder
 from splittune.config.codec import CodecSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
 from splittune.errors import FrameError
-from splittune.model.spec import ModelSpec
+
+if TYPE_CHECKING:
+    from splittune.model.spec import ModelSpec
 
 
 class HalfPrecisionAdapterCodec:
@@ -21,19 +24,19 @@ class HalfPrecisionAdapterCodec:
 
     def encode_gradient(
         self,
-        gradient: torch.Tensor,
+        gradient: np.ndarray,
         random_generator: np.random.Generator,
         token_count: int = NOMINAL_STEP_TOKEN_COUNT,
     ) -> bytes:
         return build_frame(AdapterKind.ADAPTER_GRADIENT, encode_half_precision(gradient[None]))
 
-    def decode_gradient(self, frame: bytes) -> torch.Tensor:
+    def decode_gradient(self, frame: bytes) -> np.ndarray:
         return self.dequantize(open_frame(frame, AdapterKind.ADAPTER_GRADIENT)[1])
 
-    def quantize(self, weights: torch.Tensor, previous: bytes | None) -> bytes:
+    def quantize(self, weights: np.ndarray, previous: bytes | None) -> bytes:
         return encode_half_precision(weights[None])
 
-    def dequantize(self, canonical: bytes) -> torch.Tensor:
+    def dequantize(self, canonical: bytes) -> np.ndarray:
         return decode_half_precision(canonical, 1, self._value_count)[0]
 
     def encode_sync(self, canonical: bytes, base: bytes | None) -> bytes:
@@ -48,14 +51,12 @@ class HalfPrecisionAdapterCodec:
 
 
 class UncompressedStepCoder(FourTensorCoder):
-    def encode_payload(
-        self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | None, bool]:
+    def encode_payload(self, kind: TensorKind, tensor: np.ndarray) -> tuple[bytes, np.ndarray | None, bool]:
         payload = encode_half_precision(tensor)
         decoded = decode_half_precision(payload, *self.shape) if kind == TensorKind.CUT_ACTIVATION else None
         return payload, decoded, True
 
-    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray:
         return decode_half_precision(payload, *self.shape)
 
 
@@ -71,7 +72,7 @@ class UncompressedCodec:
         return UncompressedStepCoder(context, self._hidden_size)
 
 
-def create_half_precision_adapter_codec(settings: CodecSettings, spec: ModelSpec) -> AdapterCodec:
+def create_half_precision_adapter_codec(settings: CodecSettings, spec: "ModelSpec") -> AdapterCodec:
     return HalfPrecisionAdapterCodec(spec.phone_layout.value_count)
 
 

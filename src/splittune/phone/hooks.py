@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
-import torch
+import numpy as np
 
 from splittune.phone.data.batches import Sample
 from splittune.protocol.messages import StepStage
@@ -22,5 +22,5 @@ class PhoneHooks:
     observe_stage: Callable[[StepStage], None] = lambda stage: None
     observe_samples: Callable[[Sequence[Sample]], None] = lambda samples: None
     """Called with the samples of each admitted attempt."""
-    transform_gradient: Callable[[torch.Tensor], torch.Tensor] = lambda gradient: gradient
+    transform_gradient: Callable[[np.ndarray], np.ndarray] = lambda gradient: gradient
     """Applied to the head gradient and to the summed adapter gradient before they are encoded."""

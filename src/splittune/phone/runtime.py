@@ -56,7 +56,7 @@ class PhoneRuntime(TextRuntime):
                 bundle.files, self.spec.architecture, None if expands_weights else directory
             )
         self.model = PhoneModel(self.spec, self.compute, weights, streams_large_head=not expands_weights)
-        self.codec = bundle.create_codec(self.spec, self.compute)
+        self.codec = bundle.create_codec(self.spec, None if self.compute.device == "cpu" else self.compute)
         self.codec.prepare_phone()
         self.ssl_context = create_client_context(bundle.authority_pem)
 

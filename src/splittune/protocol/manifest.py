@@ -195,7 +195,7 @@ class PhoneBundle:
         eos_token_id = self.manifest.eos_token_id
         return spec if eos_token_id is None else dataclasses.replace(spec, eos_token_id=eos_token_id)
 
-    def create_codec(self, spec: "ModelSpec", compute: ComputeSettings) -> "Codec":
+    def create_codec(self, spec: "ModelSpec", compute: ComputeSettings | None = None) -> "Codec":
         from splittune.codec.registry import create_codec
 
         settings = self.manifest.settings

@@ -157,7 +157,7 @@ def initialize_run(
         shard_urls=tuple(shard_urls),
     )
     phone_weights = weights[: spec.phone_layout.value_count]
-    canonical = create_adapter_codec(settings.codec, spec).quantize(phone_weights, None)
+    canonical = create_adapter_codec(settings.codec, spec).quantize(phone_weights.numpy(), None)
     create_run(
         run.resolve_store(store),
         bundle.run_id,

@@ -203,12 +203,12 @@ class Fleet:
         encoder = runtime.codec.open_step(context)
         decoder = runtime.codec.open_step(context)
         for kind, tensor in zip(TensorKind, [forward_pass.output] * 2 + [gradient] * 2, strict=True):
-            decoder.decode(kind, encoder.encode(kind, tensor))
+            decoder.decode(kind, encoder.encode(kind, tensor.numpy()))
         adapter_codec = runtime.codec.adapters
-        adapter_gradient = forward_pass.backward(gradient)
+        adapter_gradient = forward_pass.backward(gradient).numpy()
         adapter_codec.encode_gradient(adapter_gradient, random_generator)
         adapter_codec.decode_sync(
-            adapter_codec.encode_sync(adapter_codec.quantize(adapters, None), None), None
+            adapter_codec.encode_sync(adapter_codec.quantize(adapters.numpy(), None), None), None
         )
         gc.collect()
         gc.freeze()

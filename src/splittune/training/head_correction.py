@@ -48,7 +48,7 @@ class CorrectedGradient(NamedTuple):
 
 def compute_cancelled_rows(coder: StepCoder, phone_head: PhoneHead) -> torch.Tensor:
     """Return `e(h')`. It depends on neither the phone's reply nor the current adapters."""
-    sent_hidden = coder.decode_latest(TensorKind.FINAL_HIDDEN)
+    sent_hidden = torch.from_numpy(coder.decode_latest(TensorKind.FINAL_HIDDEN))
     return _scale_bos_row(phone_head.compute_expected_rows(sent_hidden), coder.context.layout)
 
 
@@ -79,15 +79,14 @@ def decode_label_term(
         raise FrameError(f"the HEAD_GRADIENT frame {problem}")
     if frame is None:
         gradient = coder.decode_latest(TensorKind.HEAD_GRADIENT)
-        cancelled_rows = coder.load_derived_rows()
+        if (stored_rows := coder.load_derived_rows()) is not None:
+            return torch.from_numpy(gradient - stored_rows)
     else:
         gradient = coder.decode(TensorKind.HEAD_GRADIENT, frame)
-    is_stored = frame is None and cancelled_rows is not None
     if cancelled_rows is None:
         cancelled_rows = compute_cancelled_rows(coder, phone_head)
-    if not is_stored:
-        coder.store_derived_rows(cancelled_rows)
-    return gradient - cancelled_rows
+    coder.store_derived_rows(cancelled_rows.numpy())
+    return torch.from_numpy(gradient) - cancelled_rows
 
 
 def add_prediction_term(

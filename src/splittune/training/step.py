@@ -45,8 +45,8 @@ def run_step(
     def transfer_tensor(
         kind: TensorKind, tensor: torch.Tensor, sender: StepCoder, receiver: StepCoder
     ) -> torch.Tensor:
-        frames[kind] = sender.encode(kind, tensor)
-        return receiver.decode(kind, frames[kind])
+        frames[kind] = sender.encode(kind, tensor.numpy())
+        return torch.from_numpy(receiver.decode(kind, frames[kind]))
 
     phone_pass = phone_model.forward(batch, phone_adapters)
     cut_activation = transfer_tensor(TensorKind.CUT_ACTIVATION, phone_pass.output, phone_coder, shard_coder)
@@ -54,7 +54,7 @@ def run_step(
     if phone_coder.exchanges_head_tensors:
         hidden = transfer_tensor(TensorKind.FINAL_HIDDEN, shard_pass.output, shard_coder, phone_coder)
         _, sent_gradient = phone_model.head.compute_loss_gradient(hidden, batch)
-        frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient)
+        frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient.numpy())
     head_gradient, loss_sum, masked_row_count, is_plausible = correct_head_gradient(
         shard_coder,
         frames.get(TensorKind.HEAD_GRADIENT),

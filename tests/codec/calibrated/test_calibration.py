@@ -6,7 +6,7 @@ import pytest
 import torch
 
 from splittune.codec.calibrated.profile import parse_profile
-from splittune.codec.calibrated.reflections import fit_reflections
+from splittune.codec.calibrated.reflection_fit import fit_reflections
 from splittune.codec.interface import TensorKind
 from splittune.codec.registry import build_profile
 from splittune.config.calibrated import CalibratedSettings
@@ -106,7 +106,7 @@ def test_reflections_are_orthogonal_and_decorrelate_as_precisely_as_the_rows_jus
     variances = 1 / torch.arange(1.0, size + 1).double()
     covariance = rotation * variances @ rotation.T
     transform = torch.eye(size).double()
-    fit_reflections(covariance, coded_row_count).reflect_rows(transform)
+    fit_reflections(covariance, coded_row_count).reflect_rows(transform.numpy())
     torch.testing.assert_close(transform.T @ transform, torch.eye(size).double())
     coefficient_variances = (transform.T @ covariance @ transform).diagonal()
     assert (coefficient_variances / variances).log2().mean() / 2 < max_excess_bits

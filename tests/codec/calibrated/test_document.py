@@ -9,7 +9,7 @@ import scipy.linalg
 import torch
 
 from splittune.codec.calibrated.matrix_code import decode_matrix, encode_matrix, write_matrix_code
-from splittune.codec.calibrated.reflections import fit_reflections
+from splittune.codec.calibrated.reflection_fit import fit_reflections
 from splittune.codec.calibrated.stored_axes import ReflectedAxes
 from splittune.codec.entropy.ans import AnsStack, build_model
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter

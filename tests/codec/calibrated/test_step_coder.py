@@ -8,13 +8,14 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from splittune.codec.calibrated.products import FLOAT32_BACKEND, PLAIN_BACKEND
 from splittune.codec.calibrated.profile import parse_profile
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.calibrated.tensor_coder import TensorCoder
 from splittune.codec.error_bound import compute_sample_errors
 from splittune.codec.frames import build_frame, get_max_frame_bytes, read_frame_header, split_frame
 from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.codec.products import NUMPY_PRODUCTS
+from splittune.codec.torch_products import TorchProducts
 from splittune.config.calibrated import CalibratedSettings
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
@@ -33,7 +34,7 @@ FLOAT32_TOLERANCE = 1e-5
 """The encoder multiplies fewer rows at once than the decoder, which may change the rounding."""
 MAX_EMPTY_FRAME_BYTES = 64
 """A frame without layers holds its header and the class gains."""
-BFLOAT16_BACKEND = select_backend(ComputeSettings(precision="bfloat16"))
+BFLOAT16_PRODUCTS = TorchProducts(select_backend(ComputeSettings(precision="bfloat16")))
 
 
 class Visits:
@@ -43,8 +44,8 @@ class Visits:
     epoch_count = 1
     gradient_noise_factor = 1
 
-    def __init__(self, profile, layout, error_bound=0.2, backend=PLAIN_BACKEND, **targets):
-        self.profile = parse_profile(profile, 64, backend)
+    def __init__(self, profile, layout, error_bound=0.2, products=NUMPY_PRODUCTS, **targets):
+        self.profile = parse_profile(profile, 64, products)
         self.settings = CodecSettings(
             name="calibrated", error_bound=error_bound, calibrated=CalibratedSettings(**targets)
         )
@@ -83,10 +84,10 @@ class Visits:
         phone = self.open_step()
         shard = self.open_step()
         frame = None
-        shard.decode(ACTIVATION, phone.encode(ACTIVATION, hidden))
+        shard.decode(ACTIVATION, phone.encode(ACTIVATION, hidden.numpy()))
         if phone.exchanges_head_tensors:
-            received = phone.decode(HIDDEN, shard.encode(HIDDEN, hidden))
-            frame = phone.encode(HEAD_GRADIENT, head.compute_loss_gradient(received, BATCH)[1])
+            received = torch.from_numpy(phone.decode(HIDDEN, shard.encode(HIDDEN, hidden.numpy())))
+            frame = phone.encode(HEAD_GRADIENT, head.compute_loss_gradient(received, BATCH)[1].numpy())
         phone_head = mock.Mock(wraps=head)
         gradient = correct_head_gradient(
             shard, frame, hidden, phone_head=phone_head, exact_head=head
@@ -105,17 +106,19 @@ def phone(spec):
 
 @pytest.fixture(scope="module")
 def activation(spec, phone):
-    return phone.compute_output(BATCH, initialize_adapters(spec, 0)[: spec.phone_layout.value_count])
+    return phone.compute_output(BATCH, initialize_adapters(spec, 0)[: spec.phone_layout.value_count]).numpy()
 
 
 @pytest.fixture(scope="module")
 def hidden(spec, activation):
     shard = ShardModel(spec, ComputeSettings(precision="float32"))
-    return shard.compute_output(activation, BATCH.layout, torch.zeros(spec.shard_layout.value_count))
+    return shard.compute_output(
+        torch.from_numpy(activation), BATCH.layout, torch.zeros(spec.shard_layout.value_count)
+    )
 
 
 def draw_normal(seed, *shape):
-    return torch.randn(shape, generator=torch.Generator().manual_seed(seed))
+    return torch.randn(shape, generator=torch.Generator().manual_seed(seed)).numpy()
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=150)
@@ -125,10 +128,10 @@ def draw_normal(seed, *shape):
     scale=st.sampled_from([0, 1e-42, 1e-20, 1e-4, 1, 1, 1, 1e4, 1e25, 1e33]),
     changes=st.lists(st.sampled_from(["none", "low_rank", "dense", "outlier", "zero", "shrink"]), max_size=4),
     seed=st.integers(0, 1000),
-    backend=st.sampled_from([PLAIN_BACKEND, FLOAT32_BACKEND, BFLOAT16_BACKEND]),
+    products=st.sampled_from([NUMPY_PRODUCTS, BFLOAT16_PRODUCTS.require_float32(), BFLOAT16_PRODUCTS]),
 )
-def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, changes, seed, backend):
-    visits = Visits(profile, BatchLayout(tuple(row_counts)), error_bound, backend=backend)
+def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, changes, seed, products):
+    visits = Visits(profile, BatchLayout(tuple(row_counts)), error_bound, products=products)
     row_count = visits.layout.row_count
     tensor = draw_normal(seed, row_count, 64)
     visits.visit_tensor(tensor * scale)
@@ -148,8 +151,8 @@ def test_bound_holds_for_every_sample(profile, row_counts, error_bound, scale, c
 @pytest.mark.parametrize("error_bound", [0.001, 0.2])
 def test_cut_activation_decodes_alike_in_both_precisions(profile, activation, error_bound):
     phone, shard = (
-        Visits(profile, BATCH.layout, error_bound, backend=backend).open_step()
-        for backend in (BFLOAT16_BACKEND, PLAIN_BACKEND)
+        Visits(profile, BATCH.layout, error_bound, products=products).open_step()
+        for products in (BFLOAT16_PRODUCTS, NUMPY_PRODUCTS)
     )
     frame = phone.encode(ACTIVATION, activation)
     decoded = shard.decode(ACTIVATION, frame)
@@ -160,7 +163,7 @@ def test_cut_activation_decodes_alike_in_both_precisions(profile, activation, er
 def test_later_visits_cost_what_changed(profile, activation):
     visits = Visits(profile, BATCH.layout)
     keyframe = visits.visit_tensor(activation)
-    assert len(keyframe) < 2 * activation.numel() / 4
+    assert len(keyframe) < 2 * activation.size / 4
     assert len(visits.visit_tensor(activation)) < MAX_EMPTY_FRAME_BYTES
     change = activation.std() * draw_normal(0, len(activation), 1) * draw_normal(1, 1, 64)
     residual = visits.visit_tensor(activation + 0.3 * change)
@@ -202,7 +205,7 @@ def test_noise_energy_follows_the_hidden_size_of_a_wide_model(profile, activatio
 
 def test_error_does_not_accumulate_over_visits(profile, activation):
     visits = Visits(profile, BATCH.layout)
-    tensor = activation.clone()
+    tensor = activation.copy()
     for seed in range(12):
         tensor += 0.1 * activation.std() * draw_normal(seed, *tensor.shape)
         frame = visits.visit_tensor(tensor)
@@ -240,7 +243,7 @@ def test_shard_cancels_the_coarse_hidden_state_and_predicts_later_gradients(prof
 
 def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
     visits = Visits(profile, BATCH.layout)
-    frame = visits.open_step().encode(HEAD_GRADIENT, hidden)
+    frame = visits.open_step().encode(HEAD_GRADIENT, hidden.numpy())
     with pytest.raises(FrameError, match="is missing"):
         correct_head_gradient(visits.open_step(), None, hidden, phone_head=phone.head, exact_head=phone.head)
     visits.visit_head(phone.head, hidden)
@@ -249,10 +252,10 @@ def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
 
 
 @pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
-@pytest.mark.parametrize("backend", [PLAIN_BACKEND, BFLOAT16_BACKEND])
-def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
-    visits = Visits(profile, BatchLayout((3, 20)), backend=backend)
-    visits.visit_tensor(activation[1:7].repeat(4, 1))
+@pytest.mark.parametrize("products", [NUMPY_PRODUCTS, BFLOAT16_PRODUCTS])
+def test_gradient_frames_are_unbiased(profile, activation, kind, products):
+    visits = Visits(profile, BatchLayout((3, 20)), products=products)
+    visits.visit_tensor(np.tile(activation[1:7], (4, 1)))
     gradient = 1e-3 * draw_normal(0, 24, 64)
     draw_count = 300
     decoded = [
@@ -260,33 +263,35 @@ def test_gradient_frames_are_unbiased(profile, activation, kind, backend):
     ]
     # The rounding of bfloat16 is a fixed bias near the limit, so it is checked apart from the random part.
     basis = visits.profile.bases[kind]
-    rounded_gradient = torch.from_numpy(basis.synthesize(basis.analyze(gradient.numpy())))
-    errors = torch.stack(decoded) - rounded_gradient
-    assert draw_count * (rounded_gradient - gradient).square().sum() / errors.square().mean(0).sum() < 0.3
-    assert 0.7 < draw_count * errors.mean(0).square().sum() / errors.square().mean(0).sum() < 1.3
+    rounded_gradient = basis.synthesize(basis.analyze(gradient))
+    errors = np.stack(decoded) - rounded_gradient
+    assert draw_count * np.square(rounded_gradient - gradient).sum() / np.square(errors).mean(0).sum() < 0.3
+    assert 0.7 < draw_count * np.square(errors.mean(0)).sum() / np.square(errors).mean(0).sum() < 1.3
 
 
 def test_cut_gradient_that_resembles_the_last_one_takes_fewer_bytes_and_stays_unbiased(profile):
     visits = Visits(profile, BatchLayout((40, 60)), cut_gradient_noise=0.3)
     first_gradient = draw_normal(0, 101, 64)
     visits.visit_tensor(first_gradient)
-    gradient = (first_gradient + 0.3 * draw_normal(1, 101, 64)) * torch.linspace(0.5, 2, 101)[:, None]
+    gradient = (first_gradient + 0.3 * draw_normal(1, 101, 64)) * np.linspace(0.5, 2, 101, dtype=np.float32)[
+        :, None
+    ]
     frames = [visits.open_step().encode(CUT_GRADIENT, gradient) for _ in range(50)]
     assert not read_frame_header(frames[0]).is_keyframe
-    assert len(frames[0]) < 0.7 * len(visits.open_step().encode(CUT_GRADIENT, gradient.roll(1, dims=0)))
-    errors = torch.stack([visits.open_step().decode(CUT_GRADIENT, frame) for frame in frames]) - gradient
-    assert errors[0].norm() < 0.25 * gradient.norm()
-    assert len(frames) * errors.mean(0).square().sum() / errors.square().mean(0).sum() < 1.2
+    assert len(frames[0]) < 0.7 * len(visits.open_step().encode(CUT_GRADIENT, np.roll(gradient, 1, axis=0)))
+    errors = np.stack([visits.open_step().decode(CUT_GRADIENT, frame) for frame in frames]) - gradient
+    assert np.linalg.norm(errors[0]) < 0.25 * np.linalg.norm(gradient)
+    assert len(frames) * np.square(errors.mean(0)).sum() / np.square(errors).mean(0).sum() < 1.2
 
 
 def test_cut_gradient_is_more_precise_in_sums_over_equal_activation_rows(profile, activation):
     visits = Visits(profile, BatchLayout((127, 128)))
     gradient = draw_normal(0, 256, 64)
-    visits.visit_tensor(activation.std() * draw_normal(1, 16, 64).repeat(16, 1))
+    visits.visit_tensor(activation.std() * np.tile(draw_normal(1, 16, 64), (16, 1)))
     frame = visits.open_step().encode(CUT_GRADIENT, gradient)
     error = visits.open_step().decode(CUT_GRADIENT, frame) - gradient
     # Independent errors would give a ratio of 1.
-    assert error.view(16, 16, 64).sum(0).square().sum() / error.square().sum() < 0.4
+    assert np.square(error.reshape(16, 16, 64).sum(0)).sum() / np.square(error).sum() < 0.4
 
 
 def test_cut_gradient_noise_energy_follows_the_epoch_count_up_to_five(profile, activation):
@@ -297,7 +302,7 @@ def test_cut_gradient_noise_energy_follows_the_epoch_count_up_to_five(profile, a
     for epoch_count in (1, 5, 20):
         visits.epoch_count = epoch_count
         decoded = visits.open_step().decode(CUT_GRADIENT, visits.open_step().encode(CUT_GRADIENT, gradient))
-        energies.append(float((decoded - gradient).square().sum()))
+        energies.append(float(np.square(decoded - gradient).sum()))
     assert np.divide(energies, energies[1]) == pytest.approx([0.2, 1, 1], rel=0.25)
 
 
@@ -305,10 +310,10 @@ def test_repetitive_head_gradient_gets_less_noise_than_its_target(profile):
     visits = Visits(profile, BatchLayout((127, 128)), head_gradient_noise=0.2)
     errors = []
     basis = visits.profile.bases[HEAD_GRADIENT]
-    for coefficients in (draw_normal(0, 256, 64), draw_normal(0, 16, 64).repeat(16, 1)):
-        gradient = torch.from_numpy(basis.synthesize(coefficients.numpy()))
+    for coefficients in (draw_normal(0, 256, 64), np.tile(draw_normal(0, 16, 64), (16, 1))):
+        gradient = basis.synthesize(coefficients)
         decoded = visits.open_step().decode(HEAD_GRADIENT, visits.open_step().encode(HEAD_GRADIENT, gradient))
-        errors.append(basis.analyze((decoded - gradient).numpy()).std())
+        errors.append(basis.analyze(decoded - gradient).std())
     assert 0.15 < errors[0] < 0.3 and errors[1] < 0.05
 
 
@@ -319,9 +324,9 @@ def test_gradient_rate_is_bounded_when_its_norm_falls(profile, kind, first_row):
         gradient = draw_normal(0, 256, 64)
         gradient[first_row:] *= scale
         coder = Visits(profile, BatchLayout((127, 128))).open_step()
-        coder.encode(ACTIVATION, torch.zeros(256, 64))
+        coder.encode(ACTIVATION, np.zeros((256, 64), np.float32))
         frame = coder.encode(kind, gradient)
-        assert (coder.decode(kind, frame) - gradient).norm() <= 0.5 * gradient.norm() + 1e-20
+        assert np.linalg.norm(coder.decode(kind, frame) - gradient) <= 0.5 * np.linalg.norm(gradient) + 1e-20
         return frame
 
     assert max(len(encode_gradient(10.0**-index)) for index in range(3, 37, 3)) < 1.3 * len(
@@ -336,7 +341,7 @@ def test_activation_rate_is_bounded_when_its_norm_falls(profile, activation, row
         visits = Visits(profile, BATCH.layout, activation_noise_nats=1)
         if has_reference:
             visits.visit_tensor(draw_normal(0, *activation.shape) if scale == 1 else activation)
-        tensor = activation.clone()
+        tensor = activation.copy()
         tensor[rows] *= scale
         return len(visits.visit_tensor(tensor))
 
@@ -381,19 +386,19 @@ def test_noise_of_masked_rows_is_bounded_by_the_bos_gradient(profile, activation
     gradient = draw_normal(0, BATCH.layout.row_count, 64)
     gradient[1:] = 0
     decoded = visits.open_step().decode(CUT_GRADIENT, visits.open_step().encode(CUT_GRADIENT, gradient))
-    assert (decoded - gradient).norm() < 3 * gradient.norm()
+    assert np.linalg.norm(decoded - gradient) < 3 * np.linalg.norm(gradient)
 
 
 def test_zero_gradient_decodes_to_zero(profile, activation):
     visits = Visits(profile, BATCH.layout)
     visits.visit_tensor(activation)
-    frame = visits.open_step().encode(CUT_GRADIENT, torch.zeros(BATCH.layout.row_count, 64))
+    frame = visits.open_step().encode(CUT_GRADIENT, np.zeros((BATCH.layout.row_count, 64), np.float32))
     assert not visits.open_step().decode(CUT_GRADIENT, frame).any()
 
 
 @pytest.mark.parametrize("value", [float("nan"), float("inf")])
 def test_non_finite_tensor_is_refused(profile, activation, value):
-    tensor = activation.clone()
+    tensor = activation.copy()
     tensor[3, 3] = value
     with pytest.raises(FrameError, match="NaN or infinity"):
         Visits(profile, BATCH.layout).open_step().encode(ACTIVATION, tensor)
@@ -418,17 +423,17 @@ def test_malformed_payload_gives_a_frame_error_or_a_finite_tensor(
     stream = stream[:index] + random_bytes + (stream[index + len(random_bytes) :] if keeps_end else b"")
     with contextlib.suppress(FrameError):
         decoded = visits.open_step().decode(ACTIVATION, build_frame(ACTIVATION, stream, visits.reference))
-        assert decoded.shape == tensor.shape and decoded.isfinite().all()
+        assert decoded.shape == tensor.shape and np.isfinite(decoded).all()
 
 
 def test_class_gains_restore_most_of_the_energy_that_the_layers_lose(profile, activation):
     visits = Visits(profile, BATCH.layout, error_bound=1, activation_noise_nats=0.005)
     coder = TensorCoder(visits.profile.bases[ACTIVATION], BATCH.layout)
     payload = coder.parse(split_frame(visits.open_step().encode(ACTIVATION, activation), ACTIVATION)[1])
-    target = coder.basis.analyze(activation.numpy())
+    target = coder.basis.analyze(activation)
 
     def measure_shrinkage(payload):
-        decoded = coder.basis.analyze(coder.decode([payload]).numpy())
+        decoded = coder.basis.analyze(coder.decode([payload]))
         return 1 - np.square(decoded).sum() / np.square(target).sum()
 
     uncorrected_shrinkage = measure_shrinkage(dataclasses.replace(payload, class_gain_levels=None))

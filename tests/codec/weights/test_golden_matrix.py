@@ -5,7 +5,6 @@ import struct
 from pathlib import Path
 
 import numpy as np
-import torch
 
 from splittune.codec.entropy.coder import SymbolReader
 from splittune.codec.weights.matrix_format import decode_matrix, encode_matrix
@@ -16,15 +15,13 @@ CONTENT = bytes.fromhex(GOLDEN["file"])
 
 
 def test_golden_file_decodes_and_encodes_exactly():
-    assert PackedMatrix(CONTENT).read_rows(torch.arange(15)).tolist() == GOLDEN["values"]
+    assert PackedMatrix(CONTENT).read_rows(np.arange(15)).tolist() == GOLDEN["values"]
     assert encode_matrix(decode_matrix(CONTENT)[0], np.array(GOLDEN["symbols"], np.float32)) == CONTENT
 
 
 def test_file_of_version_1_decodes_exactly():
     golden = json.loads(Path(__file__).with_name("golden_matrix_version_1.json").read_text())
-    assert (
-        PackedMatrix(bytes.fromhex(golden["file"])).read_rows(torch.arange(15)).tolist() == golden["values"]
-    )
+    assert PackedMatrix(bytes.fromhex(golden["file"])).read_rows(np.arange(15)).tolist() == golden["values"]
 
 
 def test_documented_procedure_decodes_the_golden_file():

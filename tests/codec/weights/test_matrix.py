@@ -26,7 +26,9 @@ def create_uniform_sensitivity(matrix):
 def round_trip_matrix(matrix, sensitivity, nats_per_value, predicts_rows=False):
     """Return the error, and the bits of one value."""
     data = encode_matrix(*quantize_matrix(matrix, sensitivity, nats_per_value, predicts_rows))
-    return PackedMatrix(data).read_rows(torch.arange(len(matrix))) - matrix, 8 * len(data) / matrix.numel()
+    return torch.from_numpy(PackedMatrix(data).read_rows(np.arange(len(matrix)))) - matrix, 8 * len(
+        data
+    ) / matrix.numel()
 
 
 @pytest.mark.parametrize("error_energy", [0.5, 0.2, 0.03, 0.001])
@@ -81,7 +83,7 @@ def test_any_rows_of_any_shape_decode_to_their_symbols(row_count, column_count, 
     grid, symbols = quantize_matrix(matrix, create_uniform_sensitivity(matrix), 0.01)
     expected = symbols * grid.row_steps[:, None] * grid.column_steps + grid.mean_row
     indices = data.draw(st.lists(st.integers(0, row_count - 1), min_size=1)) + list(range(row_count))
-    rows = PackedMatrix(encode_matrix(grid, symbols)).read_rows(torch.tensor(indices))
+    rows = PackedMatrix(encode_matrix(grid, symbols)).read_rows(np.array(indices))
     np.testing.assert_array_equal(rows, expected[indices])
     assert np.linalg.norm(expected - matrix.numpy()) <= matrix.norm() + 1e-12
 

@@ -10,7 +10,6 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.allocation import BLOCK_SIZES, allocate_blocks
 from splittune.codec.calibrated.block_quantizer import (
@@ -72,7 +71,7 @@ def _sort_components(components: list[tuple[int, np.ndarray]]) -> list[np.ndarra
 
 
 def encode_adapter_gradient(
-    gradient: torch.Tensor,
+    gradient: np.ndarray,
     shapes: Sequence[tuple[int, int]],
     noise_ratio: float,
     random_generator: np.random.Generator,
@@ -80,7 +79,7 @@ def encode_adapter_gradient(
     """Return a payload that decodes to `gradient` plus zero-mean noise of `noise_ratio` times its energy."""
     writer = SymbolWriter()
     components: list[tuple[int, np.ndarray]] = []
-    for matrix in orient_matrices(gradient.double().numpy(), shapes):
+    for matrix in orient_matrices(gradient.astype(np.float64), shapes):
         exponents = _measure_block_exponents(matrix)
         writer.write_uniform(int(matrix.any()), 2)
         if not matrix.any():  # The gradient of A is zero while B is.
@@ -111,7 +110,7 @@ def encode_adapter_gradient(
     return writer.finish()
 
 
-def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -> torch.Tensor:
+def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -> np.ndarray:
     reader = SymbolReader(payload)
     gradient = np.zeros(sum(math.prod(shape) for shape in shapes))
     components: list[tuple[int, np.ndarray]] = []
@@ -145,4 +144,5 @@ def decode_adapter_gradient(payload: bytes, shapes: Sequence[tuple[int, int]]) -
         for normal in reversed(normals):
             _reflect_columns(reflections, np.array([_REFLECTION_MAGNITUDE, *normal.tolist()], float))
         matrix[:] = matrix @ reflections * _expand_block_scales(exponents, len(matrix))
-    return torch.from_numpy(gradient).float()
+    with np.errstate(over="ignore"):  # The caller refuses infinity.
+        return gradient.astype(np.float32)

@@ -10,7 +10,6 @@ import zlib
 from collections.abc import Sequence
 
 import numpy as np
-import torch
 
 from splittune.codec.adapters.column_prediction import read_predicted_columns, write_predicted_columns
 from splittune.codec.adapters.gradient import (
@@ -51,7 +50,7 @@ class LatticeAdapterCodec:
 
     def encode_gradient(
         self,
-        gradient: torch.Tensor,
+        gradient: np.ndarray,
         random_generator: np.random.Generator,
         token_count: int = NOMINAL_STEP_TOKEN_COUNT,
     ) -> bytes:
@@ -59,18 +58,18 @@ class LatticeAdapterCodec:
         # A gradient's energy grows with its tokens, so a small update gets the absolute noise of a full one.
         noise_factor = min(max(NOMINAL_STEP_TOKEN_COUNT / token_count, 1), _MAX_NOISE_FACTOR)
         payload = encode_adapter_gradient(
-            gradient.detach(), self._shapes, noise_factor * self._gradient_noise_ratio, random_generator
+            gradient, self._shapes, noise_factor * self._gradient_noise_ratio, random_generator
         )
         return build_frame(AdapterKind.ADAPTER_GRADIENT, payload)
 
-    def decode_gradient(self, frame: bytes) -> torch.Tensor:
+    def decode_gradient(self, frame: bytes) -> np.ndarray:
         gradient = decode_adapter_gradient(open_frame(frame, AdapterKind.ADAPTER_GRADIENT)[1], self._shapes)
         require_finite(gradient, "the decoded adapter gradient")
         return gradient
 
-    def quantize(self, weights: torch.Tensor, previous: bytes | None) -> bytes:
+    def quantize(self, weights: np.ndarray, previous: bytes | None) -> bytes:
         require_finite(weights, "the adapter weights")
-        values = weights.detach().double().numpy()
+        values = weights.astype(np.float64)
         starts = np.cumsum(self._value_counts) - self._value_counts
         mean_squares = np.add.reduceat(np.square(values), starts) / self._value_counts
         target_steps = np.maximum(self._weight_error * np.sqrt(12 * mean_squares), _LEVEL_STEPS[0])
@@ -87,9 +86,9 @@ class LatticeAdapterCodec:
             symbols = np.where(np.abs(scaled - predicted) <= _HYSTERESIS, predicted, symbols)
         return self._serialize(levels, np.clip(symbols, -_MAX_SYMBOL, _MAX_SYMBOL))
 
-    def dequantize(self, canonical: bytes) -> torch.Tensor:
+    def dequantize(self, canonical: bytes) -> np.ndarray:
         levels, symbols = self._parse(canonical)
-        return torch.from_numpy(symbols * np.repeat(_LEVEL_STEPS[levels], self._value_counts)).float()
+        return (symbols * np.repeat(_LEVEL_STEPS[levels], self._value_counts)).astype(np.float32)
 
     def encode_sync(self, canonical: bytes, base: bytes | None) -> bytes:
         levels, symbols = self._parse(canonical)

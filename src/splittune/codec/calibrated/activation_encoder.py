@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.matrix_code import encode_matrix
 from splittune.codec.calibrated.payload import MAX_LAYER_COUNT, Layer, LayerSum, Payload
@@ -42,10 +41,9 @@ class ActivationEncoder:
         random_generator: np.random.Generator,
     ) -> None:
         self._coder = coder
-        self._backend = coder.basis.analysis_backend
+        self._products = coder.basis.analysis_products
         self._tensor = tensor
         self._random_generator = random_generator
-        self._target = coder.basis.analyze(tensor)
         self._sum: LayerSum
         self._layers: list[Layer] = []
         self._measured_variances: np.ndarray | None = None
@@ -130,7 +128,7 @@ class ActivationEncoder:
     def _add_dense_layer(self, noise_variances: np.ndarray, is_covered: np.ndarray) -> None:
         levels, matrix, is_rotated = self._prepare_residual(noise_variances, is_covered)
         code = encode_matrix(
-            matrix, self._random_generator, is_unbiased=False, rotates_rows=True, backend=self._backend
+            matrix, self._random_generator, is_unbiased=False, rotates_rows=True, products=self._products
         )
         self._append_layer(Layer(is_covered, levels, code, is_rotated))
 
@@ -139,18 +137,13 @@ class ActivationEncoder:
         levels, matrix, is_rotated = self._prepare_residual(
             _SCALAR_STEP_VARIANCE * noise_variances, self._is_coded
         )
-        residual = torch.from_numpy(matrix)
-        svd = compute_truncated_svd(
-            residual.to(self._backend.matrix_dtype), min(_MAX_RANK, min(matrix.shape) // 8 + 1)
-        )
-        energies = svd.singular_values.double().square()
+        svd = compute_truncated_svd(matrix, min(_MAX_RANK, min(matrix.shape) // 8 + 1))
+        energies = np.square(svd.singular_values, dtype=np.float64)
         bulk_variance = (compute_row_energies(matrix, None).sum() - float(energies.sum())) / matrix.size
         noise_edge = max(bulk_variance, 1 / _SCALAR_STEP_VARIANCE) * np.sqrt(matrix.shape).sum() ** 2
         rank = int((energies > _MIN_COMPONENT_ENERGY_RATIO * noise_edge).sum())
         if rank:
-            self._append_layer(
-                Layer(self._is_coded, levels, quantize_factors(residual, svd, rank), is_rotated)
-            )
+            self._append_layer(Layer(self._is_coded, levels, quantize_factors(matrix, svd, rank), is_rotated))
 
     def _measure_errors(self, coefficients: np.ndarray, is_selected: np.ndarray) -> np.ndarray:
         """Decode the selected samples, and return their squared errors."""

@@ -6,8 +6,7 @@ from typing import Protocol
 
 import numpy as np
 
-from splittune.codec.calibrated.products import FixedProduct
-from splittune.model.backend import Backend
+from splittune.codec.products import Products, RowProduct
 
 
 class StoredAxes(Protocol):
@@ -32,18 +31,18 @@ class TensorBasis:
     sensitivity: float
     """For an activation: the rise of the loss, in nats a token, per unit of coefficient noise variance."""
     stored_axes: StoredAxes
-    analysis_backend: Backend
-    synthesis_backend: Backend
+    analysis_products: Products
+    synthesis_products: Products
 
     @functools.cached_property
-    def synthesis(self) -> FixedProduct:
+    def synthesis(self) -> RowProduct:
         """The product with `axes`."""
-        return FixedProduct(self.stored_axes.build_axes(), self.synthesis_backend)
+        return self.synthesis_products.bind_matrix(self.stored_axes.build_axes())
 
     @functools.cached_property
-    def analysis(self) -> FixedProduct:
+    def analysis(self) -> RowProduct:
         """The product with the inverse of `axes`. Only the encoder uses it."""
-        return FixedProduct(self.stored_axes.build_inverse(), self.analysis_backend)
+        return self.analysis_products.bind_matrix(self.stored_axes.build_inverse())
 
     @functools.cached_property
     def axis_energy(self) -> float:

@@ -3,7 +3,7 @@
 import torch
 
 from splittune.codec.calibrated.profile import StoredBasis
-from splittune.codec.calibrated.reflections import fit_reflections
+from splittune.codec.calibrated.reflection_fit import fit_reflections
 from splittune.codec.calibrated.statistics import TensorStatistics
 from splittune.codec.calibrated.stored_axes import ReflectedAxes
 from splittune.codec.interface import TensorKind
@@ -55,7 +55,7 @@ def _fit_axes(kind: TensorKind, covariance: torch.Tensor, sensitivity: torch.Ten
     metric = sensitivity / typical_weight + _WEIGHT_FLOORS[kind] * identity
     first = fit_reflections(metric, coded_row_count)
     weighting = identity.clone()
-    first.reflect_rows(weighting)
+    first.reflect_rows(weighting.numpy())
     scales = ((metric @ weighting) * weighting).sum(0).sqrt()
     weighting *= scales
     covariance = weighting.T @ covariance @ weighting

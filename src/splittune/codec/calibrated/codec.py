@@ -1,9 +1,8 @@
 """The `Codec` implementation."""
 
-import dataclasses
+from typing import TYPE_CHECKING
 
 import numpy as np
-import torch
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
 from splittune.codec.calibrated.matrix_code import (
@@ -12,7 +11,6 @@ from splittune.codec.calibrated.matrix_code import (
     read_matrix_code,
     write_matrix_code,
 )
-from splittune.codec.calibrated.products import PLAIN_BACKEND
 from splittune.codec.calibrated.profile import parse_profile
 from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_rows
 from splittune.codec.calibrated.shrinkage import apply_class_gains, fit_class_gains
@@ -25,11 +23,13 @@ from splittune.codec.interface import (
     ProgressCallback,
     StepContext,
 )
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 from splittune.config.calibrated import compute_width_factor
 from splittune.config.codec import CodecSettings
-from splittune.model.backend import select_backend, use_single_thread
-from splittune.model.spec import ModelSpec
 from splittune.processes import release_free_memory
+
+if TYPE_CHECKING:
+    from splittune.model.spec import ModelSpec
 
 _MIN_BFLOAT16_ERROR_BOUND = 0.05
 """A bfloat16 product has an error of about 0.003, which under a tighter bound would cost traffic."""
@@ -38,16 +38,12 @@ _MIN_BFLOAT16_ERROR_BOUND = 0.05
 class CalibratedCodec:
     def __init__(self, inputs: CodecInputs) -> None:
         self._settings = inputs.settings
-        backend = PLAIN_BACKEND if inputs.spec.architecture.is_narrow else select_backend(inputs.compute)
-        if inputs.settings.error_bound < _MIN_BFLOAT16_ERROR_BOUND:
-            backend = dataclasses.replace(backend, matrix_dtype=torch.float32)
-        self._profile = parse_profile(inputs.profile, inputs.spec.hidden_size, backend)
+        self._profile = parse_profile(inputs.profile, inputs.spec.hidden_size, _select_products(inputs))
         self._epoch_count = inputs.epoch_count
         self.adapters = inputs.adapters
         _compile_kernels()
         release_free_memory()
 
-    @use_single_thread()
     def prepare_phone(self) -> None:
         activation, hidden, head_gradient, cut_gradient = self._profile.bases.values()
         _ = activation.axis_energy, activation.analysis, activation.synthesis
@@ -58,7 +54,18 @@ class CalibratedCodec:
         return CalibratedStepCoder(context, self._profile, self._settings, self._epoch_count)
 
 
-@use_single_thread()
+def _select_products(inputs: CodecInputs) -> Products:
+    # oneDNN compiles a kernel for each shape, which takes longer than a narrow model's product.
+    if inputs.compute is None or inputs.spec.architecture.is_narrow:
+        return NUMPY_PRODUCTS
+    # Imported here because a phone has no torch.
+    from splittune.codec.torch_products import TorchProducts
+    from splittune.model.backend import select_backend
+
+    products = TorchProducts(select_backend(inputs.compute))
+    return products.require_float32() if inputs.settings.error_bound < _MIN_BFLOAT16_ERROR_BOUND else products
+
+
 def _compile_kernels() -> None:
     """Load every numba kernel now, so that forked phones share the machine code."""
     random_generator = np.random.default_rng(0)
@@ -73,13 +80,13 @@ def _compile_kernels() -> None:
     decode_matrix(read_matrix_code(SymbolReader(writer.finish()), *matrix.shape))
 
 
-def _create_adapter_codec(settings: CodecSettings, spec: ModelSpec) -> AdapterCodec:
+def _create_adapter_codec(settings: CodecSettings, spec: "ModelSpec") -> AdapterCodec:
     targets = settings.calibrated
     noise_ratio = targets.adapter_gradient_noise**2 * compute_width_factor(spec.hidden_size)
     return LatticeAdapterCodec(spec.phone_layout.shapes, noise_ratio, targets.adapter_weight_error)
 
 
-def _build_profile(settings: CodecSettings, spec: ModelSpec, on_progress: ProgressCallback) -> bytes:
+def _build_profile(settings: CodecSettings, spec: "ModelSpec", on_progress: ProgressCallback) -> bytes:
     # Imported here because a phone never calibrates.
     from splittune.codec.calibrated.calibration import load_or_build_profile
 

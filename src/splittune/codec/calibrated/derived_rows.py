@@ -5,7 +5,6 @@ head gradient's basis. As in a gradient, the BOS row is a sum over the samples.
 """
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.payload import serialize_payload
 from splittune.codec.calibrated.tensor_coder import TensorCoder, UnrepresentableError
@@ -13,14 +12,14 @@ from splittune.codec.calibrated.tensor_coder import TensorCoder, Unrepresentable
 
 def pack_derived_rows(
     coder: TensorCoder,
-    rows: torch.Tensor,
+    rows: np.ndarray,
     noise_variance: float,
     min_rate: float,
     random_generator: np.random.Generator,
 ) -> bytes:
     """Return b"" if `rows` cannot be stored with that noise. They are then recomputed."""
-    mean_row = rows[1:].mean(dim=0).numpy()
-    centered_rows = rows.numpy() - mean_row
+    mean_row = rows[1:].mean(axis=0)
+    centered_rows = rows - mean_row
     centered_rows[0] -= (coder.layout.first_label_count - 1) * mean_row
     coefficients = coder.basis.analyze(centered_rows)
     try:
@@ -37,10 +36,10 @@ def pack_derived_rows(
     return mean_row.astype("<f4").tobytes() + serialize_payload(payload)
 
 
-def unpack_derived_rows(coder: TensorCoder, derived: bytes) -> torch.Tensor:
+def unpack_derived_rows(coder: TensorCoder, derived: bytes) -> np.ndarray:
     mean_row = np.frombuffer(derived, "<f4", count=coder.shape[1])
     coefficients = coder.sum_layers([coder.parse(derived[mean_row.nbytes :])]).coefficients
     rows = coder.basis.synthesize(coefficients)
     rows += mean_row
     rows[0] += (coder.layout.first_label_count - 1) * mean_row
-    return torch.from_numpy(rows)
+    return rows

@@ -17,7 +17,6 @@ from splittune.codec.calibrated.block_quantizer import (
     write_blocks,
 )
 from splittune.codec.calibrated.entry_order import add_entries, sort_entries
-from splittune.codec.calibrated.products import PLAIN_BACKEND
 from splittune.codec.calibrated.row_rotations import (
     read_rotations,
     rotate_rows,
@@ -31,7 +30,7 @@ from splittune.codec.calibrated.variance_classes import (
     write_classes,
 )
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
-from splittune.model.backend import Backend
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 
 MAX_MAGNITUDE = 2.0**24
 """Larger entries exceed the precision of float32 at a noise variance of 1."""
@@ -51,13 +50,13 @@ def encode_matrix(
     is_unbiased: bool,
     rotates_rows: bool,
     min_rate: float = 0.0,
-    backend: Backend = PLAIN_BACKEND,
+    products: Products = NUMPY_PRODUCTS,
 ) -> MatrixCode:
     """Encode a float32 matrix whose entries are below `MAX_MAGNITUDE`. `matrix` is overwritten.
 
     The noise is lower than 1 where an ideal quantizer would need fewer than `min_rate` bits a value.
     """
-    rotations = select_rotations(matrix, 1.0, backend) if rotates_rows else np.zeros((0, 3), np.int32)
+    rotations = select_rotations(matrix, 1.0, products) if rotates_rows else np.zeros((0, 3), np.int32)
     rotate_rows(matrix, rotations, False)
     classes = classify_variances(matrix, uses_bands=rotates_rows)
     values = np.empty(matrix.size + BLOCK_SIZES[0], np.float32)

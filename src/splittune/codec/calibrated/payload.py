@@ -6,7 +6,6 @@ The rows of a batch form segments: segment 0 is the BOS row, and segment `i + 1`
 from dataclasses import dataclass, field, replace
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.matrix_code import (
     MatrixCode,
@@ -20,9 +19,10 @@ from splittune.codec.calibrated.shrinkage import CLASS_COUNT, MAX_GAIN_LEVEL
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.levels import LEVELS_PER_OCTAVE, expand_levels
+from splittune.codec.products import add_product
 from splittune.codec.svd.low_rank import LowRankFactors, read_factors, write_factors
 from splittune.errors import FrameError
-from splittune.model.batch import BatchLayout
+from splittune.model.batch_layout import BatchLayout
 
 MAX_LAYER_COUNT = 6
 MAX_SCALE_LEVEL = 90 * LEVELS_PER_OCTAVE
@@ -89,7 +89,7 @@ class LayerSum:
             rotate_rows(covered_left, rotations, True)
             left = np.zeros((len(self.coefficients), code.rank), np.float32)
             left[rows] = covered_left * scales[:, None]
-            torch.from_numpy(self.coefficients).addmm_(torch.from_numpy(left), code.scale_right_factor())
+            add_product(self.coefficients, left, code.scale_right_factor())
 
 
 def expand_row_scales(

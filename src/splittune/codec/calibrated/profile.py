@@ -3,18 +3,16 @@
 import struct
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.basis import StoredAxes, TensorBasis
-from splittune.codec.calibrated.products import FLOAT32_BACKEND
 from splittune.codec.calibrated.stored_axes import DenseAxes, ReflectedAxes
 from splittune.codec.frames import pack_link, unpack_link
 from splittune.codec.interface import TensorKind
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 from splittune.errors import FrameError
-from splittune.model.backend import Backend
 
 PROFILE_FORMAT_VERSION = 2
 _AXES_BY_FORMAT_VERSION: dict[int, Callable[[np.ndarray, bytes], StoredAxes]] = {
@@ -69,7 +67,7 @@ def validate_profile(data: bytes, hidden_size: int) -> None:
         raise FrameError("the codec profile does not match its checksum")
 
 
-def parse_profile(data: bytes, hidden_size: int, backend: Backend = FLOAT32_BACKEND) -> Profile:
+def parse_profile(data: bytes, hidden_size: int, products: Products = NUMPY_PRODUCTS) -> Profile:
     validate_profile(data, hidden_size)
     sections = unpack_link(data[_HEADER.size :])
     create_axes = _AXES_BY_FORMAT_VERSION[_HEADER.unpack_from(data)[1]]
@@ -78,13 +76,13 @@ def parse_profile(data: bytes, hidden_size: int, backend: Backend = FLOAT32_BACK
         values = np.frombuffer(sections[2 * kind], "<f4").astype(np.float32)
         vectors = values[2:].reshape(-1, hidden_size)
         # The error bound is checked on the synthesized cut activation, so both sides must agree on it.
-        synthesis_dtype = torch.float32 if kind == TensorKind.CUT_ACTIVATION else backend.matrix_dtype
+        synthesis_products = products.require_float32() if kind == TensorKind.CUT_ACTIVATION else products
         bases[kind] = TensorBasis(
             means=vectors[:2],
             bos_scale=float(values[0]),
             sensitivity=float(values[1]),
             stored_axes=create_axes(vectors[2:], sections[2 * kind + 1]),
-            analysis_backend=backend,
-            synthesis_backend=replace(backend, matrix_dtype=synthesis_dtype),
+            analysis_products=products,
+            synthesis_products=synthesis_products,
         )
     return Profile(bases)

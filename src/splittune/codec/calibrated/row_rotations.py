@@ -6,17 +6,14 @@ more bits than it costs. Being orthonormal, the transform keeps the size of the 
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
-import torch
 
-from splittune.codec.calibrated.products import PLAIN_BACKEND, multiply_transposed
 from splittune.codec.calibrated.row_kernels import compute_column_variances
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 from splittune.kernels.compilation import compile_kernel
 from splittune.kernels.simd import LANE_COUNT, broadcast_value, load_vector, store_vector
-from splittune.model.backend import Backend
 
 _ANGLE_COUNT = 32
 _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
@@ -29,7 +26,7 @@ _MIN_SAVED_BITS = 24
 
 
 def select_rotations(
-    matrix: np.ndarray, noise_variance: float, backend: Backend = PLAIN_BACKEND
+    matrix: np.ndarray, noise_variance: float, products: Products = NUMPY_PRODUCTS
 ) -> np.ndarray:
     """Return int32 [rotation_count, 3]: two row indexes and an angle code, in order of application."""
     # With this weighting, the log-determinant of the Gram matrix's diagonal approximates the rate.
@@ -39,7 +36,7 @@ def select_rotations(
     for group in np.array_split(matrix, math.ceil(len(matrix) / _MAX_GROUP_ROW_COUNT)):
         weighted = group * np.sqrt(weights)
         # In bfloat16 the product is indefinite at fine noise targets, which ends the search early.
-        gram = multiply_transposed(weighted, weighted, replace(backend, matrix_dtype=torch.float32))
+        gram = products.compute_gram(weighted)
         energies = gram.diagonal() + np.float32(noise_variance * weights.sum())
         np.fill_diagonal(gram, 0)
         rotations = _search_rotations(gram, energies, min_correlation, _MAX_ROTATIONS_PER_ROW * len(group))

@@ -5,7 +5,6 @@ import math
 from dataclasses import replace
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.activation_encoder import ActivationEncoder
 from splittune.codec.calibrated.derived_rows import pack_derived_rows, unpack_derived_rows
@@ -53,37 +52,35 @@ class CalibratedStepCoder(FramingCoder):
         return self.context.reference.version == 0
 
     def encode_payload(
-        self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | float | None, bool]:
+        self, kind: TensorKind, tensor: np.ndarray
+    ) -> tuple[bytes, np.ndarray | float | None, bool]:
         coder = self._coders[kind]
-        rows = tensor.contiguous().numpy()
-        with np.errstate(all="ignore"), contextlib.suppress(UnrepresentableError):
+        with contextlib.suppress(UnrepresentableError):
             max_error = None
             if kind == TensorKind.CUT_ACTIVATION:
-                payload, max_error, is_keyframe = self._encode_activation(rows)
+                payload, max_error, is_keyframe = self._encode_activation(tensor)
             else:
-                payload = self._encode_unbounded(kind, rows)
+                payload = self._encode_unbounded(kind, tensor)
                 is_keyframe = payload.gains is None
             stream = serialize_payload(payload)
             if len(stream) <= count_half_precision_bytes(*coder.shape):
                 return stream, max_error, is_keyframe
-        payload = coder.build_verbatim_payload(rows)
+        payload = coder.build_verbatim_payload(tensor)
         return serialize_payload(payload), coder.decode([payload]), True
 
-    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray:
         if not is_keyframe and kind not in _LINK_INDEXES:
             raise FrameError(f"the {kind.name} frame is a residual frame; expected a keyframe")
         earlier_payloads = [] if is_keyframe else self._parse_chain(kind)
-        with np.errstate(all="ignore"):
-            payloads = [*earlier_payloads, self._coders[kind].parse(payload)]
-            return self._coders[kind].decode(payloads, self._derive_row_weighting(kind))
+        payloads = [*earlier_payloads, self._coders[kind].parse(payload)]
+        return self._coders[kind].decode(payloads, self._derive_row_weighting(kind))
 
-    def decode_latest(self, kind: TensorKind) -> torch.Tensor:
+    def decode_latest(self, kind: TensorKind) -> np.ndarray:
         if kind in self.frames:
             return super().decode_latest(kind)
         return self._coders[kind].decode([self._parse_first_visit(kind)])
 
-    def store_derived_rows(self, rows: torch.Tensor) -> None:
+    def store_derived_rows(self, rows: np.ndarray) -> None:
         coder = self._coders[TensorKind.HEAD_GRADIENT]
         relative_noise = _DERIVED_NOISE_FRACTION * self._get_relative_noise(TensorKind.HEAD_GRADIENT)
         with np.errstate(all="ignore"):
@@ -92,7 +89,7 @@ class CalibratedStepCoder(FramingCoder):
                 coder, rows, noise_variance, _MIN_HEAD_GRADIENT_RATE, self.context.random_generator
             )
 
-    def load_derived_rows(self) -> torch.Tensor | None:
+    def load_derived_rows(self) -> np.ndarray | None:
         if not self._derived:
             return None
         return unpack_derived_rows(self._coders[TensorKind.HEAD_GRADIENT], self._derived)

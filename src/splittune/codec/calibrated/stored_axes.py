@@ -3,11 +3,9 @@
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.reflections import Reflections, read_reflections, write_reflections
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
-from splittune.model.backend import use_single_thread
 
 
 @dataclass(frozen=True)
@@ -31,16 +29,15 @@ class ReflectedAxes:
     def build_inverse(self) -> np.ndarray:
         return self._multiply_factors(self.scales)
 
-    @use_single_thread()
     def _multiply_factors(self, scales: np.ndarray) -> np.ndarray:
         reader = SymbolReader(self.stream)
         size = scales.shape[1]
-        matrix = torch.eye(size, dtype=torch.float32)
+        matrix = np.eye(size, dtype=np.float32)
         read_reflections(reader, size).reflect_rows(matrix)
-        matrix *= torch.from_numpy(scales)
+        matrix *= scales
         read_reflections(reader, size).reflect_rows(matrix)
         reader.finish()
-        return matrix.numpy()
+        return matrix
 
 
 @dataclass(frozen=True)
@@ -58,6 +55,5 @@ class DenseAxes:
         reader.finish()
         return symbols.astype(np.float32) * row_scales[:, None] * column_scales
 
-    @use_single_thread()
     def build_inverse(self) -> np.ndarray:
-        return torch.linalg.inv(torch.from_numpy(self.build_axes())).numpy()
+        return np.linalg.inv(self.build_axes())

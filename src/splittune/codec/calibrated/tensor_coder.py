@@ -1,7 +1,6 @@
 """Builds and applies the payloads of one tensor of one batch."""
 
 import numpy as np
-import torch
 
 from splittune.codec.calibrated.basis import TensorBasis
 from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix
@@ -21,7 +20,7 @@ from splittune.codec.error_bound import require_finite
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
 from splittune.codec.levels import round_to_levels
 from splittune.errors import FrameError
-from splittune.model.batch import BatchLayout
+from splittune.model.batch_layout import BatchLayout
 
 MIN_NOISE_VARIANCE = 2.0**-160
 """Above the square of the smallest scale that a layer can state."""
@@ -53,7 +52,7 @@ class TensorCoder:
                 layer_sum.add(layer)
         return layer_sum
 
-    def decode(self, payloads: list[Payload], weighting: RowWeighting | None = None) -> torch.Tensor:
+    def decode(self, payloads: list[Payload], weighting: RowWeighting | None = None) -> np.ndarray:
         layer_sum = self.sum_layers(payloads)
         coefficients = layer_sum.coefficients
         if (gain_levels := payloads[-1].class_gain_levels) is not None:
@@ -74,18 +73,18 @@ class TensorCoder:
 
     def decode_verbatim_rows(self, payload: Payload) -> np.ndarray:
         row_count = int(self.segment_row_counts[payload.is_verbatim].sum())
-        return decode_half_precision(payload.verbatim_rows, row_count, self.shape[1]).numpy()
+        return decode_half_precision(payload.verbatim_rows, row_count, self.shape[1])
 
-    def apply_verbatim_rows(self, rows: np.ndarray, payload: Payload) -> torch.Tensor:
+    def apply_verbatim_rows(self, rows: np.ndarray, payload: Payload) -> np.ndarray:
         if payload.is_verbatim is not None:
             rows[np.repeat(payload.is_verbatim, self.segment_row_counts)] = self.decode_verbatim_rows(payload)
-        return torch.from_numpy(rows)
+        return rows
 
     def build_payload(self, layers: list[Layer], tensor: np.ndarray, is_verbatim: np.ndarray) -> Payload:
         if not is_verbatim.any():
             return Payload(layers)
         rows = tensor[np.repeat(is_verbatim, self.segment_row_counts)]
-        return Payload(layers, is_verbatim, encode_half_precision(torch.from_numpy(rows)))
+        return Payload(layers, is_verbatim, encode_half_precision(rows))
 
     def build_verbatim_payload(self, tensor: np.ndarray) -> Payload:
         return self.build_payload([], tensor, np.ones(len(self.segment_row_counts), bool))
@@ -131,7 +130,7 @@ class TensorCoder:
             is_unbiased=is_unbiased,
             rotates_rows=rotates_rows,
             min_rate=min_rate,
-            backend=self.basis.analysis_backend,
+            products=self.basis.analysis_products,
         )
         return Payload([Layer(is_covered, levels, code)])
 

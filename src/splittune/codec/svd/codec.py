@@ -4,7 +4,7 @@ A residual payload is the BOS row at 16 bits, then the stream of `write_residual
 training does not average out, so every sample of a gradient has a dithered remainder and is unbiased.
 """
 
-import torch
+import numpy as np
 
 from splittune.codec.dither import SEED_BYTES
 from splittune.codec.error_bound import BOUND_MARGIN, compute_sample_errors, require_finite
@@ -39,9 +39,7 @@ class SvdStepCoder(UncompressedStepCoder):
             **dict.fromkeys(_GRADIENT_KINDS, settings.svd.gradient_error_bound),
         }
 
-    def encode_payload(
-        self, kind: TensorKind, tensor: torch.Tensor
-    ) -> tuple[bytes, torch.Tensor | None, bool]:
+    def encode_payload(self, kind: TensorKind, tensor: np.ndarray) -> tuple[bytes, np.ndarray | None, bool]:
         if self.context.reference.version:
             layout = self.context.layout
             error_bound = self._error_bounds[kind]
@@ -63,7 +61,7 @@ class SvdStepCoder(UncompressedStepCoder):
                     return payload, decoded, False
         return super().encode_payload(kind, tensor)
 
-    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> torch.Tensor:
+    def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray:
         if is_keyframe:
             return decode_half_precision(payload, *self.shape)
         tensor = self._decode_residual(self._replay_reference(kind), payload)
@@ -73,14 +71,14 @@ class SvdStepCoder(UncompressedStepCoder):
     def build_link(self) -> tuple[bytes, bytes]:
         return pack_link([self.frames[kind] for kind in TensorKind]), b""
 
-    def _decode_residual(self, base: torch.Tensor, payload: bytes) -> torch.Tensor:
+    def _decode_residual(self, base: np.ndarray, payload: bytes) -> np.ndarray:
         layout = self.context.layout
         hidden_size = self.shape[1]
         bos_bytes = count_half_precision_bytes(1, hidden_size)
         bos_row = decode_half_precision(payload[:bos_bytes], 1, hidden_size)
         return apply_residual(base, bos_row, read_residual(payload[bos_bytes:], layout, hidden_size), layout)
 
-    def _replay_reference(self, kind: TensorKind) -> torch.Tensor:
+    def _replay_reference(self, kind: TensorKind) -> np.ndarray:
         residual_payloads: list[bytes] = []
         for link in reversed(self.context.reference.links):
             header, payload = split_frame(unpack_link(link)[kind], kind)

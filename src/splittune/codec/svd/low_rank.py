@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 
@@ -18,9 +17,9 @@ _MAX_SYMBOL = 2**22
 class TruncatedSvd:
     """The leading singular values and right singular vectors of a matrix."""
 
-    singular_values: torch.Tensor
+    singular_values: np.ndarray
     """float32 [rank], descending."""
-    right_vectors: torch.Tensor
+    right_vectors: np.ndarray
     """float32 [rank, column_count], with orthonormal rows."""
 
 
@@ -39,47 +38,43 @@ class LowRankFactors:
     def rank(self) -> int:
         return len(self.gain_levels)
 
-    def multiply(self) -> torch.Tensor:
+    def multiply(self) -> np.ndarray:
         """Return float32 [row_count, column_count]."""
-        return torch.from_numpy(self.left).float() @ self.scale_right_factor()
+        return self.left.astype(np.float32) @ self.scale_right_factor()
 
-    def scale_right_factor(self) -> torch.Tensor:
+    def scale_right_factor(self) -> np.ndarray:
         """Return float32 `diag(gains) @ right`."""
         return _scale_right_factor(self.right, self.gain_levels)
 
 
-def compute_truncated_svd(matrix: torch.Tensor, rank: int) -> TruncatedSvd:
-    """Approximate the leading `rank` components by subspace iteration. The result is deterministic.
-
-    The products with `matrix` have its type, float32 or bfloat16.
-    """
+def compute_truncated_svd(matrix: np.ndarray, rank: int) -> TruncatedSvd:
+    """Approximate the leading `rank` components of float32 `matrix` by seeded subspace iteration."""
     rank = min(rank, *matrix.shape)
     width = min(rank + _OVERSAMPLING, *matrix.shape)
-    basis = torch.randn(
-        matrix.shape[0], width, generator=torch.Generator().manual_seed(0), dtype=torch.float32
-    )
+    basis = np.random.default_rng(0).standard_normal((len(matrix), width), np.float32)
     for _ in range(_POWER_ITERATION_COUNT):
-        basis = torch.linalg.qr((matrix @ (basis.T.to(matrix.dtype) @ matrix).T).float()).Q
-    projection = (basis.T.to(matrix.dtype) @ matrix).double()
-    energies, rotation = torch.linalg.eigh(projection @ projection.T)
-    singular_values = energies.flip(0)[:rank].clamp_min(0).sqrt()
-    right_vectors = torch.nn.functional.normalize(rotation.flip(1)[:, :rank].T @ projection, dim=1)
-    return TruncatedSvd(singular_values.float(), right_vectors.float())
+        basis = np.linalg.qr(matrix @ (basis.T @ matrix).T).Q
+    projection = (basis.T @ matrix).astype(np.float64)
+    energies, rotation = np.linalg.eigh(projection @ projection.T)
+    singular_values = np.sqrt(np.maximum(energies[::-1][:rank], 0))
+    right_vectors = rotation.T[::-1][:rank].copy() @ projection
+    right_vectors /= np.maximum(np.linalg.norm(right_vectors, axis=1, keepdims=True), 1e-12)
+    return TruncatedSvd(singular_values.astype(np.float32), right_vectors.astype(np.float32))
 
 
-def quantize_factors(matrix: torch.Tensor, svd: TruncatedSvd, rank: int) -> LowRankFactors:
+def quantize_factors(matrix: np.ndarray, svd: TruncatedSvd, rank: int) -> LowRankFactors:
     """Quantize `rank` components so that each factor adds the noise of rounding its own entries to integers.
 
     The caller sets the precision by dividing `matrix` by a quantization step before `compute_truncated_svd`.
     The left factor is fitted to the quantized right factor, which absorbs part of the latter's error.
     """
-    singular_values = svd.singular_values[:rank].clamp(1, _MAX_SYMBOL)
-    gain_levels = torch.round(_GAIN_LEVELS_PER_OCTAVE * singular_values.log2()).int().numpy()
-    right = torch.round(svd.right_vectors[:rank] / _compute_gains(gain_levels)[:, None]).int().numpy()
+    singular_values = svd.singular_values[:rank].clip(1, _MAX_SYMBOL)
+    gain_levels = np.rint(_GAIN_LEVELS_PER_OCTAVE * np.log2(singular_values)).astype(np.int32)
+    right = np.rint(svd.right_vectors[:rank] / _compute_gains(gain_levels)[:, None]).astype(np.int32)
     basis = _scale_right_factor(right, gain_levels)
-    gram = (basis @ basis.T).double() + 1e-3 * torch.eye(len(basis), dtype=torch.float32)
-    left = torch.linalg.solve(gram, (matrix @ basis.T).double(), left=False)
-    return LowRankFactors(left.round().clamp(-_MAX_SYMBOL, _MAX_SYMBOL).int().numpy(), gain_levels, right)
+    gram = basis @ basis.T + 1e-3 * np.eye(len(basis))
+    left = (matrix @ basis.T) @ np.linalg.inv(gram)
+    return LowRankFactors(np.rint(left).clip(-_MAX_SYMBOL, _MAX_SYMBOL).astype(np.int32), gain_levels, right)
 
 
 def write_factors(writer: SymbolWriter, factors: LowRankFactors) -> None:
@@ -96,10 +91,10 @@ def read_factors(reader: SymbolReader, row_count: int, column_count: int) -> Low
     return LowRankFactors(left, gain_levels, reader.read_matrix((rank, column_count)))
 
 
-def _compute_gains(gain_levels: np.ndarray) -> torch.Tensor:
+def _compute_gains(gain_levels: np.ndarray) -> np.ndarray:
     octaves, remainders = np.divmod(gain_levels, _GAIN_LEVELS_PER_OCTAVE)
-    return torch.from_numpy(np.ldexp((8 - remainders).astype(np.float32), -octaves - 3))
+    return np.ldexp((8 - remainders).astype(np.float32), -octaves - 3)
 
 
-def _scale_right_factor(right: np.ndarray, gain_levels: np.ndarray) -> torch.Tensor:
-    return torch.from_numpy(right).float() * _compute_gains(gain_levels)[:, None]
+def _scale_right_factor(right: np.ndarray, gain_levels: np.ndarray) -> np.ndarray:
+    return right.astype(np.float32) * _compute_gains(gain_levels)[:, None]

@@ -6,7 +6,6 @@ Rows are divided by their sample's quantization step, so that every sample is eq
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.codec.dither import SEED_BYTES, generate_dither, scale_dither
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
@@ -21,7 +20,7 @@ from splittune.codec.svd.low_rank import (
     write_factors,
 )
 from splittune.errors import FrameError
-from splittune.model.batch import BatchLayout
+from splittune.model.batch_layout import BatchLayout
 
 _STEP_LEVELS_PER_OCTAVE = 8
 _STEP_LEVEL_COUNT = 2000
@@ -47,17 +46,13 @@ class Residual:
     """In the shape of `remainder`: the same rows of the dither for all rows after BOS."""
 
 
-def _compute_offsets(dither: np.ndarray | None, shape: tuple[int, ...]) -> torch.Tensor:
-    return (
-        torch.zeros(1, dtype=torch.float32).expand(shape)
-        if dither is None
-        else torch.from_numpy(scale_dither(dither))
-    )
+def _compute_offsets(dither: np.ndarray | None, shape: tuple[int, ...]) -> np.ndarray:
+    return np.broadcast_to(np.float32(0), shape) if dither is None else scale_dither(dither)
 
 
-def _compute_row_steps(step_levels: np.ndarray, row_samples: np.ndarray) -> torch.Tensor:
+def _compute_row_steps(step_levels: np.ndarray, row_samples: np.ndarray) -> np.ndarray:
     steps = expand_levels(step_levels + _MIN_STEP_LEVEL, _STEP_LEVELS_PER_OCTAVE)
-    return torch.from_numpy(steps[row_samples, None]).float()
+    return steps[row_samples, None].astype(np.float32)
 
 
 def _select_step_levels(noise_norms: np.ndarray, value_counts: np.ndarray) -> np.ndarray:
@@ -67,21 +62,21 @@ def _select_step_levels(noise_norms: np.ndarray, value_counts: np.ndarray) -> np
     return np.clip(levels, 0, _STEP_LEVEL_COUNT - 1)
 
 
-def _select_remainder_rows(levels: np.ndarray, row_samples: np.ndarray) -> tuple[torch.Tensor, torch.Tensor]:
+def _select_remainder_rows(levels: np.ndarray, row_samples: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Return the indexes of the rows that have a remainder, and their steps as a column."""
-    row_levels = torch.from_numpy(levels[row_samples])
-    rows = torch.nonzero(row_levels)[:, 0]
-    return rows, 1 - (row_levels[rows, None] - 1).float() / _MAX_REFINEMENT_COUNT
+    row_levels = levels[row_samples]
+    rows = np.flatnonzero(row_levels)
+    return rows, 1 - (row_levels[rows, None] - 1).astype(np.float32) / _MAX_REFINEMENT_COUNT
 
 
-def _select_rank(scaled: torch.Tensor, svd: TruncatedSvd, is_dithered: bool) -> int:
+def _select_rank(scaled: np.ndarray, svd: TruncatedSvd, is_dithered: bool) -> int:
     """Keep the components that cost fewer bits as factors than as part of a dense remainder.
 
     The rank is 0 for a few rows, where a right factor is as large as the rows themselves.
     """
     row_count, column_count = scaled.shape
-    energies = svd.singular_values.double().square().numpy()
-    total_energy = float(scaled.square().sum())
+    energies = np.square(svd.singular_values, dtype=np.float64)
+    total_energy = float(np.vecdot(scaled, scaled).sum(dtype=np.float64))
     ranks = np.arange(len(energies) + 1)
     # Gaussian rates at a rounding noise of 1/12 a value.
     component_bits = row_count * np.log2(1 + 17 * energies / row_count) + column_count * np.log2(
@@ -89,17 +84,17 @@ def _select_rank(scaled: torch.Tensor, svd: TruncatedSvd, is_dithered: bool) -> 
     )
     remainder_energies = np.maximum(total_energy - np.concatenate([[0], np.cumsum(energies)]), 0)
     remainder_energies += ranks * (row_count + column_count) / 12
-    noise_ratios = 12 * remainder_energies / scaled.numel()
+    noise_ratios = 12 * remainder_energies / scaled.size
     remainder_bits = np.where(
-        is_dithered | (noise_ratios > 0.9), scaled.numel() * np.log2(1 + 1.42 * noise_ratios), 0
+        is_dithered | (noise_ratios > 0.9), scaled.size * np.log2(1 + 1.42 * noise_ratios), 0
     )
     bits = np.concatenate([[0], np.cumsum(component_bits)]) + remainder_bits
     return int(bits.argmin())
 
 
 def fit_residual(
-    tensor: torch.Tensor,
-    base: torch.Tensor,
+    tensor: np.ndarray,
+    base: np.ndarray,
     layout: BatchLayout,
     error_bound: float,
     max_rank: int,
@@ -109,13 +104,13 @@ def fit_residual(
 
     Returns None if the residual is too large, relative to the tensor, to be worth coding.
     """
-    row_samples = compute_row_samples(layout).numpy()
+    row_samples = compute_row_samples(layout)
     value_counts = np.array(layout.sample_row_counts) * tensor.shape[1]
-    allowed_norms = compute_sample_norms(tensor, layout).numpy() * error_bound * BOUND_MARGIN**2
+    allowed_norms = compute_sample_norms(tensor, layout) * error_bound * BOUND_MARGIN**2
     step_levels = _select_step_levels(allowed_norms, value_counts)
     row_steps = _compute_row_steps(step_levels, row_samples)
     scaled = (tensor[1:] - base[1:]) / row_steps
-    if not scaled.abs().max() < _MAX_SCALED_RESIDUAL:
+    if not np.abs(scaled).max() < _MAX_SCALED_RESIDUAL:
         return None
     svd = compute_truncated_svd(scaled, max_rank)
     factors = quantize_factors(scaled, svd, _select_rank(scaled, svd, bool(dither_seed)))
@@ -124,32 +119,35 @@ def fit_residual(
     dither = generate_dither(dither_seed, scaled.shape) if dither_seed else None
     offsets = _compute_offsets(dither, scaled.shape)
     levels = np.zeros(layout.sample_count, np.int32)
-    errors = difference.clone()
-    symbols = torch.zeros_like(difference)
+    errors = difference.copy()
+    symbols = np.zeros_like(difference)
     for refinement_index in range(_MAX_REFINEMENT_COUNT + 1):
-        row_errors = (errors.square().sum(dim=1).double() * row_steps[:, 0].double().square()).numpy()
+        row_errors = np.vecdot(errors, errors) * np.square(row_steps[:, 0], dtype=np.float64)
         limits = 0 if dither_seed and refinement_index == 0 else allowed_norms**2
         is_violated = np.bincount(row_samples, row_errors) > limits
         if not is_violated.any():
             mask = levels[row_samples] != 0
             dither = None if dither is None else dither[mask]
-            return Residual(step_levels, factors, levels, symbols.numpy()[mask], dither_seed, dither)
+            return Residual(step_levels, factors, levels, symbols[mask], dither_seed, dither)
         levels = np.minimum(levels + is_violated, _MAX_REFINEMENT_COUNT)
         rows, steps = _select_remainder_rows(levels * is_violated, row_samples)
-        symbols[rows] = torch.round(difference[rows] / steps + offsets[rows])
+        symbols[rows] = np.rint(difference[rows] / steps + offsets[rows])
         errors[rows] = difference[rows] - (symbols[rows] - offsets[rows]) * steps
     return None
 
 
 def apply_residual(
-    base: torch.Tensor, bos_row: torch.Tensor, residual: Residual, layout: BatchLayout
-) -> torch.Tensor:
-    row_samples = compute_row_samples(layout).numpy()
+    base: np.ndarray, bos_row: np.ndarray, residual: Residual, layout: BatchLayout
+) -> np.ndarray:
+    row_samples = compute_row_samples(layout)
     rows, steps = _select_remainder_rows(residual.remainder_levels, row_samples)
     offsets = _compute_offsets(residual.dither, residual.remainder.shape)
-    remainder = (torch.from_numpy(residual.remainder) - offsets) * steps
-    scaled = residual.factors.multiply().index_add_(0, rows, remainder)
-    return torch.cat([bos_row, base[1:] + scaled * _compute_row_steps(residual.step_levels, row_samples)])
+    remainder = (residual.remainder.astype(np.float32) - offsets) * steps
+    scaled = residual.factors.multiply()
+    scaled[rows] += remainder
+    return np.concatenate(
+        [bos_row, base[1:] + scaled * _compute_row_steps(residual.step_levels, row_samples)]
+    )
 
 
 def write_residual(residual: Residual) -> bytes:

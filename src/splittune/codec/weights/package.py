@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+import numpy as np
 import torch
 from tokenizers import Tokenizer
 
@@ -90,15 +91,16 @@ class PackageWeights(Weights):
         return MATRIX_PREFIX + name in self._files.entries
 
     def create_row_reader(self, name: str) -> RowReader:
-        return (
-            self._load_matrix(name).read_rows if self.is_quantized(name) else super().create_row_reader(name)
-        )
+        if not self.is_quantized(name):
+            return super().create_row_reader(name)
+        matrix = self._load_matrix(name)
+        return lambda indices: torch.from_numpy(matrix.read_rows(indices.numpy()))
 
     def read_linear_weight(self, module: str) -> torch.Tensor:
         if not self.is_quantized(f"{module}.weight"):
             return super().read_linear_weight(module)
         matrix = self._load_matrix(f"{module}.weight")
-        return matrix.read_rows(torch.arange(matrix.shape[0]))
+        return torch.from_numpy(matrix.read_rows(np.arange(matrix.shape[0])))
 
     def load_linear(
         self, modules: Sequence[str], backend: Backend, output_order: torch.Tensor | None = None
@@ -106,7 +108,7 @@ class PackageWeights(Weights):
         names = [f"{module}.weight" for module in modules]
         if not (self.is_compact and backend.device.type == "cpu" and all(map(self.is_quantized, names))):
             return super().load_linear(modules, backend, output_order)
-        matrices = [(matrix.read_rows, matrix.shape) for matrix in map(self._load_matrix, names)]
+        matrices = [(self.create_row_reader(name), self._load_matrix(name).shape) for name in names]
         return StreamedLinear(matrices, self.read_stacked_bias(modules), backend, output_order)
 
     def delete_decoded_files(self) -> None:

@@ -12,12 +12,10 @@ from typing import BinaryIO
 
 import numpy as np
 import safetensors.numpy
-import torch
 
 from splittune.codec.weights.matrix_format import decode_matrix
 from splittune.errors import PhoneStorageError
 from splittune.kernels.compilation import compile_kernel
-from splittune.model.linear import round_up
 
 _OUTLIER_BYTES = 8
 _MAX_PLANE_COUNT = 16
@@ -58,9 +56,9 @@ class PackedMatrix:
             ) from error
         self.shape = (len(self._index["row_steps"]), len(self._index["column_steps"]))
 
-    def read_rows(self, indices: torch.Tensor) -> torch.Tensor:
+    def read_rows(self, indices: np.ndarray) -> np.ndarray:
         """Return float32 rows."""
-        return self._expand_records(indices.numpy(), **self._index)
+        return self._expand_records(indices, **self._index)
 
     def _expand_records(
         self,
@@ -72,7 +70,7 @@ class PackedMatrix:
         row_steps: np.ndarray,
         column_steps: np.ndarray,
         mean_row: np.ndarray,
-    ) -> torch.Tensor:
+    ) -> np.ndarray:
         """Each run of adjacent records takes one read."""
         starts, sizes = record_starts[indices], record_sizes[indices]
         ends = starts + sizes
@@ -84,7 +82,7 @@ class PackedMatrix:
             os.pread(self._descriptor, end - start, start)
             for start, end in zip(run_starts.tolist(), run_ends.tolist(), strict=True)
         )
-        rows = torch.empty(len(indices), len(mean_row), dtype=torch.float32)
+        rows = np.empty((len(indices), len(mean_row)), np.float32)
         _expand_rows(
             np.frombuffer(data, np.uint8),
             sizes.cumsum(),
@@ -94,7 +92,7 @@ class PackedMatrix:
             row_steps[indices],
             column_steps,
             mean_row,
-            rows.numpy(),
+            rows,
         )
         return rows
 
@@ -113,7 +111,7 @@ class PackedMatrix:
 
         def read_multiples(indices: np.ndarray) -> np.ndarray:
             file.flush()
-            return self._expand_records(indices, **records, **unit_scales).numpy()
+            return self._expand_records(indices, **records, **unit_scales)
 
         checksum = 0
         offset = file.seek(_HEADER.size)
@@ -135,7 +133,7 @@ class PackedMatrix:
 
 
 def _count_plane_bytes(column_count: int) -> int:
-    return round_up(column_count, 8 * _OUTLIER_BYTES) // 8
+    return -(-column_count // (8 * _OUTLIER_BYTES)) * _OUTLIER_BYTES
 
 
 def _open_file(path: Path | None) -> BinaryIO:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import safetensors.torch
 import torch
 
-from splittune.codec.calibrated.products import FixedProduct, multiply_transposed
+from splittune.codec.torch_products import FixedProduct, multiply_transposed
 from splittune.model.backend import Backend
 
 _RIDGE = 0.05

@@ -2,8 +2,8 @@
 
 import torch
 
-from splittune.codec.calibrated.products import multiply_transposed
 from splittune.codec.row_moments import RowMoments
+from splittune.codec.torch_products import multiply_transposed
 from splittune.codec.weights.quantizer import Sensitivity
 from splittune.codec.weights.statistics import WeightStatistics
 from splittune.model.weights import Weights

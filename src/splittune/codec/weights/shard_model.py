@@ -10,7 +10,7 @@ from splittune.codec.weights.repair import CutRepair
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
 from splittune.model.backend import select_backend, select_shard_precision, use_single_thread
-from splittune.model.batch import BatchLayout
+from splittune.model.batch_layout import BatchLayout
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel, ShardPass

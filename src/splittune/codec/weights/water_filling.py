@@ -11,7 +11,7 @@ would amplify a shorter row along all axes, including those that matter most.
 import numpy as np
 import torch
 
-from splittune.codec.calibrated.products import FLOAT32_BACKEND, FixedProduct
+from splittune.codec.torch_products import FLOAT32_BACKEND, FixedProduct
 
 _RELATIVE_LEVELS = torch.logspace(-9, 4, 600, dtype=torch.float64)
 """In median eigenvalues."""

@@ -5,6 +5,7 @@ import hmac
 from collections.abc import Callable, Iterable
 
 import msgspec
+import torch
 
 from splittune.evaluation.coding import decode_activation, decode_adapters, encode_activation
 from splittune.evaluation.keyboard import Keyboard
@@ -77,12 +78,12 @@ async def evaluate_candidates(
 
 
 def _compute_activation(runtime: PhoneRuntime, batch: TokenBatch, adapter_frame: bytes) -> EvaluationFrame:
-    adapters = decode_adapters(adapter_frame, runtime.spec.phone_layout)
-    return EvaluationFrame(encode_activation(runtime.model.compute_output(batch, adapters)))
+    adapters = torch.from_numpy(decode_adapters(adapter_frame, runtime.spec.phone_layout))
+    return EvaluationFrame(encode_activation(runtime.model.compute_output(batch, adapters).numpy()))
 
 
 def _compute_result(runtime: PhoneRuntime, batch: TokenBatch, output: EvaluationOutput) -> EvaluationResult:
     final_hidden = decode_activation(output.frame, batch.layout.row_count, runtime.spec.hidden_size)
     keyboard = _build_keyboard(runtime.tokenizer, runtime.spec.vocabulary_size, runtime.spec.eos_token_id)
-    sums = score_batch(runtime.model.head, keyboard, final_hidden, batch)
+    sums = score_batch(runtime.model.head, keyboard, torch.from_numpy(final_hidden), batch)
     return EvaluationResult(sums.replace_loss_sum(sums.loss_sum - output.excess_loss))

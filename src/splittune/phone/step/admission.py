@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.codec.interface import Reference, StepContext
 from splittune.errors import FrameError, ReferenceMismatchError
@@ -51,7 +50,7 @@ class AdmittedStep:
     attempt_id: bytes
     batch: TokenBatch
     coder_context: StepContext
-    adapters: torch.Tensor
+    adapters: np.ndarray
     version_number: int
     max_update_token_count: int
 
@@ -64,7 +63,7 @@ class AdmissionClient:
         self._progress = context.state.progress
         self._stored_adapters = context.state.read_adapters()
         self._held_adapters = self._stored_adapters
-        self._weights: torch.Tensor | None = None
+        self._weights: np.ndarray | None = None
         """Of `_held_adapters`, from the first grant on."""
         self._granted_epoch_indices: dict[bytes, int] = {}
         """Of the granted steps that may be unsaved, by batch ID."""
@@ -182,7 +181,7 @@ class AdmissionClient:
             raise ReferenceMismatchError("the grant names a reference that the phone does not hold")
         return reference
 
-    async def _sync_adapters(self, sync: AdapterSync | None) -> tuple[HeldAdapters, torch.Tensor]:
+    async def _sync_adapters(self, sync: AdapterSync | None) -> tuple[HeldAdapters, np.ndarray]:
         held = self._held_adapters
         if sync is not None or held is None or self._weights is None:
             try:
@@ -201,7 +200,7 @@ class AdmissionClient:
 
     def _decode_adapters(
         self, held: HeldAdapters | None, sync: AdapterSync | None
-    ) -> tuple[HeldAdapters, torch.Tensor]:
+    ) -> tuple[HeldAdapters, np.ndarray]:
         codec = self._context.runtime.codec.adapters
         if sync is not None:
             canonical = codec.decode_sync(

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+import numpy as np
 import torch
 
 from splittune.codec.half_precision import encode_half_precision
@@ -19,7 +20,7 @@ Result = TypeVar("Result")
 
 @dataclass(frozen=True, kw_only=True)
 class BackwardResult:
-    adapter_gradient: torch.Tensor | None
+    adapter_gradient: np.ndarray | None
     """None if the step has no cut gradient."""
     link: tuple[bytes, bytes] | None
     """What this attempt adds to the batch's reference."""
@@ -29,7 +30,7 @@ class PhoneComputation:
     """It holds a forward pass from `run_forward` until `run_backward`."""
 
     def __init__(
-        self, runtime: PhoneRuntime, batch: TokenBatch, adapters: torch.Tensor, context: StepContext
+        self, runtime: PhoneRuntime, batch: TokenBatch, adapters: np.ndarray, context: StepContext
     ) -> None:
         self.compute_seconds = 0.0
         """Processor time, which includes `codec_seconds`."""
@@ -40,7 +41,7 @@ class PhoneComputation:
         self._model = runtime.model
         self._codec = runtime.codec
         self._batch = batch
-        self._adapters = adapters
+        self._adapters = torch.from_numpy(adapters)
         self._context = context
 
     def run_forward(self) -> bytes:
@@ -48,7 +49,7 @@ class PhoneComputation:
         with self._measure_time():
             self._coder = self._call_codec(self._codec.open_step, self._context)
             self._pass = self._model.forward(self._batch, self._adapters)
-            frame = self._call_codec(self._coder.encode, TensorKind.CUT_ACTIVATION, self._pass.output)
+            frame = self._call_codec(self._coder.encode, TensorKind.CUT_ACTIVATION, self._pass.output.numpy())
             self.activation_error = self._coder.max_activation_error
             self.exchanges_head_tensors = self._coder.exchanges_head_tensors
             return frame
@@ -57,18 +58,16 @@ class PhoneComputation:
         layout = self._batch.layout
         if sample_index >= layout.sample_count:
             raise FrameError(f"audit_sample_index is {sample_index}, past the last sample")
-        return encode_half_precision(self._pass.output[layout.get_sample_rows(sample_index)])
+        return encode_half_precision(self._pass.output[layout.get_sample_rows(sample_index)].numpy())
 
-    def run_head(
-        self, hidden_frame: bytes, transform_gradient: Callable[[torch.Tensor], torch.Tensor]
-    ) -> bytes:
+    def run_head(self, hidden_frame: bytes, transform_gradient: Callable[[np.ndarray], np.ndarray]) -> bytes:
         """Return the head gradient's frame."""
         with self._measure_time():
             final_hidden = self._call_codec(self._coder.decode, TensorKind.FINAL_HIDDEN, hidden_frame)
-            _, gradient = self._model.head.compute_loss_gradient(final_hidden, self._batch)
+            _, gradient = self._model.head.compute_loss_gradient(torch.from_numpy(final_hidden), self._batch)
             del final_hidden
             return self._call_codec(
-                self._coder.encode, TensorKind.HEAD_GRADIENT, transform_gradient(gradient)
+                self._coder.encode, TensorKind.HEAD_GRADIENT, transform_gradient(gradient.numpy())
             )
 
     def run_backward(self, cut_gradient_frame: bytes, builds_link: bool) -> BackwardResult:
@@ -78,9 +77,11 @@ class PhoneComputation:
             del self._pass, self._coder
             return BackwardResult(adapter_gradient=gradient, link=link)
 
-    def _compute_adapter_gradient(self, cut_gradient_frame: bytes) -> torch.Tensor:
+    def _compute_adapter_gradient(self, cut_gradient_frame: bytes) -> np.ndarray:
         cut_gradient = self._call_codec(self._coder.decode, TensorKind.CUT_GRADIENT, cut_gradient_frame)
-        return self._pass.backward(cut_gradient) if cut_gradient.any() else torch.zeros_like(self._adapters)
+        if not cut_gradient.any():
+            return np.zeros(len(self._adapters), np.float32)
+        return self._pass.backward(torch.from_numpy(cut_gradient)).numpy()
 
     @contextlib.contextmanager
     def _measure_time(self) -> Iterator[None]:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
-import torch
+import numpy as np
 
 from splittune.codec.frames import read_frame_header
 from splittune.errors import FrameError, RefusalCode, RefusalError
@@ -25,7 +25,7 @@ _UNSAVED_REFUSAL_CODES = (RefusalCode.RUN_PAUSED, RefusalCode.RUN_CLOSED, Refusa
 
 @dataclass(frozen=True, kw_only=True)
 class AttemptResult:
-    adapter_gradient: torch.Tensor | None
+    adapter_gradient: np.ndarray | None
     compute_seconds: float
 
 

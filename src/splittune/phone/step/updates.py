@@ -13,7 +13,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
-import torch
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
 from splittune.errors import RefusalError
@@ -34,7 +33,7 @@ from splittune.protocol.refusals import REFUSAL_RULES
 
 @dataclass(kw_only=True)
 class _GradientSum:
-    gradient: torch.Tensor
+    gradient: np.ndarray
     version_number: int
     """The oldest that any of the steps used."""
     step_indexes: list[int] = field(default_factory=list)
@@ -61,7 +60,7 @@ class UpdateOutbox:
     def unsent_update_count(self) -> int:
         return len(self._unsent_updates)
 
-    async def add_gradient(self, attempt: AdmittedStep, gradient: torch.Tensor | None) -> None:
+    async def add_gradient(self, attempt: AdmittedStep, gradient: np.ndarray | None) -> None:
         """Add a saved step's gradient to the open sum.
 
         The sum closes when it is full or spans two versions, and at a step without a gradient. A replay has a
@@ -121,7 +120,7 @@ class UpdateOutbox:
     async def estimate_update_bytes(self) -> int:
         """Return the size of a frame of white noise, which compresses worse than a gradient."""
         values = np.random.default_rng(0).standard_normal(self._context.runtime.spec.phone_layout.value_count)
-        return len(await self._encode_gradient(torch.from_numpy(values).float(), NOMINAL_STEP_TOKEN_COUNT))
+        return len(await self._encode_gradient(values.astype(np.float32), NOMINAL_STEP_TOKEN_COUNT))
 
     @contextlib.contextmanager
     def take_update(self) -> Iterator[UpdateRequest | None]:
@@ -164,7 +163,7 @@ class UpdateOutbox:
         if refusal := self.accept_reply(update, reply):
             raise refusal
 
-    async def _encode_gradient(self, gradient: torch.Tensor, token_count: int) -> bytes:
+    async def _encode_gradient(self, gradient: np.ndarray, token_count: int) -> bytes:
         # Not on the compute thread: a stopped session must not wait for the computation that occupies it.
         encode = self._context.runtime.codec.adapters.encode_gradient
         return await self._context.workers.run_blocking(

@@ -192,18 +192,19 @@ class EvaluationService:
         weights = torch.from_numpy(self.store.ledger.read_candidate_adapters(candidate_index).weights)
         layout = self.model.spec.phone_layout
         return _CandidateAdapters(
-            phone_frame=encode_adapters(weights[: layout.value_count], layout),
+            phone_frame=encode_adapters(weights[: layout.value_count].numpy(), layout),
             shard_weights=weights[layout.value_count :],
         )
 
     def _compute_output(self, grant: _OpenEvaluation, activation_frame: bytes) -> EvaluationOutput:
         start_time = time.thread_time()
         shape = (grant.layout.row_count, self.model.spec.hidden_size)
-        activation = decode_activation(activation_frame, *shape)
+        activation = torch.from_numpy(decode_activation(activation_frame, *shape))
         final_hidden = self.model.compute_output(activation, grant.layout, grant.adapters.shard_weights)
-        frame = encode_activation(final_hidden)
+        frame = encode_activation(final_hidden.numpy())
+        sent_hidden = torch.from_numpy(decode_activation(frame, *shape))
         excess_loss = compute_excess_loss(
-            self.model.head, final_hidden, self.phone_head, decode_activation(frame, *shape), grant.layout
+            self.model.head, final_hidden, self.phone_head, sent_hidden, grant.layout
         )
         excess_loss += self.package_excess_loss_nats * grant.layout.token_count
         self._counters["evaluation_tokens_total"] += grant.layout.token_count

@@ -92,7 +92,7 @@ class ShardComputation:
     def decode_activation(self) -> PassInput:
         if self._input is None:
             cut_activation = self._coder.decode(TensorKind.CUT_ACTIVATION, self._activation_frame)
-            self._input = PassInput(self._layout, cut_activation)
+            self._input = PassInput(self._layout, torch.from_numpy(cut_activation))
         return self._input
 
     def run_first_pass(self, version: AdapterVersion) -> torch.Tensor:
@@ -101,7 +101,7 @@ class ShardComputation:
             return self._resources.passes.compute_hidden(step, version)
 
     def encode_hidden(self, final_hidden: torch.Tensor) -> bytes:
-        return self._coder.encode(TensorKind.FINAL_HIDDEN, final_hidden)
+        return self._coder.encode(TensorKind.FINAL_HIDDEN, final_hidden.numpy())
 
     def prepare_correction(self) -> None:
         """Optional, after `run_first_pass`. It shortens `decode_inputs` by one evaluation of the head."""
@@ -128,7 +128,7 @@ class ShardComputation:
         self._input = self._label_term = None
         if self._coder.context.sends_cut_gradient:
             # A step whose reply cannot be encoded must fail before its commit.
-            require_finite(cut_gradient, TensorKind.CUT_GRADIENT.name)
+            require_finite(cut_gradient.numpy(), TensorKind.CUT_GRADIENT.name)
             self._cut_gradient = cut_gradient
         return GradientResult(
             version=version,
@@ -141,5 +141,5 @@ class ShardComputation:
     def encode_reply(self) -> EncodedReply:
         frame = b""
         if self._cut_gradient is not None:
-            frame = self._coder.encode(TensorKind.CUT_GRADIENT, self._cut_gradient)
+            frame = self._coder.encode(TensorKind.CUT_GRADIENT, self._cut_gradient.numpy())
         return EncodedReply(frame, self._coder.build_link())

@@ -53,7 +53,7 @@ class ErrorAuditor:
 
     def check_sample(self, decoded_rows: torch.Tensor, audit_rows: bytes | None) -> None:
         """Refuse the step unless the decoded sample is within the bound of the phone's original."""
-        original = decode_half_precision(audit_rows or b"", *decoded_rows.shape).double()
+        original = torch.from_numpy(decode_half_precision(audit_rows or b"", *decoded_rows.shape)).double()
         distance = float((decoded_rows - original).norm())
         norm = float(original.norm())
         self._audit_count += 1

@@ -113,8 +113,7 @@ class UpdateService:
         self.tracker.require_current()
         if request.token_count == 0:
             raise FrameError("token_count is 0; it must be the sum over the update's steps")
-        decoded = await asyncio.to_thread(self.adapter_codec.decode_gradient, request.gradient_frame)
-        gradient = decoded.numpy()
+        gradient = await asyncio.to_thread(self.adapter_codec.decode_gradient, request.gradient_frame)
         step_weights = [self._repetition_weights.get((phone_id, index), 1) for index in request.step_indexes]
         repetition_weight = statistics.fmean(step_weights or [1])
         weigher = self.weighers[Stream.PHONE]

@@ -1,4 +1,4 @@
-"""The codec's matrix products, on the model's device and kernels. Operands and results are float32 arrays."""
+"""Products of float32 arrays on the model's device and kernels, for shards and calibrations."""
 
 import dataclasses
 
@@ -9,8 +9,6 @@ from splittune.config.model import ComputeSettings
 from splittune.model.backend import Backend, download_tensor, select_backend
 from splittune.model.linear import FrozenLinear, pad_rows, round_up
 
-PLAIN_BACKEND = Backend(torch.device("cpu"), torch.float32, uses_onednn=False, packs_weights=False)
-"""Compiles no kernel for a new shape, which makes it the fastest for small products."""
 FLOAT32_BACKEND = select_backend(ComputeSettings(precision="float32"))
 _ROW_MULTIPLE = 16
 """Row counts are rounded up to a multiple of this, because oneDNN compiles a kernel for each shape."""
@@ -35,6 +33,22 @@ def multiply_transposed(
     linear = _create_linear(weight, backend)
     product = linear.forward(weight if left is right else _upload_rows(left, backend))
     return _download_rows(product[: len(left), : len(right)])
+
+
+@dataclasses.dataclass(frozen=True)
+class TorchProducts:
+    """Implements `Products`."""
+
+    backend: Backend
+
+    def bind_matrix(self, matrix: np.ndarray) -> FixedProduct:
+        return FixedProduct(matrix, self.backend)
+
+    def compute_gram(self, rows: np.ndarray) -> np.ndarray:
+        return multiply_transposed(rows, rows, self.require_float32().backend)
+
+    def require_float32(self) -> "TorchProducts":
+        return TorchProducts(dataclasses.replace(self.backend, matrix_dtype=torch.float32))
 
 
 def _create_linear(weight: torch.Tensor, backend: Backend) -> FrozenLinear:
