@@ -12,8 +12,8 @@ import pytest
 import sqlalchemy
 
 from splittune.replication.credentials import build_superuser_options
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.processes import find_member_processes, signal_processes
-from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store.postgresql import parse_url
 
 _LOG_LINE_COUNT = 60

@@ -24,9 +24,9 @@ from splittune.phone.history import (
     ReceiptEvent,
     read_history,
 )
+from splittune.replication.local_store import ReplicatedStore
 from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
-from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.store.records import Stream
 from tests.replicated_store_fixture import find_roles
 

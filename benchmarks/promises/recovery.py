@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from splittune.phone.history import GrantEvent, ReceiptEvent
-from splittune.simulation.replicated_store import ReplicatedStore
+from splittune.replication.local_store import ReplicatedStore
 from tests.faults.cluster import FaultCluster
 
 LINK_NAMES = ["4g"] * 3 + ["3g"] * 6

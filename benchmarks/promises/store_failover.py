@@ -15,8 +15,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.processes import find_member_processes, signal_processes
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.deploy.patroni_store import PatroniStore
 from tests.replicated_store_fixture import find_roles, run_query

@@ -48,7 +48,7 @@ from splittune.config.run import RunSettings
 from splittune.config.store import SQLITE_PREFIX, StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.processes import configure_allocator, raise_open_file_limit
-from splittune.simulation.replicated_store import ReplicatedStore
+from splittune.replication.local_store import ReplicatedStore
 from splittune.store.creation import open_database
 from splittune.store.database import Access
 from splittune.store.ledger import Ledger, create_run

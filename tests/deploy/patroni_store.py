@@ -16,8 +16,8 @@ import yaml
 
 from splittune.errors import StoreUnavailableError
 from splittune.replication.credentials import build_superuser_options, derive_password, write_tls_files
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.processes import create_service_directory, find_postgres_directory, start_program
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.deploy.scraping import ROOT
 from tests.polling import wait_until
 

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from splittune.simulation.replicated_store import ReplicatedStore
+from splittune.replication.local_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.replicated_store_fixture import print_member_logs, replicated_store  # noqa: F401
 from tests.replication.network import RelayedStore

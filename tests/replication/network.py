@@ -13,7 +13,7 @@ import struct
 import threading
 import time
 
-from splittune.simulation.replicated_store import ReplicatedStore
+from splittune.replication.local_store import ReplicatedStore
 
 RELAY_HOST = "127.0.0.2"
 ROUND_TRIP_SECONDS = 0.004

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from splittune.config.replicated_store import PORTS_PER_MEMBER
 from splittune.replication.credentials import write_tls_files
-from splittune.simulation.replicated_store import _reserve_ports
+from splittune.replication.local_store import _reserve_ports
+from splittune.replication.settings import PORTS_PER_MEMBER
 from tests.commit_load import CommitLoad
 from tests.deploy.scraping import MONITORING_DIRECTORY, ROOT, is_healthy, scrape_samples
 from tests.polling import wait_until

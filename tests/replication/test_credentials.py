@@ -3,9 +3,9 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from psycopg.conninfo import conninfo_to_dict
 
-from splittune.config.replicated_store import MemberSettings, parse_address
 from splittune.errors import ConfigurationError
 from splittune.replication.credentials import build_store_url, write_tls_files
+from splittune.replication.settings import MemberSettings, parse_address
 
 SECRET = "s" * 32
 

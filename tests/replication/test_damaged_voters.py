@@ -11,8 +11,8 @@ import pytest
 
 from splittune.errors import StoreUnavailableError
 from splittune.replication.comparison import ComparisonTarget, CopyComparison
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.records import Role
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_processes, find_roles, pause_processes, run_query
 from tests.replication.member_faults import (

@@ -7,10 +7,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication import watchdog
 from splittune.replication.credentials import write_tls_files
 from splittune.replication.records import LogOrigin, MemberState, Role, ServerStatus, Term
+from splittune.replication.settings import MemberAddress, MemberSettings
 from splittune.replication.supervisor import _Supervisor
 from splittune.replication.transitions import advance_member
 from tests.replication.test_rule import assert_full_recovery, start_store

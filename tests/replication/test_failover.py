@@ -13,8 +13,8 @@ import psycopg
 import pytest
 
 from splittune.replication.credentials import build_superuser_options
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.processes import find_member_processes, signal_processes
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import (

@@ -5,13 +5,13 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.errors import StoreUnavailableError
 from splittune.replication import rule
 from splittune.replication.data_directory import DATA_PATH, DataDirectory
 from splittune.replication.diagnosis import FailureDiagnosis
 from splittune.replication.records import LogOrigin, MemberState, ServerStatus, Term
 from splittune.replication.recovery import select_survivors
+from splittune.replication.settings import MemberAddress, MemberSettings
 from splittune.replication.status import StoreStatus, describe_store
 from splittune.replication.transitions import advance_member, force_membership
 from tests.polling import wait_until

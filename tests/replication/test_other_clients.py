@@ -11,8 +11,8 @@ import pytest
 from splittune.replication import comparison
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
 from splittune.replication.integrity import IntegrityCheck
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.records import Role
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.commit_load import CommitLoad
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, pause_processes, run_query

@@ -5,10 +5,10 @@ import dataclasses
 
 import pytest
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import write_tls_files
 from splittune.replication.peers import PeerMonitor, StatePublisher
 from splittune.replication.records import MemberState, Term
+from splittune.replication.settings import MemberAddress, MemberSettings
 from tests.faults.proxy import reserve_port
 from tests.polling import wait_until
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from splittune.replication.local_store import ReplicatedStore
 from splittune.replication.processes import find_postgres_directory, run_program
-from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replicated_store_fixture import find_roles, run_query
 from tests.replication.member_faults import get_data_path, read_own_state

@@ -6,10 +6,10 @@ import types
 import pytest
 from msgspec.structs import replace
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication import watchdog
 from splittune.replication.credentials import write_tls_files
 from splittune.replication.records import Branch, Membership, MemberState, Role, ServerStatus, Term, VoterSet
+from splittune.replication.settings import MemberAddress, MemberSettings
 from splittune.replication.status import StoreStatus
 from splittune.replication.supervisor import _Supervisor
 from splittune.replication.transitions import advance_member

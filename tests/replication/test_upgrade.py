@@ -14,8 +14,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from splittune.replication.local_store import ReplicatedStore, _reserve_ports
 from splittune.replication.processes import find_postgres_version, get_service_user
-from splittune.simulation.replicated_store import ReplicatedStore, _reserve_ports
 
 pytestmark = pytest.mark.replicated_store
 

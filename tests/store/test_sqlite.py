@@ -42,7 +42,7 @@ def test_path_may_contain_url_syntax(tmp_path):
 
 
 def test_invalid_url_is_refused_without_quoting_it():
-    with pytest.raises(ConfigurationError, match="sqlite:///PATH") as error:
+    with pytest.raises(ConfigurationError, match="file:PATH") as error:
         StoreSettings(url="mysql://user:secret@host/name")
     assert "secret" not in str(error.value) + repr(StoreSettings(url="postgresql://user:secret@host/name"))
 

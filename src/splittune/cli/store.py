@@ -6,9 +6,9 @@ import threading
 from pathlib import Path
 
 from splittune.cli.options import add_metrics_option
-from splittune.config.replicated_store import DEFAULT_PORT, MemberSettings, parse_address
 from splittune.errors import ConfigurationError
 from splittune.files import read_text_file, replace_file
+from splittune.replication.settings import DEFAULT_PORT, MemberSettings, parse_address
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -86,7 +86,7 @@ def _run_member(directory: Path, arguments: argparse.Namespace) -> None:
 
 
 def _run_local_store(directory: Path) -> None:
-    from splittune.simulation.replicated_store import ReplicatedStore
+    from splittune.replication.local_store import ReplicatedStore
 
     with ReplicatedStore(directory) as store:
         replace_file(directory / "url", f"{store.url}\n".encode())

@@ -9,7 +9,7 @@ from splittune.errors import ConfigurationError
 
 MEMBER_COUNT = 3
 PORTS_PER_MEMBER = 5
-"""The distance between the ports of members on one machine. Each uses two."""
+"""The distance between the ports of members on one machine. Stored URLs depend on it."""
 DEFAULT_PORT = 5440
 MIN_SECRET_LENGTH = 32
 
@@ -21,19 +21,14 @@ class MemberAddress:
     host: str
     """Host name or IPv4 address."""
     port: int = DEFAULT_PORT
-    """PostgreSQL's port. The member publishes its state on the next one."""
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9.-]{0,252}", self.host):
             raise ConfigurationError(f"host is {self.host!r}; it must be a host name or an IPv4 address")
-        require_range(self, "port", minimum=1024, maximum=65536 - PORTS_PER_MEMBER)
+        require_range(self, "port", minimum=1024, maximum=65535)
 
     def __str__(self) -> str:
         return f"{self.host}:{self.port}"
-
-    @property
-    def state_port(self) -> int:
-        return self.port + 1
 
 
 def parse_address(text: str) -> MemberAddress:
@@ -46,22 +41,22 @@ def parse_address(text: str) -> MemberAddress:
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class MemberSettings:
-    """One member: a PostgreSQL server and its supervisor."""
+    """One member: a replica of the store's objects."""
 
     address: MemberAddress
     """This member."""
     peers: tuple[MemberAddress, ...]
     """The other two members, in any order, spelled as in their own `address`."""
     directory: Path
-    """Absolute path of the data and the generated configuration."""
+    """Absolute path of the state directory."""
     secret: str = dataclasses.field(repr=False)
-    """Random text, the same on all members. Passwords and certificates derive from it."""
+    """Random text, the same on all members. The password and the certificate derive from it."""
     listen_host: str = "0.0.0.0"
-    """IPv4 address to bind. It must include the loopback interface."""
+    """IPv4 address to bind."""
     metrics_address: tuple[str, int] | None = None
     """Host and port of `/metrics` and `/health`."""
     peer_timeout_seconds: float = 5.0
-    """A peer that is silent for this long is unreachable."""
+    """The timeout of a request with which a member repairs itself. It does not affect commits."""
 
     def __post_init__(self) -> None:
         require_range(self, "peer_timeout_seconds", minimum=1, maximum=600)
@@ -77,14 +72,6 @@ class MemberSettings:
             )
 
     @property
-    def stall_timeout_seconds(self) -> float:
-        """A member whose disk or server does not respond for this long kills the server and falls silent."""
-        return 2 * self.peer_timeout_seconds
-
-    @property
     def members(self) -> list[MemberAddress]:
         """All members, in the same order on every machine."""
         return sorted([self.address, *self.peers])
-
-    def get_member_name(self, address: MemberAddress) -> str:
-        return f"member{self.members.index(address)}"

@@ -2,11 +2,9 @@
 
 from dataclasses import dataclass, field
 
+from splittune.config.store_url import SQLITE_PREFIX as SQLITE_PREFIX
+from splittune.config.store_url import get_store_kind
 from splittune.config.validation import require_range
-from splittune.errors import ConfigurationError
-
-SQLITE_PREFIX = "sqlite:///"
-POSTGRESQL_PREFIXES = ("postgresql://", "postgres://")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,11 +24,7 @@ class StoreSettings:
     """Limit on the rate at which gradient sums are written. Aggregators get half, and shards half."""
 
     def __post_init__(self) -> None:
-        if not self.url.startswith((SQLITE_PREFIX, *POSTGRESQL_PREFIXES)) or self.url == SQLITE_PREFIX:
-            # The value is omitted because it may contain a password.
-            raise ConfigurationError(
-                "the store url must be sqlite:///PATH or postgresql://USER@HOSTS/DATABASE"
-            )
+        get_store_kind(self.url)
         require_range(self, "timeout_seconds", minimum=0.1, maximum=3600)
         # A shard admits steps for up to 4 s after its last renewal.
         require_range(self, "lease_seconds", minimum=5, maximum=3600)

@@ -8,9 +8,9 @@ from typing import Any, NamedTuple, Self
 
 import psycopg
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import CLIENT_DATABASE, build_superuser_options
 from splittune.replication.records import Term
+from splittune.replication.settings import MemberAddress, MemberSettings
 from splittune.replication.watchdog import StallTimer
 
 _PROBE_INTERVAL_SECONDS = 0.5

@@ -18,12 +18,12 @@ from urllib.parse import quote, urlencode
 import psycopg
 from psycopg import errors, pq
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.data_directory import CORRUPT_PAGE_MESSAGE, DATA_PATH, build_backup_command
 from splittune.replication.page_checksum import PAGE_BYTES, has_valid_checksum
 from splittune.replication.processes import run_program
 from splittune.replication.server_configuration import KEEPALIVE_OPTIONS, build_replication_options
+from splittune.replication.settings import MemberAddress, MemberSettings
 
 _POLL_SECONDS = 0.02
 RETRY_SECONDS = 0.5

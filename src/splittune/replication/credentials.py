@@ -19,8 +19,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication.processes import write_service_file
+from splittune.replication.settings import MemberAddress, MemberSettings
 
 CLIENT_ROLE = "splittune"
 CLIENT_DATABASE = "splittune"

@@ -15,7 +15,6 @@ from typing import Any, TypeVar
 import msgspec
 import psycopg
 
-from splittune.config.replicated_store import MemberSettings
 from splittune.files import sync_directory
 from splittune.replication.credentials import (
     CLIENT_DATABASE,
@@ -34,6 +33,7 @@ from splittune.replication.processes import (
     write_service_file,
 )
 from splittune.replication.records import NO_TERM, Divergence, LogOrigin, Term
+from splittune.replication.settings import MemberSettings
 from splittune.replication.wal import complete_timeline_segments
 
 logger = logging.getLogger(__name__)

@@ -8,10 +8,10 @@ from collections.abc import Callable
 
 import psycopg
 
-from splittune.config.replicated_store import MemberSettings
 from splittune.replication.data_directory import DamagedDataError, create_trial_data
 from splittune.replication.postmaster import Postmaster
 from splittune.replication.server_configuration import DETACHED_PARAMETERS
+from splittune.replication.settings import MemberSettings
 
 logger = logging.getLogger(__name__)
 

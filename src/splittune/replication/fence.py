@@ -9,9 +9,9 @@ import contextlib
 import psycopg
 from psycopg import sql
 
-from splittune.config.replicated_store import MemberSettings
 from splittune.replication.credentials import SUPERUSER_ROLE
 from splittune.replication.server_configuration import FENCE_PATH
+from splittune.replication.settings import MemberSettings
 
 _TICKS_PER_SECOND = 10
 # The supervisor sets the modification time of PG_VERSION in every step. Counting ticks instead of reading a

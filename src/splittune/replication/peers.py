@@ -16,10 +16,10 @@ from typing import Self
 
 import msgspec
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.errors import ConfigurationError
 from splittune.replication.credentials import TlsFiles
 from splittune.replication.records import MemberState, Term
+from splittune.replication.settings import MemberAddress, MemberSettings
 
 logger = logging.getLogger(__name__)
 

@@ -15,7 +15,6 @@ import psutil
 import psycopg
 from psycopg.rows import namedtuple_row
 
-from splittune.config.replicated_store import MemberSettings
 from splittune.replication.credentials import build_superuser_options
 from splittune.replication.data_directory import prepare_standby_start
 from splittune.replication.fence import FenceSession
@@ -28,6 +27,7 @@ from splittune.replication.processes import (
     write_service_file,
 )
 from splittune.replication.server_configuration import FENCE_PATH, write_configuration, write_role_parameters
+from splittune.replication.settings import MemberSettings
 
 _SHUTDOWN_TIMEOUT_SECONDS = 10.0
 _SESSION_OPTIONS: dict[str, Any] = {

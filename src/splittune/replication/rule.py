@@ -16,7 +16,6 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from splittune.config.replicated_store import MEMBER_COUNT
 from splittune.replication.records import (
     FORCED_TERM_INCREMENT,
     NO_TERM,
@@ -26,6 +25,7 @@ from splittune.replication.records import (
     Term,
     VoterSet,
 )
+from splittune.replication.settings import MEMBER_COUNT
 
 COPY_COUNT = 2
 

@@ -16,7 +16,6 @@ from typing import Any
 
 import psycopg
 
-from splittune.config.replicated_store import MEMBER_COUNT, MemberSettings
 from splittune.replication import rule
 from splittune.replication.credentials import CLIENT_DATABASE
 from splittune.replication.data_directory import CORRUPT_PAGE_MESSAGE, DamagedDataError, DataDirectory
@@ -32,6 +31,7 @@ from splittune.replication.server_configuration import (
     read_control_data,
     write_password_file,
 )
+from splittune.replication.settings import MEMBER_COUNT, MemberSettings
 from splittune.replication.wal import (
     complete_timeline_segments,
     is_incomplete_record,

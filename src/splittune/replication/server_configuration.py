@@ -11,7 +11,6 @@ from typing import Any
 import psutil
 import psycopg
 
-from splittune.config.replicated_store import MemberAddress, MemberSettings
 from splittune.replication import rule
 from splittune.replication.credentials import (
     REPLICATION_ROLE,
@@ -27,6 +26,7 @@ from splittune.replication.processes import (
     write_service_file,
 )
 from splittune.replication.records import MemberState, Role, Term
+from splittune.replication.settings import MemberAddress, MemberSettings
 
 logger = logging.getLogger(__name__)
 

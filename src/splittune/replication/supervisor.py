@@ -10,7 +10,6 @@ import time
 
 from msgspec.structs import replace
 
-from splittune.config.replicated_store import MemberSettings
 from splittune.files import lock_directory, replace_file
 from splittune.monitoring import serve_monitoring
 from splittune.replication import rule
@@ -30,6 +29,7 @@ from splittune.replication.records import NO_TERM, Membership, MemberState, Role
 from splittune.replication.recovery import take_recovery_request
 from splittune.replication.server import RestartRequest, Server
 from splittune.replication.server_configuration import activate_local_configuration, get_slot_name
+from splittune.replication.settings import MemberSettings
 from splittune.replication.status import StatusWriter, StoreStatus, describe_member
 from splittune.replication.transitions import advance_member, find_failed_term, force_membership
 from splittune.replication.watchdog import StallTimer, Watchdog

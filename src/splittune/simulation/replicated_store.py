@@ -13,13 +13,13 @@ from pathlib import Path
 from typing import Self
 
 import msgspec
-import psycopg
 
 from splittune.config.replicated_store import MEMBER_COUNT, PORTS_PER_MEMBER, MemberAddress, MemberSettings
 from splittune.errors import StoreUnavailableError
 from splittune.files import lock_directory, replace_file
-from splittune.replication.credentials import build_store_url, build_superuser_options
-from splittune.replication.processes import find_member_processes, kill_member_processes, signal_processes
+from splittune.objects.replica_protocol import build_store_url
+from splittune.replica.disk import RESERVE_FILE_NAME
+from splittune.replica.status import describe_member, read_member_statuses
 
 _LOOPBACK_HOST = "127.0.0.1"
 
@@ -33,20 +33,19 @@ class _Identity(msgspec.Struct):
 
 
 class ReplicatedStore:
-    """A context manager that starts members 0 to 2 and waits until they replicate."""
+    """A context manager that starts members 0 to 2 and waits until they are healthy."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
         self.members: list[MemberSettings] = []
-        self._supervisors: dict[int, subprocess.Popen] = {}
+        self._processes: dict[int, subprocess.Popen] = {}
         self._paused_indices: set[int] = set()
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
             stack.enter_context(lock_directory(self.directory))
-            self.directory.chmod(0o755)
             self.members = self._load_members(stack)
-            stack.callback(self._stop_members)
+            stack.callback(self.kill_member, *range(MEMBER_COUNT))
             for index in range(MEMBER_COUNT):
                 self.restart_member(index)
             self.wait_until_healthy()
@@ -60,34 +59,43 @@ class ReplicatedStore:
     def url(self) -> str:
         return build_store_url(self.members[0].members, self.members[0].secret)
 
-    def find_primary(self, timeout_seconds: float = 90.0) -> int:
-        """Wait for a primary that has a synchronous standby, and return its index."""
-        return self._wait_for_primary(1, timeout_seconds)
-
     def wait_until_healthy(self, timeout_seconds: float = 180.0) -> None:
-        """Wait until both standbys are in the primary's quorum."""
-        self._wait_for_primary(MEMBER_COUNT - 1, timeout_seconds)
+        """Wait until every member reports no problem, and has compared its objects with both peers."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            for index, process in self._processes.items():
+                if process.poll() is not None:
+                    log = self._get_log_path(index).read_text(errors="replace")
+                    raise StoreUnavailableError(
+                        f"store member {index} exited: {log.strip().splitlines()[-1:]}"
+                    )
+            statuses = read_member_statuses(self.url).values()
+            if all(not s.problems and s.metrics["reachable_peers"] == MEMBER_COUNT - 1 for s in statuses):
+                return
+            if time.monotonic() > deadline:
+                raise StoreUnavailableError(
+                    f"the store was not healthy within {timeout_seconds:g} s: "
+                    f"{' | '.join(map(describe_member, statuses))}; see the logs in {self.directory}"
+                )
+            time.sleep(0.1)
 
     def pause_member(self, index: int) -> None:
-        """Freeze all processes of the member. Its sockets stay open."""
+        """Freeze the member. Its sockets stay open."""
         self._paused_indices.add(index)
-        # The second pass stops processes that were forked during the first.
-        for _ in range(2):
-            self._signal_member(index, signal.SIGSTOP)
+        self._signal_member(index, signal.SIGSTOP)
 
     def resume_member(self, index: int) -> None:
         self._signal_member(index, signal.SIGCONT)
         self._paused_indices.discard(index)
 
     def kill_member(self, *indices: int) -> None:
-        """Kill all processes of the members. All are frozen first, so that none sees another die."""
+        """Kill the members. All are frozen first, so that none sees another die."""
         for index in indices:
             self.pause_member(index)
         for index in indices:
-            if supervisor := self._supervisors.pop(index, None):
-                supervisor.kill()
-                supervisor.communicate()
-            kill_member_processes(self.members[index].directory)
+            if process := self._processes.pop(index, None):
+                process.kill()
+                process.communicate()
             self._paused_indices.discard(index)
 
     def wipe_member(self, index: int) -> None:
@@ -100,10 +108,10 @@ class ReplicatedStore:
         """Copy the member's disk at one instant, as a volume snapshot does."""
         self.pause_member(index)
         shutil.rmtree(self._get_snapshot_path(index), ignore_errors=True)
-        # Unlike shutil.copytree, `cp -a` preserves the files' owner.
-        subprocess.run(
-            ["cp", "-a", self.members[index].directory, self._get_snapshot_path(index)], check=True
-        )
+        # A system call that began before the signal can still rename a file.
+        with contextlib.suppress(shutil.Error):
+            ignore = shutil.ignore_patterns(RESERVE_FILE_NAME)
+            shutil.copytree(self.members[index].directory, self._get_snapshot_path(index), ignore=ignore)
         self.resume_member(index)
 
     def roll_back_member(self, index: int) -> None:
@@ -115,7 +123,7 @@ class ReplicatedStore:
         """Start the member on whatever its disk holds, killing it first if it runs. Does not wait for it."""
         self.kill_member(index)
         with self._get_log_path(index).open("ab") as log:
-            supervisor = subprocess.Popen(
+            process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "splittune.simulation.store_member"],
                 stdin=subprocess.PIPE,
                 stdout=log,
@@ -123,14 +131,14 @@ class ReplicatedStore:
                 bufsize=0,
                 start_new_session=True,
             )
-        assert supervisor.stdin
-        supervisor.stdin.write(msgspec.json.encode(self.members[index], enc_hook=str) + b"\n")
-        self._supervisors[index] = supervisor
+        assert process.stdin
+        process.stdin.write(msgspec.json.encode(self.members[index], enc_hook=str) + b"\n")
+        self._processes[index] = process
 
     def restore_members(self) -> None:
         """Resume the paused members, start the killed ones, and wait until the store is healthy."""
         for index in range(MEMBER_COUNT):
-            if index not in self._supervisors:
+            if index not in self._processes:
                 self.restart_member(index)
             elif index in self._paused_indices:
                 self.resume_member(index)
@@ -143,22 +151,8 @@ class ReplicatedStore:
         return self.directory / f"snapshot{index}"
 
     def _signal_member(self, index: int, signal_number: signal.Signals) -> None:
-        if supervisor := self._supervisors.get(index):
-            supervisor.send_signal(signal_number)
-        signal_processes(find_member_processes(self.members[index].directory), signal_number)
-
-    def _stop_members(self) -> None:
-        # SIGQUIT is PostgreSQL's immediate shutdown, which unlike SIGKILL releases its shared memory.
-        for index in range(MEMBER_COUNT):
-            self.pause_member(index)
-        for index, member in enumerate(self.members):
-            servers = find_member_processes(member.directory)
-            signal_processes(servers, signal.SIGQUIT)
-            signal_processes(servers, signal.SIGCONT)
-            deadline = time.monotonic() + 1.0
-            while find_member_processes(member.directory) and time.monotonic() < deadline:
-                time.sleep(0.02)
-            self.kill_member(index)
+        if process := self._processes.get(index):
+            process.send_signal(signal_number)
 
     def _load_members(self, stack: contextlib.ExitStack) -> list[MemberSettings]:
         path = self.directory / "store.json"
@@ -179,34 +173,6 @@ class ReplicatedStore:
             )
             for index, address in enumerate(addresses)
         ]
-
-    def _wait_for_primary(self, standby_count: int, timeout_seconds: float) -> int:
-        deadline = time.monotonic() + timeout_seconds
-        while time.monotonic() < deadline:
-            for index, supervisor in self._supervisors.items():
-                if supervisor.poll() is not None:
-                    last_line = (
-                        self._get_log_path(index).read_text(errors="replace").strip().rpartition("\n")[2]
-                    )
-                    raise StoreUnavailableError(f"store member {index} exited: {last_line}")
-                if index not in self._paused_indices and self._count_quorum_standbys(index) >= standby_count:
-                    return index
-            time.sleep(0.2)
-        raise StoreUnavailableError(
-            f"no primary had {standby_count} synchronous standbys within {timeout_seconds:g} s; "
-            f"see the logs in {self.directory}"
-        )
-
-    def _count_quorum_standbys(self, index: int) -> int:
-        """Count the running, unpaused standbys whose copies confirm the commits of member `index`."""
-        query = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'quorum'"
-        options = build_superuser_options(self.members[index])
-        try:
-            with psycopg.connect(**options, target_session_attrs="primary") as connection:
-                names = {incarnation.partition("_")[0] for (incarnation,) in connection.execute(query)}
-        except psycopg.OperationalError:
-            return 0
-        return sum(f"member{standby}" in names for standby in self._supervisors.keys() - self._paused_indices)
 
 
 def _reserve_ports(stack: contextlib.ExitStack) -> int:

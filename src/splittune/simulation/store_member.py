@@ -1,31 +1,31 @@
 """The process of one local store member. It reads its settings from standard input and stops at its end."""
 
+import asyncio
 import logging
 import sys
-import threading
 from pathlib import Path
 
 import msgspec
 
 from splittune.config.replicated_store import MemberSettings
 from splittune.errors import SplittuneError
-from splittune.replication.supervisor import run_member
+from splittune.event_loop import run_server_loop
+from splittune.replica.process import run_member
+
+
+async def serve_until_parent_exits(settings: MemberSettings) -> None:
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_reader(sys.stdin.fileno(), stop.set)
+    await run_member(settings, stop)
 
 
 def main() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s supervisor: %(message)s")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     settings = msgspec.json.decode(
         sys.stdin.readline(), type=MemberSettings, dec_hook=lambda _, text: Path(text)
     )
-    stop = threading.Event()
-
-    def wait_for_parent_exit() -> None:
-        sys.stdin.read()
-        stop.set()
-
-    threading.Thread(target=wait_for_parent_exit, daemon=True).start()
     try:
-        run_member(settings, stop)
+        run_server_loop(serve_until_parent_exits(settings))
     except SplittuneError as error:
         sys.exit(str(error))
 

@@ -1,0 +1,74 @@
+"""The kinds of store that a URL can name. No error quotes a URL, which may contain a password."""
+
+import enum
+import re
+from pathlib import Path
+
+from splittune.errors import ConfigurationError
+
+FILE_PREFIX = "file:"
+SQLITE_PREFIX = "sqlite:///"
+REPLICAS_PREFIX = "splittune://"
+
+# What `splittune store` wrote to its file `url` while its members were PostgreSQL servers.
+_FORMER_REPLICAS_PATTERN = re.compile(
+    r"postgresql://splittune:(?P<password>[0-9a-f]{48})@(?P<hosts>[^,/]+,[^,/]+,[^,/]+)/splittune"
+    r"\?target_session_attrs=read-write&sslmode=require&channel_binding=require(&.*)?"
+)
+_REPLICAS_PATTERN = re.compile(REPLICAS_PREFIX + r"(?P<password>[0-9a-f]{48})@(?P<hosts>[^/?]+)/?")
+
+
+class StoreKind(enum.Enum):
+    DIRECTORY = enum.auto()
+    BUCKET = enum.auto()
+    POSTGRESQL = enum.auto()
+    REPLICAS = enum.auto()
+
+
+def get_store_kind(url: str) -> StoreKind:
+    """Raises ConfigurationError if `url` names no store."""
+    if _split_path(url)[1]:
+        return StoreKind.DIRECTORY
+    if re.match(r"(s3|gs|az)://[^/?]", url):
+        return StoreKind.BUCKET
+    if url.startswith(REPLICAS_PREFIX) or _FORMER_REPLICAS_PATTERN.fullmatch(url):
+        return StoreKind.REPLICAS
+    if url.startswith(("postgresql://", "postgres://")):
+        return StoreKind.POSTGRESQL
+    raise ConfigurationError(
+        "the store url must be file:PATH, s3://BUCKET/PREFIX (or gs://, az://), "
+        "postgresql://USER@HOSTS/DATABASE, or the content of the file `url` that `splittune store` writes"
+    )
+
+
+def resolve_store_url(url: str, base_directory: Path) -> str:
+    """Return `url` with an absolute path, if it has a path that is relative to `base_directory`."""
+    prefix, path = _split_path(url)
+    return f"{prefix}{base_directory.resolve() / path}" if path else url
+
+
+def get_store_directory(url: str) -> Path:
+    """Return the directory of a `file:` or `sqlite:` URL. The latter's is beside the file that it names."""
+    prefix, path = _split_path(url)
+    return Path(f"{path}.objects" if prefix == SQLITE_PREFIX else path).absolute()
+
+
+def parse_replicas_url(url: str) -> tuple[str, list[str]]:
+    """Return the password, and each replica as `HOST` or `HOST:PORT`."""
+    match = _REPLICAS_PATTERN.fullmatch(url) or _FORMER_REPLICAS_PATTERN.fullmatch(url)
+    if match is None:
+        raise ConfigurationError(
+            f"the store url must be {REPLICAS_PREFIX}PASSWORD@HOST,HOST,HOST with a password of 48 "
+            "hexadecimal digits; copy it from the file `url` in a replica's state directory"
+        )
+    return match["password"], match["hosts"].split(",")
+
+
+def _split_path(url: str) -> tuple[str, str]:
+    """Return the scheme and the path, which is taken literally. Both are empty if `url` has no path."""
+    if url.startswith(SQLITE_PREFIX):
+        return SQLITE_PREFIX, url.removeprefix(SQLITE_PREFIX)
+    # In `file://HOST/PATH`, the first segment would be mistaken for a directory.
+    if match := re.fullmatch(r"file:(?://(?=/)|(?!//))(.*)", url, re.DOTALL):
+        return FILE_PREFIX, match[1]
+    return "", ""

@@ -1,0 +1,116 @@
+"""A prefix in a bucket of S3, Google Cloud Storage or Azure Blob Storage."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import AsyncIterator, Sequence
+from datetime import timedelta
+from typing import Any
+from urllib.parse import parse_qsl, urlsplit
+
+import obstore.exceptions
+import obstore.store
+
+from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.objects.interface import Listing
+from splittune.objects.limits import MAX_OBJECT_BYTES, compute_transfer_timeout
+
+_PAGE_NAME_COUNT = 1000
+"""The most names that S3 lists or deletes in one request."""
+_MAX_CAUSE_LENGTH = 500
+_PROVIDER_HOSTS = {"s3": "s3.amazonaws.com", "gs": "storage.googleapis.com", "az": "management.azure.com"}
+
+
+class BucketStore:
+    """The URL's query holds obstore's options. Credentials otherwise come from the provider's variables."""
+
+    def __init__(self, url: str, timeout_seconds: float) -> None:
+        self._location, _, query = url.partition("?")
+        self._timeout_seconds = timeout_seconds
+        # Keys are often pasted without escapes, and "+" is common in them.
+        options: Any = dict(parse_qsl(query.replace("+", "%2B")))
+        client_options: Any = {
+            "timeout": timedelta(seconds=compute_transfer_timeout(timeout_seconds, MAX_OBJECT_BYTES))
+        }
+        if options.get("endpoint", "").startswith("http://"):
+            client_options["allow_http"] = True
+        try:
+            self._store = obstore.store.from_url(
+                self._location, config=options, client_options=client_options, retry_config={"max_retries": 0}
+            )
+        except (obstore.exceptions.BaseError, ValueError) as error:
+            raise ConfigurationError(
+                f"cannot open the store {self._location}: {_get_cause(error)}; correct the url"
+            ) from None
+
+    async def put_object(self, name: str, sealed: bytes) -> None:
+        async with self._limit_request(len(sealed)):
+            await self._store.put_async(name, sealed, use_multipart=False)
+
+    async def get_object(self, name: str) -> bytes | None:
+        async with self._limit_request():
+            try:
+                response = await self._store.get_async(name)
+            except FileNotFoundError:
+                return None
+        async with self._limit_request(response.meta["size"]):
+            return bytes(await response.bytes_async())
+
+    async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
+        offset = start_after if start_after > prefix else None
+        pages = aiter(self._store.list(prefix or None, offset=offset, chunk_size=_PAGE_NAME_COUNT))
+        names: list[str] = []
+        while True:
+            async with self._limit_request():
+                page = await anext(pages, None)
+            if page is None:
+                # obstore drops a final "/" from the offset.
+                return Listing(sorted(name for name in names if name > start_after))
+            names += [item["path"] for item in page]
+
+    async def delete_objects(self, names: Sequence[str]) -> None:
+        for start in range(0, len(names), _PAGE_NAME_COUNT):
+            page = list(names[start : start + _PAGE_NAME_COUNT])
+            if not await self._delete_existing(page):
+                for name in page:
+                    await self._delete_existing([name])
+
+    async def confirm_boot(self, prefix: str, boot_id: str) -> None:
+        """The store is always confirmed."""
+
+    async def close(self) -> None:
+        """obstore closes its connections when it is collected."""
+
+    async def _delete_existing(self, names: list[str]) -> bool:
+        """Return False if an object is missing. Unlike S3, the other providers stop there."""
+        async with self._limit_request(request_count=1 + len(names) // 100):
+            try:
+                await self._store.delete_async(names)
+            except FileNotFoundError:
+                return False
+        return True
+
+    @contextlib.asynccontextmanager
+    async def _limit_request(self, byte_count: int = 0, request_count: int = 1) -> AsyncIterator[None]:
+        timeout_seconds = compute_transfer_timeout(request_count * self._timeout_seconds, byte_count)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                yield
+        except (obstore.exceptions.BaseError, OSError) as error:
+            cause = _get_cause(error) or f"it did not respond within {timeout_seconds:.3g} s"
+            raise StoreUnavailableError(f"cannot use the store {self._location}: {cause}") from None
+
+
+def get_bucket_host(url: str) -> str:
+    """Return a host that this machine reaches through the same interface as the bucket."""
+    parts = urlsplit(url)
+    variables = (
+        os.environ.get(name) for name in ("AWS_ENDPOINT_URL", "AWS_ENDPOINT") if parts.scheme == "s3"
+    )
+    endpoint = dict(parse_qsl(parts.query)).get("endpoint") or next(filter(None, variables), "")
+    return urlsplit(endpoint).hostname or _PROVIDER_HOSTS[parts.scheme]
+
+
+def _get_cause(error: Exception) -> str:
+    """Omit the debug representation that obstore appends."""
+    return " ".join(str(error).partition("\n\nDebug source")[0].split())[:_MAX_CAUSE_LENGTH]

@@ -1,0 +1,164 @@
+"""Objects as files. Any number of threads and processes may share a directory, and none takes a lock."""
+
+import contextlib
+import fcntl
+import heapq
+import itertools
+import os
+import re
+import secrets
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from splittune.files import sync_directory
+from splittune.objects.limits import is_valid_name, is_valid_prefix
+
+_PARTITION_SUFFIX = "+"
+_PARTIAL_DIRECTORY_NAME = ".partial"
+_MAX_PARTIAL_AGE_SECONDS = 600.0
+_ENTRY_PATTERN = re.compile(r"(.+)(.{3}).{2}\.entry")
+
+
+class ObjectDirectory:
+    """A name's segments are directories. The methods block, and raise OSError.
+
+    The log's entries are never deleted, so they are spread over two more levels of partitions. The name of a
+    partition is the common start of its files' names, so a listing skips all that precede `start_after`.
+    """
+
+    def __init__(self, path: Path, *, create: bool) -> None:
+        """Without `create`, a missing `path` is not created: it may be a volume that is not mounted."""
+        self.path = path
+        self._may_create = create
+        self._durable_directories: set[Path] = set()
+
+    def get_path(self, name: str) -> Path:
+        if not is_valid_name(name):
+            raise ValueError(f"{name!r} is not a valid object name")
+        *segments, file_name = name.split("/")
+        if match := _ENTRY_PATTERN.fullmatch(file_name):
+            segments += [match[1] + _PARTITION_SUFFIX, match[1] + match[2] + _PARTITION_SUFFIX]
+        return self.path.joinpath(*segments, file_name)
+
+    def write_object(self, name: str, content: bytes | bytearray) -> None:
+        """Return once the file, and each directory entry that leads to it, is on the disk."""
+        path = self.get_path(name)
+        try:
+            self._replace_file(path, content)
+        except FileNotFoundError:
+            self._durable_directories.clear()
+            self._replace_file(path, content)
+
+    def read_object(self, name: str) -> bytes | None:
+        try:
+            return self.get_path(name).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def delete_objects(self, names: Iterable[str]) -> None:
+        paths = list(map(self.get_path, names))
+        for path in paths:
+            path.unlink(missing_ok=True)
+        for directory in {path.parent for path in paths}:
+            with contextlib.suppress(FileNotFoundError):
+                sync_directory(directory)
+        self.delete_partial_files(_MAX_PARTIAL_AGE_SECONDS)
+
+    def delete_partial_files(self, min_age_seconds: float) -> None:
+        """Delete what killed writers left. A writer that was only paused starts again."""
+        for path in (self.path / _PARTIAL_DIRECTORY_NAME).glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if time.time() - path.stat().st_mtime >= min_age_seconds:
+                    path.unlink()
+
+    def iterate_names(self, prefix: str, start_after: str = "") -> Iterator[str]:
+        """Yield names in ascending order. One that is written meanwhile may be omitted."""
+        if not is_valid_prefix(prefix):
+            raise ValueError(f"{prefix!r} is not a valid prefix")
+        # A directory is sorted by the common start of its names, and is read when that is the lowest key.
+        heap = [(prefix, str(self.path / prefix))]
+        while heap:
+            key, directory = heapq.heappop(heap)
+            if not directory:
+                yield key
+                continue
+            for child_key, path in self._read_directory(key, directory):
+                if child_key > start_after or (path and start_after.startswith(child_key)):
+                    heapq.heappush(heap, (child_key, path))
+
+    def list_names(self, prefix: str, start_after: str = "", limit: int | None = None) -> list[str]:
+        """Return the lowest `limit` names as if they were read in ascending order, unlike `readdir`.
+
+        With each name, the result has all higher ones that were written before it.
+        """
+        names: list[str] = []
+        while True:
+            known_names = set(names)
+            read_names = itertools.islice(self.iterate_names(prefix, start_after), limit)
+            names = sorted(known_names.union(read_names))[:limit]
+            start_after = next((name for name in names if name not in known_names), "")
+            if not start_after:
+                return names
+
+    def list_highest_names(self, prefix: str, count: int) -> list[str]:
+        """Return the `count` highest names in ascending order, reading only the partitions that hold them."""
+        names: list[str] = []
+        children = [(prefix, str(self.path / prefix))]
+        # A file's name may sort inside a partition, so only the order of the partitions is relied on.
+        files: list[str] = []
+        while children:
+            key, directory = children.pop()
+            entries = sorted(self._read_directory(key, directory))
+            children += [entry for entry in entries if entry[1]]
+            (names if key != prefix else files).extend(name for name, path in entries if not path)
+            if len(names) >= count:
+                break
+        return sorted(names + files)[-count:]
+
+    def _read_directory(self, key: str, directory: str) -> Iterator[tuple[str, str]]:
+        """Yield each file's name with "", and the common start of each directory's names with its path."""
+        parent_name = key[: key.rfind("/") + 1]
+        with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:
+            for entry in entries:
+                stem = entry.name.removesuffix(_PARTITION_SUFFIX)
+                if not is_valid_name(stem):
+                    continue
+                if entry.is_dir():
+                    yield parent_name + (stem + "/" if stem == entry.name else stem), entry.path
+                else:
+                    yield parent_name + stem, ""
+
+    def _replace_file(self, path: Path, content: bytes | bytearray) -> None:
+        partial_path = self.path / _PARTIAL_DIRECTORY_NAME / secrets.token_hex(8)
+        self._create_directory(partial_path.parent)
+        self._create_directory(path.parent)
+        try:
+            with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            partial_path.replace(path)
+        except OSError:
+            partial_path.unlink(missing_ok=True)
+            raise
+        sync_directory(path.parent)
+        if hasattr(fcntl, "F_FULLFSYNC"):
+            # On macOS, fsync leaves the data in the drive's cache.
+            with path.open("rb") as written:
+                fcntl.fcntl(written, fcntl.F_FULLFSYNC)
+
+    def _create_directory(self, directory: Path) -> None:
+        """Synchronize the parent of an existing directory too, since its creator may have been killed."""
+        if directory in self._durable_directories:
+            return
+        if directory == self.path and not self._may_create:
+            directory.stat()
+        else:
+            if directory.parent.is_relative_to(self.path) or not directory.parent.exists():
+                self._create_directory(directory.parent)
+            directory.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(directory.parent)
+        if len(self._durable_directories) > 1000:
+            self._durable_directories.clear()
+        self._durable_directories.add(directory)

@@ -1,0 +1,1 @@
+"""A member of `splittune store`: a replica of the objects, which repairs itself from its peers."""

@@ -1,0 +1,123 @@
+"""A member's disk: its objects, a reserve of space, and the identity of its store. The methods block."""
+
+import contextlib
+import errno
+import hashlib
+import os
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+from splittune.errors import ConfigurationError
+from splittune.files import replace_file, sync_directory
+from splittune.objects.files import ObjectDirectory
+from splittune.objects.interface import is_intact, seal_object
+
+RESERVE_BYTES = 32 * 2**20
+"""Enough for the claim and the entries after which a leader deletes garbage."""
+RESERVE_FILE_NAME = "reserve"
+OBJECTS_DIRECTORY_NAME = "objects"
+
+_IDENTITY_NAME = "identity"
+
+
+def get_log_prefix(name: str) -> str | None:
+    """Return the directory of `name` if it is that of a log's entries and claims."""
+    prefix = name[: name.rfind("/") + 1]
+    return prefix if f"/{prefix}".endswith("/log/") else None
+
+
+def is_damage(error: OSError) -> bool:
+    """Return whether a failed read says something about the file, as opposed to the process's resources."""
+    return error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+class MemberDisk:
+    def __init__(self, directory: Path, password: str) -> None:
+        self.directory = directory
+        self.objects = ObjectDirectory(directory / OBJECTS_DIRECTORY_NAME, create=True)
+        self._reserve_path = directory / RESERVE_FILE_NAME
+        self._identity = seal_object(_IDENTITY_NAME, hashlib.sha256(f"identity {password}".encode()).digest())
+        self.has_reserve = False
+
+    def write_object(self, name: str, sealed: bytes | bytearray) -> None:
+        """Once the disk has been full, only a log's own objects may use the space of the reserve."""
+        if get_log_prefix(name) is None:
+            if not self.has_reserve:
+                raise OSError(errno.ENOSPC, f"the disk has under {2 * RESERVE_BYTES >> 20} MiB of free space")
+            self.objects.write_object(name, sealed)
+            return
+        try:
+            self.objects.write_object(name, sealed)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            self.has_reserve = False
+            self._reserve_path.unlink(missing_ok=True)
+            # A journalling file system reuses the blocks only after it has committed their release.
+            sync_directory(self.directory)
+            self.objects.write_object(name, sealed)
+
+    def read_intact_object(self, name: str) -> bytes | None:
+        """Return None if the object is missing. Raises OSError if it is unreadable or damaged."""
+        sealed = self.objects.read_object(name)
+        if sealed is not None and not is_intact(name, sealed):
+            raise OSError(errno.EIO, "its checksum is incorrect")
+        return sealed
+
+    def has_intact_object(self, name: str) -> bool:
+        try:
+            return self.read_intact_object(name) is not None
+        except OSError:
+            return False
+
+    def find_damaged_names(self, names: Sequence[str]) -> list[str]:
+        damaged_names = []
+        for name in names:
+            try:
+                # Otherwise the page cache would hide damage on the disk.
+                if hasattr(os, "posix_fadvise"):
+                    with (
+                        contextlib.suppress(FileNotFoundError),
+                        self.objects.get_path(name).open("rb") as file,
+                    ):
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self.read_intact_object(name)
+            except OSError as error:
+                if not is_damage(error):
+                    raise
+                damaged_names.append(name)
+        return damaged_names
+
+    def require_own_store(self) -> None:
+        """Raise if the disk belongs to a store with another secret, whose objects must not spread."""
+        with contextlib.suppress(OSError):
+            stored = (self.directory / _IDENTITY_NAME).read_bytes()
+            if stored != self._identity and is_intact(_IDENTITY_NAME, stored):
+                raise ConfigurationError(
+                    f"{self.directory} belongs to a store with another secret; "
+                    "give that --secret-file, or an empty --state-dir"
+                )
+
+    def probe_writes(self) -> None:
+        """Restore the identity and the reserve. Raises OSError if the disk accepts no write."""
+        self.directory.mkdir(parents=True, exist_ok=True)
+        try:
+            self._allocate_reserve()
+        finally:
+            replace_file(self.directory / _IDENTITY_NAME, self._identity)
+
+    def _allocate_reserve(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            if self._reserve_path.stat().st_size == RESERVE_BYTES:
+                self.has_reserve = True
+                return
+        if shutil.disk_usage(self.directory).free < 2 * RESERVE_BYTES:
+            self.has_reserve = False
+            return
+        with self._reserve_path.open("wb") as file:
+            if hasattr(os, "posix_fallocate"):
+                os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+            else:
+                file.write(os.urandom(RESERVE_BYTES))
+        self.has_reserve = True

@@ -1,0 +1,168 @@
+"""The process of one member: its server, its repair, and its health."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+
+from aiohttp import web
+
+from splittune.config.replicated_store import MemberSettings
+from splittune.errors import ConfigurationError
+from splittune.event_loop import cancel_requests_at_shutdown
+from splittune.files import lock_directory, replace_file
+from splittune.monitoring import serve_monitoring
+from splittune.objects.replica_client import create_replica_clients
+from splittune.objects.replica_protocol import (
+    MemberStatus,
+    build_store_url,
+    create_tls_context,
+    derive_password,
+)
+from splittune.processes import raise_open_file_limit
+from splittune.replica.api import MemberApi
+from splittune.replica.disk import MemberDisk
+from splittune.replica.member import Member
+from splittune.replica.repair import Repairer
+
+logger = logging.getLogger(__name__)
+
+URL_FILE_NAME = "url"
+PROBE_INTERVAL_SECONDS = 1.0
+STALL_SECONDS = 10.0
+"""A member whose disk completes no write for this long reports it."""
+ACTIVE_LOG_SECONDS = 10.0
+MAX_IN_FLIGHT_COUNT = 64
+"""Under load, a healthy member always lacks a few objects that are still on their way to it."""
+
+
+async def run_member(settings: MemberSettings, stop: asyncio.Event) -> None:
+    """Serve until `stop` is set."""
+    raise_open_file_limit()
+    with lock_directory(settings.directory):
+        await _MemberProcess(settings).serve(stop)
+
+
+class _MemberProcess:
+    def __init__(self, settings: MemberSettings) -> None:
+        self._settings = settings
+        self._password = derive_password(settings.secret)
+        self._disk = MemberDisk(settings.directory, self._password)
+        self._member = Member(self._disk)
+        self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
+        self._repairer = Repairer(self._member, self._peers)
+        self._api = MemberApi(self._member, str(settings.address), lambda: self._status)
+        self._disk_error = ""
+        self._disk_metrics: dict[str, float] = {}
+        self._probe_time = time.monotonic()
+        self._status = MemberStatus(problems=["it is starting"], metrics={})
+        """Replaced as a whole, since the threads of the metrics server read it."""
+
+    async def serve(self, stop: asyncio.Event) -> None:
+        settings = self._settings
+        self._probe_disk()
+        with contextlib.suppress(OSError):
+            self._disk.objects.delete_partial_files(0)
+        cancel_requests_at_shutdown(self._api.application, 1.0)
+        runner = web.AppRunner(self._api.application, access_log=None, read_bufsize=2**22)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._member.close)
+            for peer in self._peers:
+                stack.push_async_callback(peer.close)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            context = create_tls_context(self._password, is_server=True)
+            try:
+                await web.TCPSite(
+                    runner, settings.listen_host, settings.address.port, ssl_context=context
+                ).start()
+            except OSError as error:
+                raise ConfigurationError(
+                    f"cannot listen on port {settings.address.port}: {error.strerror}"
+                ) from None
+            stack.enter_context(
+                serve_monitoring(
+                    settings.metrics_address,
+                    "store",
+                    lambda: self._status.metrics,
+                    lambda: not self._status.problems,
+                )
+            )
+            logger.info("store member %s is serving %s", settings.address, settings.directory)
+            loops = (
+                stop.wait(),
+                self._repairer.repair_forever(),
+                self._probe_forever(),
+                self._report_forever(),
+            )
+            tasks = list(map(asyncio.ensure_future, loops))
+            try:
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+
+    async def _probe_forever(self) -> None:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await self._member.run_in_thread(self._probe_disk)
+
+    async def _report_forever(self) -> None:
+        while True:
+            self._status = self._build_status()
+            await asyncio.sleep(0.1)
+
+    def _probe_disk(self) -> None:
+        directory = self._settings.directory
+        self._disk.require_own_store()
+        url = f"{build_store_url(self._settings.members, self._settings.secret)}\n".encode()
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                usage = shutil.disk_usage(directory)
+                self._disk_metrics = {"disk_free_bytes": usage.free, "disk_size_bytes": usage.total}
+            self._disk.probe_writes()
+            url_path = directory / URL_FILE_NAME
+            if not url_path.exists() or url_path.read_bytes() != url:
+                replace_file(url_path, url)
+            self._disk_error = "" if self._disk.has_reserve else "its disk is full"
+        except OSError as error:
+            self._disk_error = f"its disk accepts no write: {error.strerror}"
+        self._probe_time = time.monotonic()
+
+    def _build_status(self) -> MemberStatus:
+        repairer, now = self._repairer, time.monotonic()
+        is_stalled = now - self._probe_time > STALL_SECONDS
+        damaged_count = len(self._member.damaged_names - repairer.lost_names)
+        missing_count = max(repairer.missing_counts.values())
+        has_unconfirmed_log = any(
+            now - write_time < ACTIVE_LOG_SECONDS and not self._member.is_confirmed(prefix)
+            for prefix, write_time in self._api.write_times.items()
+        )
+        reachable_count = len(self._peers) - len(repairer.peer_errors)
+        conditions = {
+            self._disk_error: bool(self._disk_error),
+            f"its disk has not responded for {STALL_SECONDS:g} s": is_stalled,
+            f"it is repairing {damaged_count} damaged objects": damaged_count > 0,
+            f"it is copying {missing_count} missing objects": missing_count > MAX_IN_FLIGHT_COUNT,
+            "it awaits a leader's confirmation": has_unconfirmed_log,
+            f"it has compared its objects with no peer ({'; '.join(repairer.peer_errors.values())})": (
+                not reachable_count
+            ),
+        }
+        problems = [problem for problem, is_present in conditions.items() if is_present]
+        metrics: dict[str, float] = {
+            "copies": reachable_count + (not self._disk_error and not is_stalled),
+            "member_counted": not problems,
+            "member_stalled": is_stalled,
+            "reachable_peers": reachable_count,
+            "missing_objects": missing_count,
+            "damaged_objects": damaged_count,
+            "lost_objects": len(repairer.lost_names & self._member.damaged_names),
+            "repaired_objects_total": repairer.copied_count,
+            "scrubs_total": repairer.scrub_count,
+            **self._disk_metrics,
+        }
+        return MemberStatus(problems=problems, metrics={name: float(metrics[name]) for name in metrics})

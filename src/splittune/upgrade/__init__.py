@@ -1,0 +1,1 @@
+"""Converts what earlier releases stored. Nothing else reads their formats."""
