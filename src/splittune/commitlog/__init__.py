@@ -1,0 +1,23 @@
+"""A single-writer log of immutable objects. docs/reference/commit-log.md describes the protocol."""
+
+from splittune.commitlog.blobs import read_blob, write_blob
+from splittune.commitlog.copying import copy_log
+from splittune.commitlog.creation import create_log
+from splittune.commitlog.follower import LogFollower, LogTip, StateMachine, read_tip
+from splittune.commitlog.format import LogPosition
+from splittune.commitlog.leader import LogLeader
+from splittune.commitlog.store_set import StoreSet
+
+__all__ = [
+    "LogFollower",
+    "LogLeader",
+    "LogPosition",
+    "LogTip",
+    "StateMachine",
+    "StoreSet",
+    "copy_log",
+    "create_log",
+    "read_blob",
+    "read_tip",
+    "write_blob",
+]

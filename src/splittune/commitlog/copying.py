@@ -1,0 +1,84 @@
+"""Backup and restore, which both copy a committed prefix of a log into an empty store."""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable
+
+from splittune.commitlog import garbage, quorum, snapshots
+from splittune.commitlog.chain import ENTRY_PREFETCH_COUNT, find_epoch, map_concurrently
+from splittune.commitlog.creation import create_exists_error
+from splittune.commitlog.follower import LogFollower
+from splittune.commitlog.format import BLOB_PREFIX, LogPosition, format_entry_name
+from splittune.commitlog.store_set import StoreSet
+from splittune.errors import StoreUnavailableError
+
+CONCURRENT_BLOB_COUNT = 8
+MAX_BLOB_ROUND_COUNT = 20
+
+
+async def copy_log(
+    source: StoreSet, destination: StoreSet, watermarks: Iterable[LogPosition] = ()
+) -> LogPosition:
+    """Copy all that was committed before the call, and return the copy's last position.
+
+    It writes nothing to `source`, whose leader may run. An interrupted copy cannot be opened.
+    """
+    if (await quorum.list_all(destination, await snapshots.find_listing_start(destination))).list_names():
+        raise create_exists_error(destination)
+
+    async def copy_object(name: str) -> None:
+        await destination.write_object(name, await source.read_object(name))
+
+    async def copy_parts(manifest: snapshots.Manifest) -> snapshots.Manifest:
+        await _run_concurrently(copy_object, manifest.part_names, snapshots.PART_PREFETCH_COUNT)
+        return manifest
+
+    # What the leader may delete comes first. Entries are never deleted.
+    manifest = await snapshots.use_newest_snapshot(source, copy_parts)
+    follower = LogFollower(source, None, watermarks)
+    if manifest and manifest.chain.position:
+        follower.add_watermark(manifest.chain.position)
+    if not await follower.catch_up():
+        raise StoreUnavailableError("the stores disagree about the last entry; retry, or start an aggregator")
+    await _copy_live_blobs(follower, copy_object)
+    inventory = await garbage.list_inventory(destination, BLOB_PREFIX)
+    await garbage.delete_garbage(inventory, garbage.merge_names(inventory) - follower.chain.live_blobs)
+
+    # With the last entry first and the snapshot last, a partial copy has a gap that stops every replay.
+    position, epoch_starts = follower.position, follower.chain.epoch_starts
+    await copy_object(format_entry_name(position.epoch, position.index))
+    names = (format_entry_name(find_epoch(epoch_starts, index), index) for index in range(position.index))
+    await _run_concurrently(copy_object, names, ENTRY_PREFETCH_COUNT)
+    if manifest:
+        await snapshots.write_manifest(destination, manifest)
+    return position
+
+
+async def _copy_live_blobs(follower: LogFollower, copy_object: Callable[[str], Awaitable[None]]) -> None:
+    """Advance `follower` until all blobs of its position are copied, since old ones may be deleted."""
+    copied_names: set[str] = set()
+    errors: list[StoreUnavailableError] = []
+
+    async def copy_blob(name: str) -> None:
+        try:
+            await copy_object(name)
+            copied_names.add(name)
+        except StoreUnavailableError as error:
+            errors.append(error)
+
+    for _ in range(MAX_BLOB_ROUND_COUNT):
+        errors.clear()
+        # The newest blobs are the first to be removed.
+        names = sorted(follower.chain.live_blobs - copied_names, reverse=True)
+        await _run_concurrently(copy_blob, names, CONCURRENT_BLOB_COUNT)
+        if not errors:
+            return
+        await follower.catch_up()
+    raise errors[0]
+
+
+async def _run_concurrently(
+    function: Callable[[str], Awaitable[None]], names: Iterable[str], max_call_count: int
+) -> None:
+    async with contextlib.aclosing(map_concurrently(function, names, max_call_count)) as results:
+        async for _ in results:
+            pass

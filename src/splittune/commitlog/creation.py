@@ -1,0 +1,47 @@
+"""Creates a log. A server that finds none never does, since the store may only have lost it."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+from splittune.commitlog import quorum
+from splittune.commitlog.chain import Chain
+from splittune.commitlog.claiming import claim_epoch
+from splittune.commitlog.format import Claim, EncodedEntry, Entry
+from splittune.commitlog.leader import LogLeader
+from splittune.commitlog.snapshots import find_listing_start
+from splittune.commitlog.store_set import StoreSet
+from splittune.commitlog.tail import find_tail
+from splittune.errors import LogExistsError
+
+
+@contextlib.asynccontextmanager
+async def create_log(stores: StoreSet) -> AsyncIterator[LogLeader]:
+    """Yield the leader of an empty log, which others see only after the block or `LogLeader.publish`.
+
+    An interrupted creation can be repeated, and of concurrent ones at most one succeeds.
+    """
+    if await find_listing_start(stores):
+        raise create_exists_error(stores)
+    view = await quorum.list_quorum(stores, "")
+    # This first check keeps the claim from fencing the leader of an existing log.
+    _require_unpublished(stores, await find_tail(stores, view, ""))
+    epoch, tail = await claim_epoch(stores, Claim("", None), view.find_highest_epoch(), "")
+    _require_unpublished(stores, tail)
+    first, chain = EncodedEntry(Entry(0, epoch, None, None, None, 0, 0, 0)), Chain()
+    await quorum.commit_object(stores, first.name, first.content, "")
+    chain.append_entry(first)
+    leader = LogLeader(stores, chain, first, None)
+    try:
+        yield leader
+        await leader.publish()
+    finally:
+        await leader.close()
+
+
+def create_exists_error(stores: StoreSet) -> LogExistsError:
+    return LogExistsError(f"the store already has a log under {stores.prefix!r}; use an empty store")
+
+
+def _require_unpublished(stores: StoreSet, tail: EncodedEntry | None) -> None:
+    if tail and tail.entry.publication_index is not None:
+        raise create_exists_error(stores)

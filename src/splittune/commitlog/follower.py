@@ -1,0 +1,235 @@
+"""Reads the committed prefix of the log, and takes the log over."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterable
+from typing import Protocol
+
+import msgspec
+
+from splittune.commitlog import quorum, snapshots
+from splittune.commitlog.chain import (
+    Chain,
+    ChainReader,
+    EpochStarts,
+    create_rollback_error,
+    is_in_chain,
+    read_entries,
+    require_parent,
+)
+from splittune.commitlog.claiming import claim_epoch
+from splittune.commitlog.format import (
+    ENTRY_SUFFIX,
+    Claim,
+    EncodedEntry,
+    LogPosition,
+    decode_object,
+    format_claim_name,
+    format_listing_start,
+    parse_index,
+)
+from splittune.commitlog.leader import COLLECTION_INTERVAL_SECONDS, LogLeader, create_successor
+from splittune.commitlog.store_set import StoreSet
+from splittune.commitlog.tail import find_tail, trace_epochs
+from splittune.errors import LogNotFoundError, ObjectLostError, StoreUnavailableError
+
+UNDECIDED_RETRY_DELAYS_SECONDS = (0.01, 0.05, 0.2)
+
+
+class StateMachine(Protocol):
+    """Gets only committed records. It must not read blobs, since those of old records are deleted."""
+
+    def apply_record(self, record: bytes) -> None: ...
+
+    async def restore_snapshot(self, parts: AsyncIterator[bytes]) -> None:
+        """Replace the whole state. It is called again if `parts` raises. No parts mean the empty state."""
+
+
+class LogTip(msgspec.Struct, frozen=True):
+    """Changes whenever an entry is committed or an epoch is claimed."""
+
+    epoch: str
+    address: str
+    """What the claimant of `epoch` passed to `claim`."""
+    index: int
+    """The index of the last entry, which may be uncommitted."""
+
+
+class LogFollower(ChainReader):
+    """Applies committed records to `state_machine`. Its methods must not run concurrently.
+
+    `watermarks` are positions that are known to be committed. A log that lacks one is refused.
+    """
+
+    def __init__(
+        self,
+        stores: StoreSet,
+        state_machine: StateMachine | None = None,
+        watermarks: Iterable[LogPosition] = (),
+    ) -> None:
+        super().__init__(stores, Chain())
+        self.tip = LogTip("", "", -1)
+        """As of the last `catch_up`. It never moves back, though quorums differ in uncommitted objects."""
+        self._state_machine = state_machine
+        self._watermarks = list(watermarks)
+        self._is_state_dirty = False
+        self._has_claimed = False
+        self._tail: EncodedEntry | None = None
+        self._claim: tuple[str, Claim] | None = None
+
+    def add_watermark(self, position: LogPosition) -> None:
+        """Make the next `catch_up` or `claim` reach `position`, or raise `LedgerRollbackError`."""
+        self._watermarks.append(position)
+
+    async def catch_up(self) -> bool:
+        """Apply the committed entries, without writing to the store.
+
+        Return whether they include all that was committed before the call. They may not while the
+        reachable stores disagree about the last entry. A later entry or the stores' repair decides it.
+        """
+        tail_index = await self._follow_log()
+        for delay_seconds in UNDECIDED_RETRY_DELAYS_SECONDS:
+            if self.chain.next_index > tail_index:
+                break
+            await asyncio.sleep(delay_seconds)
+            tail_index = min(tail_index, await self._follow_log())
+        if not self.chain.position:
+            raise StoreUnavailableError("the entry that completes the log's creation has not committed yet")
+        return self.chain.next_index > tail_index
+
+    async def claim(
+        self, address: str = "", collection_interval_seconds: float = COLLECTION_INTERVAL_SECONDS
+    ) -> LogLeader:
+        """Fence all earlier leaders, apply their entries, and hand the state machine to a new leader.
+
+        It is safe at any time. After a `StoreUnavailableError`, the follower remains usable.
+        """
+        await self._follow_log()
+        watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
+        claim = Claim(address, self.chain.position)
+        epoch, tail = await claim_epoch(self.stores, claim, self.tip.epoch, start_after)
+        tail, epoch_starts = await self._trace_chain(tail, watermarks)
+        # The tail may be on one store only, and the new entry commits it.
+        await self.stores.write_object(tail.name, tail.content)
+        first = EncodedEntry(create_successor(tail, epoch))
+        await quorum.commit_object(
+            self.stores, first.name, first.content, format_listing_start(tail.position)
+        )
+        await self._apply_entries(tail, epoch_starts, tail.entry.index)
+        self.chain.append_entry(first)
+        self._has_claimed = True
+        return LogLeader(self.stores, self.chain, first, collection_interval_seconds)
+
+    async def _follow_log(self) -> int:
+        """Apply what one listing proves to be committed, and return the index of the tail."""
+        assert not self._has_claimed, "the state machine belongs to the leader; create a new LogFollower"
+        if not self.chain.position:
+            await self._restore_state()
+        # A watermark that arrives after the listing has begun may be missing from it.
+        watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
+        view = await quorum.list_quorum(self.stores, start_after)
+        tail = await find_tail(self.stores, view, start_after, self._tail)
+        tail, epoch_starts = await self._trace_chain(tail, watermarks)
+        self._tail, entry = tail, tail.entry
+
+        epoch = max(self.tip.epoch, view.find_highest_epoch())
+        claim = await self._read_claim(epoch)
+        self.tip = LogTip(epoch, claim.address, max(self.tip.index, entry.index))
+
+        indices = [position.index for position in watermarks]
+        if claim.committed_position and is_in_chain(claim.committed_position, epoch_starts, entry.index):
+            indices.append(claim.committed_position.index)
+        if quorum.is_committed(self.stores, view, tail.name):
+            indices.append(entry.index)
+        committed_index = max([_infer_committed_index(epoch_starts, entry.index), *indices])
+        if entry.publication_index is not None and committed_index >= entry.publication_index:
+            await self._apply_entries(tail, epoch_starts, committed_index)
+            del self._watermarks[: len(watermarks)]
+        return entry.index
+
+    async def _restore_state(self) -> None:
+        async def restore_parts(part_names: list[str]) -> None:
+            if self._state_machine:
+                self._is_state_dirty = True
+                async with contextlib.aclosing(snapshots.read_parts(self.stores, part_names)) as parts:
+                    await self._state_machine.restore_snapshot(parts)
+                self._is_state_dirty = False
+
+        async def restore_snapshot(manifest: snapshots.Manifest) -> Chain:
+            await restore_parts(manifest.part_names)
+            return manifest.chain
+
+        self.chain = await snapshots.use_newest_snapshot(self.stores, restore_snapshot) or Chain()
+        if self._is_state_dirty:
+            await restore_parts([])
+
+    async def _trace_chain(
+        self, tail: EncodedEntry | None, watermarks: list[LogPosition]
+    ) -> tuple[EncodedEntry, EpochStarts]:
+        """Check that `tail` ends a published log that has the applied entries and `watermarks`."""
+        required = [self.chain.position, *watermarks] if self.chain.position else watermarks
+        if not tail or tail.entry.publication_index is None:
+            raise create_rollback_error(required[0]) if required else _create_not_found_error(self.stores)
+        epoch_starts = await trace_epochs(self.stores, tail, self.chain)
+        for position in required:
+            if not is_in_chain(position, epoch_starts, tail.entry.index):
+                raise create_rollback_error(position)
+        return tail, epoch_starts
+
+    async def _apply_entries(self, tail: EncodedEntry, epoch_starts: EpochStarts, last_index: int) -> None:
+        indices = range(self.chain.next_index, min(last_index + 1, tail.entry.index))
+        async with contextlib.aclosing(read_entries(self.stores, epoch_starts, indices)) as entries:
+            async for encoded in entries:
+                self._apply_entry(encoded)
+        if self.chain.next_index == last_index == tail.entry.index:
+            self._apply_entry(tail)
+
+    def _apply_entry(self, encoded: EncodedEntry) -> None:
+        require_parent(encoded, self.chain.position)
+        if self._state_machine:
+            for record in encoded.entry.records:
+                self._state_machine.apply_record(record)
+        self.chain.append_entry(encoded)
+
+    async def _read_claim(self, epoch: str) -> Claim:
+        if not self._claim or self._claim[0] != epoch:
+            try:
+                self._claim = epoch, await _read_claim(self.stores, epoch)
+            except StoreUnavailableError:
+                # The claim holds only hints, and its only copy may be on an unreachable store.
+                return Claim("", None)
+        return self._claim[1]
+
+
+async def read_tip(stores: StoreSet) -> LogTip:
+    """Find the leader in three requests, without reading any entry."""
+    view = await quorum.list_quorum(stores, await snapshots.find_listing_start(stores))
+    entry_names = [name for name in view.list_names() if name.endswith(ENTRY_SUFFIX)]
+    if not entry_names:
+        raise _create_not_found_error(stores)
+    epoch = view.find_highest_epoch()
+    return LogTip(epoch, (await _read_claim(stores, epoch)).address, parse_index(entry_names[-1]))
+
+
+async def _read_claim(stores: StoreSet, epoch: str) -> Claim:
+    name = format_claim_name(epoch)
+    try:
+        return decode_object(name, await stores.read_object(name), Claim)
+    except ObjectLostError:
+        # A copy of a log has no claims.
+        return Claim("", None)
+
+
+def _infer_committed_index(epoch_starts: EpochStarts, index: int) -> int:
+    """Return the last index of the chain that has a successor of the same epoch, or -1."""
+    for first_index, _ in reversed(epoch_starts):
+        if first_index < index:
+            break
+        index = first_index - 1
+    return max(index - 1, -1)
+
+
+def _create_not_found_error(stores: StoreSet) -> LogNotFoundError:
+    return LogNotFoundError(
+        f"the store has no log under {stores.prefix!r}; check the store's URL, or restore a backup"
+    )

@@ -1,0 +1,129 @@
+"""The names and contents of the log's objects.
+
+    log/EPOCH-000000000000.claim            fences all lower epochs
+    log/EPOCH-INDEX.entry                   written only after its predecessor of that epoch has committed
+    snapshots/EPOCH-INDEX-RANDOM.NUMBER     a part of the state after that entry
+    snapshots/EPOCH-INDEX-RANDOM.manifest   written after all parts
+    blobs/INDEX-RANDOM                      INDEX is the last log index that its writer knew
+
+Names under `log/` sort by epoch and then by index, so one LIST shows both later entries and later claims.
+"""
+
+import hashlib
+import secrets
+from typing import TypeVar
+
+import msgspec
+
+from splittune.errors import ConfigurationError
+
+FORMAT_VERSION = 1
+LOG_PREFIX = "log/"
+SNAPSHOT_PREFIX = "snapshots/"
+BLOB_PREFIX = "blobs/"
+ENTRY_SUFFIX = ".entry"
+MANIFEST_SUFFIX = ".manifest"
+
+
+class LogPosition(msgspec.Struct, frozen=True):
+    """Identifies an entry, and through the hash chain all its predecessors."""
+
+    index: int
+    epoch: str
+    digest: bytes
+
+
+class StoredObject(msgspec.Struct, kw_only=True):
+    format_version: int = FORMAT_VERSION
+
+
+class Claim(StoredObject):
+    address: str
+    """Tells clients how to reach the claimant. The log does not interpret it."""
+    committed_position: LogPosition | None
+    """What the claimant knew to be committed. Readers cannot infer it once this claim exists."""
+
+
+class Entry(StoredObject):
+    index: int
+    epoch: str
+    parent: LogPosition | None
+    epoch_parent: LogPosition | None
+    """The parent of the first entry of this epoch."""
+    publication_index: int | None
+    """The index of the entry that completed the log's creation, or None before that."""
+    blob_floor_index: int
+    """No later entry adds a blob whose name has a lower index, unless it is still live."""
+    replay_size_bytes: int
+    """The size of the entries between the last snapshot and this one."""
+    snapshot_size_bytes: int
+    blob_changes: dict[str, bool] = {}
+    """True adds a blob to the live set, and False removes it."""
+    records: list[bytes] = []
+
+    @property
+    def first_epoch_index(self) -> int:
+        return self.epoch_parent.index + 1 if self.epoch_parent else 0
+
+
+class EncodedEntry:
+    """An entry with the bytes that its digest covers."""
+
+    def __init__(self, entry: Entry, content: bytes | None = None) -> None:
+        self.entry = entry
+        self.content = content or msgspec.msgpack.encode(entry)
+        self.name = format_entry_name(entry.epoch, entry.index)
+        self.position = LogPosition(entry.index, entry.epoch, hashlib.sha256(self.content).digest())
+
+
+Stored = TypeVar("Stored", bound=StoredObject)
+
+
+def decode_object(name: str, content: bytes, object_type: type[Stored]) -> Stored:
+    version = msgspec.msgpack.decode(content, type=StoredObject).format_version
+    if version != FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the object {name} has format version {version}, and this release reads version "
+            f"{FORMAT_VERSION}; use the release that wrote the store"
+        )
+    return msgspec.msgpack.decode(content, type=object_type)
+
+
+def create_epoch(highest_epoch: str) -> str:
+    """Return a unique epoch above `highest_epoch`, which is empty for a new log."""
+    return f"{int(highest_epoch.partition('-')[0] or 0) + 1:010}-{secrets.token_hex(8)}"
+
+
+def format_claim_name(epoch: str) -> str:
+    return f"{LOG_PREFIX}{epoch}-{0:012}.claim"
+
+
+def format_entry_name(epoch: str, index: int) -> str:
+    return f"{LOG_PREFIX}{epoch}-{index:012}{ENTRY_SUFFIX}"
+
+
+def format_listing_start(position: LogPosition | None) -> str:
+    """Return the `start_after` of a listing that begins with the entry at `position`."""
+    return format_entry_name(position.epoch, position.index).removesuffix(ENTRY_SUFFIX) if position else ""
+
+
+def create_snapshot_stem(position: LogPosition) -> str:
+    return f"{SNAPSHOT_PREFIX}{position.epoch}-{position.index:012}-{secrets.token_hex(8)}"
+
+
+def create_blob_name(position_index: int) -> str:
+    return f"{BLOB_PREFIX}{position_index:012}-{secrets.token_hex(12)}"
+
+
+def parse_epoch(name: str) -> str:
+    """Return the epoch in the name of a claim, an entry or a snapshot."""
+    return "-".join(name.partition("/")[2].split("-")[:2])
+
+
+def parse_index(name: str) -> int:
+    """Return the index in the name of an entry or a snapshot."""
+    return int(name.split("-")[2].removesuffix(ENTRY_SUFFIX))
+
+
+def parse_blob_index(name: str) -> int:
+    return int(name.removeprefix(BLOB_PREFIX).partition("-")[0])

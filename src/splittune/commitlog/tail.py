@@ -1,0 +1,60 @@
+"""Finds the last entry of the log, which is the one with the highest epoch and index."""
+
+from splittune.commitlog import quorum
+from splittune.commitlog.chain import Chain, EpochStarts, read_entry
+from splittune.commitlog.format import ENTRY_SUFFIX, LOG_PREFIX, EncodedEntry, format_entry_name
+from splittune.commitlog.store_set import Member, StoreSet
+from splittune.errors import ObjectLostError
+
+
+async def find_tail(
+    stores: StoreSet, view: quorum.QuorumView, start_after: str, cached: EncodedEntry | None = None
+) -> EncodedEntry | None:
+    """Return an entry whose chain includes all that was committed before `view` was requested."""
+    try:
+        return await _read_highest_entry(stores, view, start_after, cached)
+    except ObjectLostError:
+        if view.is_stable_and_total:
+            raise
+    return await _read_highest_entry(stores, await quorum.list_all(stores, start_after), start_after, cached)
+
+
+async def trace_epochs(stores: StoreSet, tail: EncodedEntry, chain: Chain) -> EpochStarts:
+    """Return the epochs of the chain that ends with `tail`, assuming that it extends `chain`."""
+    entry = tail.entry
+    starts = [(entry.first_epoch_index, entry.epoch)]
+    while (parent := entry.epoch_parent) and parent.index >= chain.next_index:
+        entry = (await read_entry(stores, format_entry_name(parent.epoch, parent.index))).entry
+        starts.insert(0, (entry.first_epoch_index, entry.epoch))
+    return [start for start in chain.epoch_starts if start[0] < starts[0][0]] + starts
+
+
+async def _read_highest_entry(
+    stores: StoreSet, view: quorum.QuorumView, start_after: str, cached: EncodedEntry | None
+) -> EncodedEntry | None:
+    for name in reversed(view.list_names()):
+        if cached and cached.name == name:
+            return cached
+        if name.endswith(ENTRY_SUFFIX):
+            try:
+                return await read_entry(stores, name)
+            except ObjectLostError:
+                if not await _is_abandoned(stores, view, name, start_after):
+                    raise
+    return None
+
+
+async def _is_abandoned(stores: StoreSet, view: quorum.QuorumView, name: str, start_after: str) -> bool:
+    """Whether an entry without an intact copy is on a minority only, and so was never committed."""
+
+    def describe_copies(listings: quorum.Listings) -> dict[Member, tuple[str, bool]]:
+        return {member: (listing.boot_id, name in listing.names) for member, listing in listings.items()}
+
+    holders = [member for member, listing in view.listings.items() if name in listing.names]
+    if not view.is_stable_and_total or stores.is_majority(holders):
+        return False
+    # The reads are not simultaneous, so they miss a copy that repair has moved between the stores.
+    listings = await stores.gather_results(
+        lambda member: member.list_objects(LOG_PREFIX, start_after), stores.is_all
+    )
+    return describe_copies(listings) == describe_copies(view.listings)
