@@ -14,6 +14,7 @@ LAYERS = (
     {"model", "replication", "objects"},
     {"codec", "commitlog", "replica"},
     {"references", "training"},
+    {"ledger"},
     {"store"},
     {"evaluation", "upgrade"},
     {"protocol"},

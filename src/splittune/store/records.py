@@ -1,30 +1,16 @@
 """Values that go into and come out of the ledger."""
 
-import enum
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import ClassVar
 
 import numpy as np
 
+from splittune.ledger.records import RunState as RunState
+from splittune.ledger.records import Stream as Stream
 from splittune.store.rotations import Rotation
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
-
-
-class Stream(enum.StrEnum):
-    """A part of the adapters with its own updates, rounds, versions and optimizer state."""
-
-    SHARD = "shard"
-    PHONE = "phone"
-
-
-class RunState(enum.StrEnum):
-    OPEN = "open"
-    PAUSED = "paused"
-    DRAINING = "draining"
-    SEALED = "sealed"
-    HALTED = "halted"
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,157 @@
+"""The blocking client. It stores vectors as blobs, and sends only their names to the leader."""
+
+import dataclasses
+import secrets
+from collections.abc import Sequence
+
+import msgspec
+
+from splittune.ledger.blob_formats import encode_optimizer_vectors, encode_version
+from splittune.ledger.operations import enrolment, evaluation, lifecycle, phones, rounds, updates
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import (
+    AnyUpdate,
+    Candidate,
+    Outcome,
+    RoundProposal,
+    RunState,
+    Stream,
+    StreamHead,
+)
+from splittune.ledger.sketch import compute_sketch
+from splittune.ledger.submissions import Submission, Submit, combine_sums, submit_updates
+from splittune.ledger.vectors import GROUP_ID_BYTES, LARGE_STREAM_VALUE_COUNT, encode_vector
+
+
+@dataclasses.dataclass
+class GroupCommit:
+    outcomes: list[list[Outcome | None]]
+    """For each submission, the result of a `Submit` function."""
+    groups: dict[Stream, tuple[bytes, bytes]] = dataclasses.field(default_factory=dict)
+    """The ID and the encoded sum of each stream's last saved group."""
+
+
+class Ledger(LedgerReader):
+    """Adds the write methods. Each is safe to retry after a StoreUnavailableError."""
+
+    announce_next_run = enrolment.announce_next_run
+    append_rotation = enrolment.append_rotation
+    delete_phone_references = enrolment.delete_phone_references
+    enrol_phone = enrolment.enrol_phone
+    retire_previous_values = enrolment.retire_previous_values
+    revoke_phone = enrolment.revoke_phone
+    withdraw_phone = enrolment.withdraw_phone
+    write_metadata = enrolment.write_metadata
+    save_evaluation_report = evaluation.save_evaluation_report
+    finish_run = lifecycle.finish_run
+    halt_run = lifecycle.halt_run
+    seal_run = lifecycle.seal_run
+    set_moved_to = lifecycle.set_moved_to
+    set_run_state = lifecycle.set_run_state
+    add_traffic = phones.add_traffic
+    record_completion = phones.record_completion
+    record_former_shards = phones.record_former_shards
+    report_plan = phones.report_plan
+    resume_phone = phones.resume_phone
+
+    def commit_group(
+        self, shard_id: str, group: Sequence[AnyUpdate], submit: Submit | None = None
+    ) -> list[Outcome]:
+        """Do `submit_updates`, by default with commits of this client."""
+        return submit_updates(self.run_constants, shard_id, group, submit or self.commit_submission)
+
+    def commit_submission(self, submission: Submission) -> list[Outcome | None]:
+        return self.commit_submissions([submission]).outcomes[0]
+
+    def commit_submissions(self, submissions: Sequence[Submission]) -> GroupCommit:
+        """Save every submission whose updates are all new, normally with one sum for each stream."""
+        commit = GroupCommit([[] for _ in submissions])
+        batches = [list(range(len(submissions)))]
+        while batches:
+            indices = batches.pop()
+            outcomes = iter(self._commit_together([submissions[index] for index in indices], commit))
+            for index in indices:
+                commit.outcomes[index] = [next(outcomes) for _ in submissions[index].updates]
+            undecided = [index for index in indices if not any(commit.outcomes[index])]
+            if 0 < len(undecided) < len(indices):
+                batches.append(undecided)
+            elif len(undecided) > 1:
+                # Two of the submissions conflict with each other.
+                batches += [undecided[len(undecided) // 2 :], undecided[: len(undecided) // 2]]
+        return commit
+
+    def _commit_together(self, submissions: list[Submission], commit: GroupCommit) -> list[Outcome | None]:
+        totals = {
+            stream: combine_sums(self.run_constants, stream, sums)
+            for stream in Stream
+            if (sums := [item.sums[stream] for item in submissions if stream in item.sums])
+        }
+        names = self.connection.write_blobs([total.gradient_sum for total in totals.values()])
+        stored_sums = {
+            stream: updates.StoredSum(secrets.token_bytes(GROUP_ID_BYTES), name, total.rounding_sketch)
+            for (stream, total), name in zip(totals.items(), names, strict=True)
+        }
+        keys = list(map(_remove_sums, submissions))
+        is_saved, decisions = self.connection.call(updates.commit_updates, keys, stored_sums)
+        if is_saved:
+            commit.groups |= {key: (stored_sums[key].group_id, totals[key].gradient_sum) for key in totals}
+        return [decision.outcome for decision in decisions]
+
+    def commit_round(self, proposal: RoundProposal) -> bool:
+        """Return False, changing nothing, if the proposal is out of date or the run is halted."""
+        head = proposal.head
+        contents = {"version": encode_version(head.version)}
+        if not head.pending_average_weights:
+            contents["average"] = encode_vector(head.optimizer.average)
+        if head.version.weights.size < LARGE_STREAM_VALUE_COUNT:
+            contents["state"] = encode_optimizer_vectors(head.optimizer)
+        names = dict(zip(contents, self.connection.write_blobs(list(contents.values())), strict=True))
+        computed = rounds.ComputedRound(
+            stream=head.version.stream,
+            parent_digest=proposal.parent_digest,
+            digest=head.version.digest,
+            content_digest=proposal.content_digest,
+            group_ids=tuple(group.group_id for group in proposal.groups),
+            sketch=compute_sketch(proposal.gradient_sum, self.run_id),
+            learning_rate=proposal.learning_rate,
+            gradient_norm=proposal.gradient_norm,
+            mean_staleness=proposal.mean_staleness,
+            progress=proposal.progress,
+            scalars=head.optimizer.scalars,
+            pending_average_weights=head.pending_average_weights,
+            version_blob_name=names["version"],
+            average_blob_name=names.get("average"),
+            state_blob_name=names.get("state"),
+        )
+        return self.connection.call(rounds.save_round, computed)
+
+    def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> bool:
+        """Save the momentum and covariances. Return False if `max_round_count` rounds followed."""
+        [name] = self.connection.write_blobs([encode_optimizer_vectors(head.optimizer)])
+        max_number = head.version.number + max_round_count - 1
+        return self.connection.call(rounds.save_optimizer_blob, head.version.stream, max_number, name)
+
+    def add_candidate(self, candidate_index: int) -> None:
+        """Retain a copy of the adapters that `export` would write, unless the index has one."""
+        # The state is read first: if the run is sealed by then, the adapters are final.
+        status = self.read_status()
+        is_start = candidate_index == 0
+        adapters = self.read_adapters(0 if is_start else None)
+        candidate = Candidate(
+            candidate_index=candidate_index,
+            shard_version_number=adapters.shard_version_number,
+            phone_version_number=adapters.phone_version_number,
+            token_count=0 if is_start else status.token_count,
+            is_final=status.state is RunState.SEALED and not is_start,
+        )
+        [name] = self.connection.write_blobs([encode_vector(adapters.weights)])
+        self.connection.call(evaluation.save_candidate, candidate, name)
+
+
+def _remove_sums(submission: Submission) -> Submission:
+    shard_sum, phone_sum = submission.shard_sum, submission.phone_sum
+    return Submission(
+        submission.shard_id,
+        shard_sum and msgspec.structs.replace(shard_sum, gradient_sum=b""),
+        phone_sum and msgspec.structs.replace(phone_sum, gradient_sum=b""),
+    )

@@ -1,0 +1,162 @@
+"""Lets threads use a `LedgerNode`."""
+
+import asyncio
+import contextlib
+import random
+import threading
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
+from typing import Any, Protocol, TypeVar
+
+from splittune.commitlog import LogPosition
+from splittune.errors import NotLeaderError, StoreUnavailableError
+from splittune.ledger.node import LedgerNode
+from splittune.ledger.operations import Operation, OperationKind
+
+MAX_CLAIM_COUNT = 10
+CLAIM_BACKOFF_SECONDS = 0.02
+RECORD_BATCH_BYTES = 2**22
+
+Result = TypeVar("Result")
+RemoteCall = Callable[[Operation[..., Any], Sequence[Any]], Awaitable[Any]]
+FindLeader = Callable[[LedgerNode], Awaitable[RemoteCall | None]]
+"""Returns the function that calls an operation on the leader, or None if no server leads."""
+
+
+class Connection(Protocol):
+    """How a blocking client reaches the ledger. Thread-safe."""
+
+    def call(self, operation: Operation[..., Result], *args: Any) -> Result: ...
+
+    def read_blobs(self, names: Sequence[str]) -> list[bytes]: ...
+
+    def write_blobs(self, contents: Sequence[bytes]) -> list[str]: ...
+
+    def iterate_records(self) -> Iterator[bytes]:
+        """Yield all records that were committed before the first one is requested."""
+
+    def close(self) -> None: ...
+
+
+class NodeConnection:
+    """Calls operations on a node that leads. A subclass routes them otherwise in `call_operation`."""
+
+    def __init__(self, node: LedgerNode, loop: asyncio.AbstractEventLoop) -> None:
+        self.node = node
+        self._loop = loop
+
+    async def call_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
+        return await self.node.call(operation, *args)
+
+    def call(self, operation: Operation[..., Result], *args: Any) -> Result:
+        return self.run_coroutine(self.call_operation(operation, args))
+
+    def read_blobs(self, names: Sequence[str]) -> list[bytes]:
+        return self.run_coroutine(_gather_results(self.node.read_blob, names))
+
+    def write_blobs(self, contents: Sequence[bytes]) -> list[str]:
+        return self.run_coroutine(_gather_results(self.node.write_blob, contents))
+
+    def iterate_records(self) -> Iterator[bytes]:
+        batches = self._iterate_batches()
+        try:
+            while batch := self.run_coroutine(_get_next_batch(batches)):
+                yield from batch
+        finally:
+            if not self._loop.is_closed():
+                self.run_coroutine(batches.aclose())
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def close(self) -> None:
+        """The node belongs to the caller."""
+
+    def read_position(self) -> LogPosition:
+        """Return a committed position that covers all that was acknowledged before the call."""
+        return self.run_coroutine(self._confirm_position())
+
+    async def _confirm_position(self) -> LogPosition:
+        with contextlib.suppress(NotLeaderError):
+            await self.node.confirm_leadership()
+        await self._catch_up()
+        return self.node.position
+
+    async def _iterate_batches(self) -> AsyncGenerator[list[bytes], None]:
+        await self._confirm_position()
+        batch: list[bytes] = []
+        byte_count = 0
+        async with contextlib.aclosing((self.node.leader or self.node.follower).iterate_entries()) as entries:
+            async for _, records in entries:
+                batch += records
+                byte_count += sum(map(len, records))
+                if byte_count >= RECORD_BATCH_BYTES:
+                    yield batch
+                    batch, byte_count = [], 0
+        yield batch
+
+    async def _catch_up(self) -> None:
+        if not await self.node.catch_up():
+            raise StoreUnavailableError(
+                "the reachable stores disagree about the log's last entry; start an aggregator, or make all "
+                "members of the store reachable"
+            )
+
+
+class StandaloneConnection(NodeConnection):
+    """Has its own node and event loop, and works whether or not servers run.
+
+    If no server leads, it answers a read from the log, without writing, and becomes the leader for a write.
+    """
+
+    def __init__(self, node: LedgerNode, find_leader: FindLeader | None = None) -> None:
+        super().__init__(node, asyncio.new_event_loop())
+        self._find_leader = find_leader
+        self._thread = threading.Thread(target=self._loop.run_forever, name="ledger", daemon=True)
+        self._thread.start()
+
+    async def call_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
+        for attempt_index in range(MAX_CLAIM_COUNT - 1):
+            try:
+                return await self._attempt_operation(operation, args)
+            except NotLeaderError:
+                await asyncio.sleep(random.uniform(0, CLAIM_BACKOFF_SECONDS * attempt_index**2))
+        return await self._attempt_operation(operation, args)
+
+    def close(self) -> None:
+        if self._thread.is_alive():
+            self.run_coroutine(self._shut_down())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    async def _attempt_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
+        node = self.node
+        is_local = node.is_leader or operation.kind is OperationKind.SCAN
+        if self._find_leader and not is_local and (call_remotely := await self._find_leader(node)):
+            return await call_remotely(operation, args)
+        if operation.kind is OperationKind.COMMAND:
+            await node.claim_leadership()
+        if not node.is_leader:
+            await self._catch_up()
+        if not node.is_leader:
+            return await node.read_locally(operation, *args)
+        if operation.kind is OperationKind.PEEK:
+            # Another process may have taken over without this one noticing yet.
+            await node.confirm_leadership()
+        return await node.call(operation, *args)
+
+    async def _shut_down(self) -> None:
+        await self.node.close()
+        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+        await self._loop.shutdown_asyncgens()
+
+
+async def _gather_results(function: Callable[[Any], Awaitable[Result]], items: Sequence[Any]) -> list[Result]:
+    return await asyncio.gather(*map(function, items))
+
+
+async def _get_next_batch(batches: AsyncGenerator[list[bytes], None]) -> list[bytes]:
+    return await anext(batches, [])

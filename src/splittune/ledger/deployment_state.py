@@ -1,0 +1,68 @@
+"""The state that outlives a run: which phones may take part, and which secrets are valid. No I/O."""
+
+from typing import Any
+
+import msgspec
+
+from splittune.ledger import events
+from splittune.ledger.events import Member
+from splittune.ledger.records import Revocation
+from splittune.ledger.rotations import Rotation
+from splittune.ledger.tables import Table
+
+
+class DeploymentSummary(msgspec.Struct):
+    """All but the tables."""
+
+    rotations: tuple[Rotation, ...] = ()
+    next_run_url: str = ""
+    metadata: dict[str, bytes] = {}
+    revoked_count: int = 0
+    """Without the withdrawn phones."""
+    withdrawn_count: int = 0
+
+
+class DeploymentState:
+    def __init__(self, summary: DeploymentSummary) -> None:
+        self.summary = summary
+        self.members = Table(Member)
+        self.token_owners = Table(bytes)
+        self._revocations = Table(tuple[bytes, bool])
+        self.tables: dict[str, Table[Any]] = {
+            "members": self.members,
+            "token_owners": self.token_owners,
+            "revocations": self._revocations,
+        }
+
+    @property
+    def metadata(self) -> dict[str, bytes]:
+        return self.summary.metadata
+
+    @property
+    def revocation_count(self) -> int:
+        return len(self._revocations)
+
+    def get_revocation(self, index: int) -> Revocation:
+        phone_id, is_revoked = self._revocations[index.to_bytes(4)]
+        return Revocation(phone_id=phone_id, is_revoked=is_revoked)
+
+    def apply_event(self, event: events.DeploymentEvent) -> None:
+        summary = self.summary
+        match event:
+            case events.MemberChanged(phone_id, member):
+                for counted, sign in ((self.members.get(phone_id) or Member(), -1), (member, 1)):
+                    summary.withdrawn_count += sign * counted.is_withdrawn
+                    summary.revoked_count += sign * (counted.is_revoked and not counted.is_withdrawn)
+                self.members[phone_id] = member
+                if member.owns_token and member.token_id is not None:
+                    self.token_owners[member.token_id] = phone_id
+            case events.RevocationAdded(phone_id, is_revoked):
+                self._revocations[self.revocation_count.to_bytes(4)] = (phone_id, is_revoked)
+            case events.RotationAdded(rotation):
+                summary.rotations += (rotation,)
+            case events.NextRunAnnounced(url):
+                summary.next_run_url = url
+            case events.MetadataWritten(key, None):
+                summary.metadata.pop(key, None)
+            case events.MetadataWritten(key, bytes(value)):
+                summary.metadata[key] = value

@@ -1,0 +1,270 @@
+"""One process's copy of the ledger: it follows the log, and may lead it."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from typing import Concatenate, NoReturn, ParamSpec, TypeVar
+
+from splittune.commitlog import LogFollower, LogLeader, LogPosition, StoreSet, read_blob, write_blob
+from splittune.errors import (
+    ConfigurationError,
+    LedgerRollbackError,
+    LogNotFoundError,
+    NotLeaderError,
+    SplittuneError,
+    StoreUnavailableError,
+)
+from splittune.futures import suppress_exception_log
+from splittune.ledger.operations import Operation, OperationKind
+from splittune.ledger.operations.lifecycle import require_unmoved
+from splittune.ledger.paging import archive_excess, run_with_loads
+from splittune.ledger.state import LedgerState
+from splittune.ledger.writer import StateWriter
+
+MAINTENANCE_INTERVAL_SECONDS = 0.25
+MAX_POSITION_AGE_SECONDS = 2.0
+"""A follower catches up before it names a blob after an older position, which the leader might refuse."""
+
+logger = logging.getLogger(__name__)
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+class LedgerNode:
+    """Use it on one event loop. When it stops leading, it drops its state and becomes a new follower."""
+
+    def __init__(
+        self,
+        stores: StoreSet,
+        run_id: bytes,
+        manifest: bytes | None = None,
+        watermarks: Iterable[LogPosition] = (),
+        timeout_seconds: float | None = None,
+    ) -> None:
+        """With `manifest`, it refuses a run that has another. `timeout_seconds` limits each commit."""
+        self.stores = stores
+        self.run_id = run_id
+        self.on_change: Callable[[], None] = lambda: None
+        """Called on the leader when `call` has committed a change."""
+        self._manifest = manifest
+        self._timeout_seconds = timeout_seconds
+        self._follower_lock = asyncio.Lock()
+        self._leader_task: asyncio.Task[NoReturn] | None = None
+        self._watermarks = list(watermarks)
+        self._become_follower()
+
+    def _become_follower(self) -> None:
+        self.state = LedgerState()
+        self.follower = LogFollower(self.stores, self.state, self._watermarks)
+        self._writer: StateWriter | None = None
+        self._catch_up_time = -math.inf
+
+    @property
+    def leader(self) -> LogLeader | None:
+        return self._writer.leader if self._writer else None
+
+    @property
+    def is_leader(self) -> bool:
+        return self._writer is not None
+
+    @property
+    def has_state(self) -> bool:
+        """False until the first `catch_up`, and again after it has stopped leading."""
+        return self._catch_up_time > -math.inf
+
+    @property
+    def position(self) -> LogPosition:
+        """The last entry that it knows to be committed. It needs `has_state`."""
+        return (self.leader or self.follower).position
+
+    def contains_position(self, position: LogPosition) -> bool:
+        return (self.leader or self.follower).contains_position(position)
+
+    async def catch_up(self) -> bool:
+        """Apply the committed entries. Return whether they have all that was acknowledged before the call."""
+        async with self._follower_lock:
+            if self._writer:
+                return True
+            start_time = time.monotonic()
+            with self._report_missing_log():
+                is_complete = await self.follower.catch_up()
+            self._require_run()
+            self._catch_up_time = start_time
+            return is_complete
+
+    async def claim_leadership(self, address: str = "") -> None:
+        """Fence every earlier leader. It is safe at any time. Raises NotLeaderError after a lost race."""
+        if not self.has_state:
+            await self.catch_up()
+        async with self._follower_lock:
+            if self._writer is None:
+                self._writer = StateWriter(self.state, await self.follower.claim(address))
+                self._leader_task = suppress_exception_log(asyncio.create_task(self._lead(self._writer)))
+
+    async def run_leader(self) -> NoReturn:
+        """Wait until it has stopped leading, and raise the reason: NotLeaderError or LedgerRollbackError."""
+        if task := self._leader_task:
+            await asyncio.wait([task])
+            task.result()
+        raise NotLeaderError("this process does not lead the ledger")
+
+    async def resign(self) -> None:
+        """Stop leading at once. The outcome of the waiting calls is unknown."""
+        if self._writer:
+            await self._stop_leading(self._writer)
+
+    async def close(self) -> None:
+        await self.resign()
+        await self.stores.close()
+
+    async def call(
+        self,
+        function: Callable[Concatenate[LedgerState, Parameters], Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        """Call `function` on the leader's state, and return or raise only once the log covers the outcome.
+
+        An operation of the kind PEEK returns at once.
+        """
+        writer = self._require_writer()
+        record_count = writer.record_count
+        run = functools.partial(writer.apply, function, *args, **kwargs)
+        try:
+            result = await run_with_loads(self.stores, writer.state, run)
+        except SplittuneError as error:
+            if not isinstance(error, StoreUnavailableError):
+                await self._commit(writer)
+            raise
+        if not (isinstance(function, Operation) and function.kind is OperationKind.PEEK):
+            has_changed = writer.record_count > record_count
+            await self._commit(writer)
+            if has_changed:
+                self.on_change()
+        return result
+
+    def apply(
+        self,
+        function: Callable[Concatenate[LedgerState, Parameters], Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        """Like `call`, for a function that needs no history. `confirm_leadership` must follow at once."""
+        return self._require_writer().apply(function, *args, **kwargs)
+
+    async def confirm_leadership(self) -> None:
+        """Return once the present state is committed, and no other leader preceded this call."""
+        await self._commit(self._require_writer())
+
+    async def read_locally(
+        self,
+        function: Callable[Concatenate[LedgerState, Parameters], Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        """Call a function that records no event, on what this node has applied. Nothing confirms it."""
+        if not self.has_state:
+            await self.catch_up()
+        require_unmoved(self.state, function)
+        run = functools.partial(function, self.state, *args, **kwargs)
+        return await run_with_loads(self.stores, self.state, run)
+
+    async def read_blob(self, name: str) -> bytes:
+        return await read_blob(self.stores, name)
+
+    async def write_blob(self, content: bytes) -> str:
+        """Store `content`, and return its name. It is deleted unless an operation soon refers to it."""
+        if not self._writer and time.monotonic() > self._catch_up_time + MAX_POSITION_AGE_SECONDS:
+            await self.catch_up()
+        return await write_blob(self.stores, content, self.position.index)
+
+    def _require_writer(self) -> StateWriter:
+        if self._writer is None:
+            raise NotLeaderError("this process does not lead the ledger")
+        return self._writer
+
+    async def _commit(self, writer: StateWriter) -> None:
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                await writer.leader.commit()
+        except TimeoutError:
+            raise StoreUnavailableError(
+                f"the store did not confirm a commit within timeout_seconds={self._timeout_seconds:g}"
+            ) from None
+        except (NotLeaderError, LedgerRollbackError):
+            await self._stop_leading(writer)
+            raise
+
+    async def _lead(self, writer: StateWriter) -> NoReturn:
+        tasks = [
+            asyncio.create_task(coroutine)
+            for coroutine in (
+                writer.leader.wait_until_stopped(),
+                self._repeat_task(writer, archive_excess),
+                self._repeat_task(writer, _write_due_snapshot),
+            )
+        ]
+        try:
+            await asyncio.gather(*map(suppress_exception_log, tasks))
+            raise NotLeaderError("this process has stopped leading the ledger")
+        finally:
+            for task in tasks:
+                task.cancel()
+            await self._stop_leading(writer)
+
+    async def _repeat_task(
+        self, writer: StateWriter, run_task: Callable[[StateWriter], Awaitable[None]]
+    ) -> None:
+        has_failed = False
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            writer.require_consistency()
+            try:
+                await run_task(writer)
+                has_failed = False
+            except StoreUnavailableError as error:
+                if not has_failed and not isinstance(error, NotLeaderError):
+                    logger.warning("the ledger's maintenance is retried: %s", error)
+                has_failed = True
+
+    async def _stop_leading(self, writer: StateWriter) -> None:
+        if self._writer is writer:
+            self._watermarks = [writer.leader.position]
+            self._become_follower()
+        await writer.leader.close()
+
+    def _require_run(self) -> None:
+        if self.state.run.run_id != self.run_id:
+            raise self._build_missing_run_error()
+        if self._manifest is not None:
+            require_manifest(self.run_id, self.state.run.header.manifest, self._manifest)
+
+    @contextlib.contextmanager
+    def _report_missing_log(self) -> Iterator[None]:
+        try:
+            yield
+        except LogNotFoundError:
+            raise self._build_missing_run_error() from None
+
+    def _build_missing_run_error(self) -> LedgerRollbackError:
+        return LedgerRollbackError(
+            f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
+        )
+
+
+async def _write_due_snapshot(writer: StateWriter) -> None:
+    if writer.leader.is_snapshot_due:
+        await writer.leader.write_snapshot(writer.state.cut_snapshot())
+
+
+def require_manifest(run_id: bytes, stored_manifest: bytes, manifest: bytes) -> None:
+    if stored_manifest != manifest:
+        raise ConfigurationError(
+            f"phone/manifest.json differs from the manifest of run {run_id.hex()} in the store; "
+            "a run's settings cannot change, so restore the file that `init` wrote"
+        )

@@ -1,0 +1,219 @@
+"""A small run, and builders of its updates. Import the fixtures to use them."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+
+from splittune.aggregator.open_round import OpenRound
+from splittune.config.store import StoreSettings
+from splittune.config.store_url import get_store_directory
+from splittune.config.training import TrainingSettings
+from splittune.ledger import node, paging, phone_state
+from splittune.ledger.client import Ledger
+from splittune.ledger.connection import StandaloneConnection
+from splittune.ledger.creation import create_run
+from splittune.ledger.opening import open_ledger, open_node
+from splittune.ledger.records import PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
+from splittune.ledger.submissions import UpdateGroup
+from splittune.training.stream_optimizer import StreamOptimizer
+
+RUN_ID = b"run-0123456789ab"
+VALUE_COUNT = 100
+PHONE_VALUE_COUNT = 40
+TOKEN_COUNT = 100
+PLANNED_TOKEN_COUNT = 100 * TOKEN_COUNT
+PHONE_IDS = [b"phone-%d" % index for index in range(6)]
+TRAINING = TrainingSettings(
+    round_token_count=3 * TOKEN_COUNT, phone_round_token_count=6 * TOKEN_COUNT, learning_rate=0.01
+)
+LONG_TIMEOUTS = {"timeout_seconds": 60, "lease_seconds": 3600}
+OPTIMIZERS = {
+    Stream.SHARD: StreamOptimizer(TRAINING, [(2, 20), (30, 2)]),
+    Stream.PHONE: StreamOptimizer(TRAINING, [(2, 8), (12, 2)]),
+}
+
+
+def quantize(weights, previous):
+    return weights.astype(np.float16).tobytes()
+
+
+def create_small_run(settings, run_id=RUN_ID, manifest=b"manifest", **options):
+    create_run(
+        settings,
+        run_id,
+        manifest,
+        epoch_count=TRAINING.epochs,
+        phone_weights=np.zeros(PHONE_VALUE_COUNT, np.float32),
+        shard_weights=np.zeros(VALUE_COUNT, np.float32),
+        phone_canonical=b"canonical",
+        **options,
+    )
+
+
+def open_new_run(settings, privacy=None, **options):
+    create_small_run(settings, privacy=privacy, **options)
+    ledger = open_ledger(settings, RUN_ID)
+    for phone_id in PHONE_IDS:
+        ledger.enrol_phone(phone_id, False, PLANNED_TOKEN_COUNT)
+    return ledger
+
+
+def build_settings(directory):
+    return StoreSettings(url=f"sqlite:///{directory}/store.sqlite", **LONG_TIMEOUTS)
+
+
+def get_blob_path(settings, blob_name):
+    return get_store_directory(settings.url) / RUN_ID.hex() / blob_name
+
+
+def enable_eager_paging(monkeypatch):
+    """Make the leader archive every history at once, and cache none."""
+    monkeypatch.setattr(paging, "MAX_TAIL_BYTES", 0)
+    monkeypatch.setattr(paging, "SEGMENT_BYTES", 1000)
+    monkeypatch.setattr(paging, "PAGE_ROUND_COUNT", 7)
+    monkeypatch.setattr(phone_state, "MAX_CACHE_BYTES", 0)
+    monkeypatch.setattr(node, "MAINTENANCE_INTERVAL_SECONDS", 0.002)
+
+
+class EncodingConnection(StandaloneConnection):
+    """Encodes each call as for a remote leader, and then waits until all histories are archived."""
+
+    async def call_operation(self, operation, args):
+        args = operation.decode_arguments(operation.encode_arguments(args))
+        result = await super().call_operation(operation, args)
+        while self.node.is_leader and self.node.state.run.phones.tail_bytes > paging.MAX_TAIL_BYTES:
+            await asyncio.sleep(0.002)
+        return operation.decode_result(operation.encode_result(result))
+
+
+def dump_state(state):
+    """Return the whole state as comparable values."""
+    parts = [msgspec.msgpack.decode(part) for part in state.cut_snapshot()]
+    for stream in parts[0][2]["streams"].values():
+        stream["unclaimed_phone_ids"].sort()
+    return parts
+
+
+def assert_replay_gives_same_state(ledger, settings):
+    async def replay_log():
+        leader = ledger.connection.node
+        while leader.is_leader:
+            expected = dump_state(leader.state)
+            await leader.confirm_leadership()
+            follower = open_node(settings, RUN_ID)
+            await follower.catch_up()
+            await follower.close()
+            # The leader may have archived something meanwhile.
+            if dump_state(leader.state) == expected:
+                assert dump_state(follower.state) == expected
+                return
+
+    ledger.connection.run_coroutine(replay_log())
+
+
+@pytest.fixture
+def store_settings(tmp_path):
+    return build_settings(tmp_path)
+
+
+@pytest.fixture(params=["resident", "archived"])
+def ledger(request, store_settings, monkeypatch):
+    opened = open_new_run(store_settings)
+    if request.param == "archived":
+        enable_eager_paging(monkeypatch)
+        opened.close()
+        opened = Ledger(EncodingConnection(open_node(store_settings, RUN_ID)), RUN_ID)
+    with opened:
+        yield opened
+        assert_replay_gives_same_state(opened, store_settings)
+
+
+@pytest.fixture
+def resident_ledger(store_settings):
+    with open_new_run(store_settings) as opened:
+        yield opened
+
+
+def build_gradient(phone_id, step_index, attempt_id, value_count=VALUE_COUNT):
+    seed = [step_index, *phone_id, *attempt_id]
+    return np.random.default_rng(seed).standard_normal(value_count, np.float32)
+
+
+def _build_step_fields(step_index, attempt_id):
+    return {
+        "step_index": step_index,
+        "attempt_id": attempt_id,
+        "batch_id": b"batch-%d" % step_index,
+        "epoch_index": 0,
+        "sample_count": 10,
+        "token_count": TOKEN_COUNT,
+    }
+
+
+def build_update(phone_index=0, step_index=0, attempt_id=b"a", **overrides):
+    phone_id = PHONE_IDS[phone_index]
+    fields = _build_step_fields(step_index, attempt_id) | {
+        "phone_id": phone_id,
+        "loss_sum": 3.0 * TOKEN_COUNT,
+        "version_number": 0,
+        "gradient": build_gradient(phone_id, step_index, attempt_id),
+    }
+    return ShardUpdate(**fields | overrides)
+
+
+def build_receipt(step_index=0, attempt_id=b"a", **overrides):
+    return SavedStep(**_build_step_fields(step_index, attempt_id) | overrides)
+
+
+def build_phone_update(phone_index=0, step_indices=(0,), attempt_id=b"p", **overrides):
+    phone_id = PHONE_IDS[phone_index]
+    fields = {
+        "phone_id": phone_id,
+        "attempt_id": attempt_id,
+        "step_indices": tuple(step_indices),
+        "token_count": TOKEN_COUNT * len(step_indices),
+        "version_number": 0,
+        "gradient": build_gradient(phone_id, min(step_indices, default=0), attempt_id, PHONE_VALUE_COUNT),
+    }
+    return PhoneUpdate(**fields | overrides)
+
+
+def build_phone_receipt(step_indices=(0,), attempt_id=b"p"):
+    return SavedPhoneUpdate(attempt_id=attempt_id, step_indices=tuple(step_indices))
+
+
+def build_submission(run_constants, shard_id, updates):
+    return UpdateGroup(run_constants, updates).build_submission(shard_id)
+
+
+def read_unclaimed_sum(ledger, stream=Stream.SHARD):
+    group_ids = [group.group_id for group in ledger.peek_backlog().groups[stream]]
+    return sum(ledger.peek_gradient_sums(group_ids).values())
+
+
+def propose_round(ledger, groups=None, stream=Stream.SHARD):
+    """Return the round that claims `groups`, by default all of the stream that are unclaimed."""
+    open_round = OpenRound(ledger.peek_head(stream))
+    backlog = ledger.peek_backlog()
+    groups = groups or backlog.groups[stream]
+    gradient_sums = ledger.peek_gradient_sums([group.group_id for group in groups])
+    for group in groups:
+        open_round.add_group(group, gradient_sums[group.group_id])
+    return open_round.build_proposal(OPTIMIZERS[stream], quantize, backlog.progress, None)
+
+
+def assert_applied_exactly_once(ledger):
+    """Check that every update is in one round, and that each round's sketch is that of its updates."""
+    for stream, updates in (
+        (Stream.SHARD, list(ledger.iterate_updates())),
+        (Stream.PHONE, list(ledger.iterate_phone_updates())),
+    ):
+        rounds = ledger.list_rounds(stream)
+        claimed_ids = [group_id for record in rounds for group_id in record.group_ids]
+        assert sorted(claimed_ids) == sorted({update.group_id for update in updates})
+        for record in rounds:
+            members = [update for update in updates if update.group_id in record.group_ids]
+            assert record.update_count == len(members)
+            np.testing.assert_allclose(record.sketch, sum(update.sketch for update in members), atol=1e-3)
