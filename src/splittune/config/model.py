@@ -60,8 +60,10 @@ class ComputeSettings:
 
     def __post_init__(self) -> None:
         require_range(self, "threads_per_step", minimum=1)
-        if not re.fullmatch(r"cpu|cuda(:\d+)?", self.device):
-            raise ConfigurationError(f"device is {self.device!r}; it must be cpu, cuda or cuda:INDEX")
+        if not re.fullmatch(r"cpu|cuda(:(0|[1-9][0-9]?))?", self.device):
+            raise ConfigurationError(
+                f"device is {self.device!r}; it must be cpu, cuda, or one of cuda:0 to cuda:99"
+            )
         if self.precision not in typing.get_args(Precision):
             raise ConfigurationError(
                 f"precision is {self.precision!r}; it must be auto, float32, bfloat16 or int8"

@@ -38,12 +38,7 @@ class Backend:
 def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Backend:
     device = torch.device(settings.device)
     if device.type == "cuda":
-        if (device.index or 0) >= torch.cuda.device_count():
-            raise ConfigurationError(
-                f"device is {settings.device!r}, but PyTorch finds {torch.cuda.device_count()} CUDA devices; "
-                "use cpu, or install a CUDA build of PyTorch"
-            )
-        has_native_bfloat16 = torch.cuda.get_device_capability(device) >= (8, 0)
+        has_native_bfloat16 = _open_cuda_device(device) >= (8, 0)
     else:
         has_native_bfloat16 = _has_any_capability("avx512_bf16", "amx_bf16")
     uses_bfloat16 = {"float32": False, "bfloat16": True}.get(settings.precision, has_native_bfloat16)
@@ -59,6 +54,21 @@ def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Ba
     # Not under a phone's `auto`: the noise would add 5% to the bytes of its head gradient.
     samples_softmax = device.type == "cpu" and settings.precision == "int8"
     return Backend(device, matrix_dtype, uses_onednn, packs_weights, uses_int8, samples_softmax)
+
+
+def _open_cuda_device(device: torch.device) -> tuple[int, int]:
+    """Return the device's compute capability, and make the process's float32 products exact."""
+    if (device.index or 0) >= torch.cuda.device_count():
+        raise ConfigurationError(
+            f"device is '{device}', but PyTorch finds {torch.cuda.device_count()} CUDA devices; "
+            "use cpu or a lower index, or install a CUDA build of PyTorch"
+        )
+    # NVIDIA's containers turn on TF32, whose 10-bit operands corrupt the attention scores of some models.
+    torch.set_float32_matmul_precision("highest")
+    try:
+        return torch.cuda.get_device_capability(device)
+    except RuntimeError as error:
+        raise ConfigurationError(f"device is '{device}', but CUDA cannot use it: {error}") from error
 
 
 def select_shard_precision(settings: ComputeSettings) -> ComputeSettings:
