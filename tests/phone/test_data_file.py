@@ -4,6 +4,7 @@ import gzip
 import io
 import json
 import lzma
+import unicodedata
 
 import pytest
 from hypothesis import example, given, settings
@@ -217,7 +218,9 @@ def test_missing_file_is_named(tmp_path):
         read_messages(tmp_path / "absent.csv", DataFileSettings())
 
 
-users = st.text(min_size=1, max_size=5).filter(lambda user: user == user.strip() and "\ufeff" not in user)
+users = st.text(min_size=1, max_size=5).filter(
+    lambda user: user == unicodedata.normalize("NFC", user.strip()) and "\ufeff" not in user
+)
 texts = st.text(st.sampled_from(',;|\t"\n\\{ ') | st.characters(codec="utf-8", exclude_characters="\r\ufeff"))
 rows = st.lists(st.tuples(users, texts.filter(str.strip)), min_size=1, max_size=8)
 
@@ -239,7 +242,7 @@ def test_json_lines_round_trip(read_content, rows, ensure_ascii):
 def test_csv_round_trip(read_content, rows, delimiter, quoting):
     buffer = io.StringIO()
     csv.writer(buffer, delimiter=delimiter, quoting=quoting).writerows([("user", "text"), *rows])
-    assert read_content("a.csv", buffer.getvalue()) == group_rows(rows)
+    assert read_content("a.csv", buffer.getvalue(), backslash_escapes=False) == group_rows(rows)
 
 
 @seeded

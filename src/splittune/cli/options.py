@@ -52,6 +52,13 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
     "--shards": ("cluster.shards", {"type": int, "help": "shard processes"}),
     "--user-column": ("data.user_column", {"help": "column that names the author", "metavar": "NAME"}),
     "--text-column": ("data.text_column", {"help": "column that holds the message", "metavar": "NAME"}),
+    "--backslash-escapes": (
+        "data.backslash_escapes",
+        {
+            "action": argparse.BooleanOptionalAction,
+            "help": r"whether \n in a table is a line break, as in the text format of PostgreSQL's COPY",
+        },
+    ),
     "--device": ("compute.device", {"help": "cpu, cuda or cuda:INDEX", "metavar": "DEVICE"}),
     "--workers": (
         "shard.worker_count",
@@ -83,7 +90,7 @@ RUN_OPTIONS = (
     "--store",
 )
 FLEET_OPTIONS = ("--phones", "--active-phones", "--link")
-COLUMN_OPTIONS = ("--user-column", "--text-column")
+COLUMN_OPTIONS = ("--user-column", "--text-column", "--backslash-escapes")
 
 
 def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:

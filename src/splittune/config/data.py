@@ -38,12 +38,17 @@ class SampleSettings:
 
 @dataclass(frozen=True, kw_only=True)
 class DataFileSettings:
-    """Which JSON keys or CSV columns to read. Letter case and surrounding spaces are ignored."""
+    """How to read a data file. Letter case and surrounding spaces in a column's name are ignored."""
 
     user_column: str = "user"
     """The column that identifies the author of a message."""
     text_column: str = "text"
     """The column that holds the message."""
+    backslash_escapes: bool | None = None
+    r"""Whether a table has the text format of PostgreSQL's `COPY`, with `\n` and `\N` and without quoting.
+
+    Default: it is CSV, but a tab- or bar-separated file with such a sequence is refused as ambiguous.
+    """
 
     def __post_init__(self) -> None:
         if self.user_column.strip().casefold() == self.text_column.strip().casefold():

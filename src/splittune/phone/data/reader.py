@@ -15,6 +15,7 @@ import msgspec
 
 from splittune.config.data import DataFileSettings
 from splittune.errors import DataError, NoMessagesError
+from splittune.phone.data import backslash_format
 
 MAX_LINE_CHARACTERS = 1 << 24
 MAX_HEADER_LINE_COUNT = 50
@@ -389,28 +390,50 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
     header_index, delimiter, header = _find_header(first_lines, settings)
     layout = _CsvLayout(header, delimiter, settings, header_index + 1)
     last_line = ""
-    reader = csv.reader(
-        (last_line := line for line in itertools.chain(first_lines[header_index + 1 :], lines)),
-        delimiter=delimiter,
-        skipinitialspace=f"{delimiter} " in first_lines[header_index],
-        strict=True,
-    )
-    quoting_rule = (
-        f'enclose a text that contains {delimiter!r}, a quote or a line break in "", with " doubled'
-    )
+    last_line_number = header_index + 1
+    is_escaped = bool(settings.backslash_escapes)
+    may_be_escaped = settings.backslash_escapes is None and delimiter in "\t|"
+    null_field = backslash_format.NULL_FIELD if settings.backslash_escapes is None else None
+
+    def iterate_lines() -> Iterator[str]:
+        nonlocal last_line, last_line_number
+        for line in itertools.chain(first_lines[header_index + 1 :], lines):
+            last_line, last_line_number = line, last_line_number + 1
+            if may_be_escaped and (escape := backslash_format.find_escape(line)):
+                raise _LineError(
+                    last_line_number,
+                    f"{escape.rstrip()} may be text or an escape sequence; pass --backslash-escapes for the "
+                    "text format of PostgreSQL, MySQL or ClickHouse, and otherwise --no-backslash-escapes",
+                )
+            yield line
+
+    rows: Iterator[list[str]]
+    if is_escaped:
+        rows = backslash_format.parse_rows(iterate_lines(), delimiter, MAX_LINE_CHARACTERS)
+        quoting_rule = f"put a backslash before each {delimiter!r}, line break and backslash in a text"
+    else:
+        skips_space = f"{delimiter} " in first_lines[header_index]
+        rows = csv.reader(iterate_lines(), delimiter=delimiter, skipinitialspace=skips_space, strict=True)
+        quoting_rule = (
+            f'enclose a text that contains {delimiter!r}, a quote or a line break in "", with " doubled'
+        )
+        if may_be_escaped:
+            quoting_rule += " (a database's text format, which has no quoting, needs --backslash-escapes)"
     line_number = header_index + 2
     try:
-        for fields in reader:
+        for fields in rows:
+            if null_field in fields:
+                # ClickHouse and MySQL write NULL so in their CSV too.
+                fields[:] = ["" if field == null_field else field for field in fields]
             if layout.is_header(fields, line_number):
                 # Concatenated files repeat the header, possibly with other columns or in another order.
                 layout.require_unambiguous_rows(precedes_header=True)
                 layout = layout.build_next_layout(fields, line_number)
             elif any(field.strip() for field in fields):
-                if cause := layout.find_ambiguity(fields, last_line):
+                if cause := layout.find_ambiguity(fields, "" if is_escaped else last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
                 layout.record_row(fields, line_number)
-                last_line_number = header_index + 1 + reader.line_num
-                if last_line_number > line_number:
+                if last_line_number > line_number and not is_escaped:
                     quote_error = _LineError(
                         line_number,
                         f"a quote that closes in line {last_line_number} encloses lines that look like rows; "
@@ -418,7 +441,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                     )
                     layout.check_enclosed_rows(fields, quote_error)
                 yield line_number, fields[layout.user_index], fields[layout.text_index]
-            line_number = header_index + 2 + reader.line_num
+            line_number = last_line_number + 1
         layout.require_unambiguous_rows()
     except csv.Error as error:
         raise _LineError(line_number, f"invalid CSV ({error}); {quoting_rule}") from None
