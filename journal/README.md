@@ -239,7 +239,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [private-rounds-after-upgrade](private-rounds-after-upgrade.md) | An upgraded private run had a quarter of its `round_count` | fixed | `training/test_round_plan.py::test_private_run_of_release_0_3_0_keeps_its_round_size` |  |
 | [proxy-exceeds-timeouts](bug-proxy-exceeds-timeouts.md) | A silent proxy made calls exceed their timeouts | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_ends_with_a_download_or_withdrawal` |  |
 | [proxy-uses-all-time](bug-proxy-uses-all-time.md) | Behind a proxy, one unreachable server used the whole timeout | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_leaves_time_for_other_servers` |  |
-| [qwen2-merged-tokenizer](bug-qwen2-merged-tokenizer.md) | A merged `qwen2` export can encode text unlike training | open | xfail: `cli/test_export.py::test_merged_export_keeps_the_normalizer_of_training[qwen2]` | No attempt |
+| [qwen2-merged-tokenizer](bugs/exported-tokenizer.md) | A merged `qwen2` export can encode text unlike training | fixed | `model/test_export_tokenizer.py` |  |
 | [random-page-header-counts-as-copy](bug-random-page-header-counts-as-copy.md) | A standby with a random page header was counted | fixed | `replication/test_undetected_damage.py::test_standby_that_returns_with_a_random_page_header_is_cloned` |  |
 | [read-error-replaces-sent-batches](bug-read-error-replaces-sent-batches.md) | One read error replaced the intact record of sent batches | fixed | `phone/test_keyboard_app.py::test_transient_read_error_of_the_sent_batches_skips_no_message` |  |
 | [reconnecting-reader-delays-failover](bug-reconnecting-reader-delays-failover.md) | A reader that reconnects to a standby delays the failover | open | xfail: `replication/test_other_clients.py::test_reader_that_reconnects_to_a_standby_delays_no_failover` | Blocking readers are terminated, but can reconnect. No further attempt |

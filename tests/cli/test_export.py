@@ -8,14 +8,13 @@ from dataclasses import replace
 
 import msgspec
 import pytest
-from transformers import AutoTokenizer
 
 from splittune import build_settings
 from splittune.cli import export
 from splittune.config.model import ModelSettings
 from splittune.errors import ConfigurationError
 from splittune.model.export import check_export_directory, export_adapter, export_merged_model
-from splittune.model.spec import inspect_model, load_tokenizer
+from splittune.model.spec import inspect_model
 from splittune.protocol.manifest import PhoneBundle
 from splittune.run.initialization import initialize_run
 from splittune.run.privacy_guarantee import (
@@ -67,51 +66,8 @@ def test_export_deletes_the_chat_template_of_another_model(tmp_path):
     specs = [create_spec(family, tmp_path / family) for family in ("llama", "gpt2")]
     (specs[0].directory / "chat_template.jinja").write_text("{{ messages[0].content }}")
     for spec in specs:
-        export_adapter(spec, create_random_adapters(spec), tmp_path / "export")
-    assert not (tmp_path / "export" / "chat_template.jinja").exists()
-
-
-@pytest.mark.parametrize(
-    "has_chat_template",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a template spells its tokens"
-            ),
-        ),
-    ],
-)
-def test_exported_tokenizer_encodes_special_token_text_as_in_training(tmp_path, has_chat_template):
-    spec = create_spec("gpt2", tmp_path / "model")
-    if has_chat_template:
-        (spec.directory / "chat_template.jinja").write_text("{{ messages[0].content }}<|endoftext|>")
-    export_adapter(spec, create_random_adapters(spec), tmp_path / "export")
-    text = "see <|endoftext|> soon"
-    expected = [spec.bos_token_id, *load_tokenizer(spec).encode(text).ids]
-    assert AutoTokenizer.from_pretrained(tmp_path / "export").encode(text) == expected
-
-
-@pytest.mark.parametrize(
-    "family",
-    [
-        "qwen3",
-        pytest.param(
-            "qwen2",
-            marks=pytest.mark.xfail(
-                strict=False, raises=AssertionError, reason="transformers ignores tokenizer_class for qwen2"
-            ),
-        ),
-    ],
-)
-def test_merged_export_keeps_the_normalizer_of_training(tmp_path, family):
-    """The result depends on the release of transformers."""
-    spec = create_spec(family, tmp_path / "model")
-    export_merged_model(spec, create_random_adapters(spec), tmp_path / "export")
-    text = "cafe\N{COMBINING ACUTE ACCENT}"
-    expected = [spec.bos_token_id, *load_tokenizer(spec).encode(text).ids]
-    assert AutoTokenizer.from_pretrained(tmp_path / "export").encode(text) == expected
+        export_adapter(spec, create_random_adapters(spec), tmp_path / "export", tokenizer_target="chat")
+        assert (tmp_path / "export" / "chat_template.jinja").exists() == (spec is specs[0])
 
 
 def test_export_does_not_claim_zero_epsilon_for_a_non_private_adapter(tmp_path):
@@ -163,18 +119,31 @@ def test_export_from_a_local_copy_names_the_pinned_commit(tmp_path, monkeypatch)
     settings = replace(manifest.settings, model=replace(manifest.settings.model, name="owner/model"))
     pinned = msgspec.structs.replace(manifest, settings=settings, model_revision="abc123")
     monkeypatch.setattr(PhoneBundle, "manifest", pinned)
-    arguments = {"version": "best", "merged": False, "llama_cpp": False, "model": str(model_directory)}
+    arguments = {
+        "version": "best",
+        "merged": False,
+        "tokenizer_target": "messages",
+        "force": False,
+        "model": str(model_directory),
+    }
     export.run_command(Namespace(run_directory=run.path, output_dir=tmp_path / "adapter", **arguments))
     config = json.loads((tmp_path / "adapter" / "adapter_config.json").read_text())
     assert (config["base_model_name_or_path"], config["revision"]) == ("owner/model", "abc123")
     assert 'base_model: "owner/model"' in (tmp_path / "adapter" / "README.md").read_text()
+    assert "revision `abc123`" in (tmp_path / "adapter" / "README.md").read_text()
 
 
 @pytest.mark.parametrize("is_merged", [False, True])
 def test_export_that_fails_at_its_privacy_guarantee_does_not_load(tmp_path, is_merged):
     create_tiny_model("gpt2", tmp_path / "model")
     output_directory = tmp_path / "export"
-    values = {"version": "best", "merged": is_merged, "llama_cpp": False, "model": None}
+    values = {
+        "version": "best",
+        "merged": is_merged,
+        "tokenizer_target": "messages",
+        "force": False,
+        "model": None,
+    }
     arguments = Namespace(run_directory=create_run(tmp_path).path, output_dir=output_directory, **values)
     export.run_command(arguments)
     (output_directory / GUARANTEE_FILE_NAME).mkdir()

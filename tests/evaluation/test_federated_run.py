@@ -119,7 +119,10 @@ def test_run_that_harms_the_evaluated_users_fails_and_exports_its_start(run_path
     assert "WORSE" in (run.path / "report.html").read_text()
     assert "WORSE" in run_command("status", run.path).stdout
     assert "Version 0 is used" in run_command("export", run.path, "--output-dir", tmp_path / "best").stderr
-    run_command("export", run.path, "--version", "latest", "--output-dir", tmp_path / "latest")
+    arguments = ["export", run.path, "--version", "latest", "--output-dir", tmp_path / "latest"]
+    refused = run_command(*arguments)
+    assert refused.returncode == 2 and "on the evaluating phones' text" in refused.stderr
+    run_command(*arguments, "--force")
     with run.open_ledger() as ledger:
         for name, number in (("run/adapter", 0), ("best", 0), ("latest", None)):
             weights = load_adapter(run.bundle.inspect_model(), tmp_path / name)

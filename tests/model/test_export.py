@@ -36,7 +36,8 @@ def evaluate_loss_sum(spec, weights):
 def test_merged_model_has_the_loss_of_the_adapted_model(tmp_path, family):
     spec = create_spec(family, tmp_path / "model")
     weights = create_random_adapters(spec)
-    export_merged_model(spec, weights, tmp_path / "merged")
+    # For qwen2, transformers would change the test models' tokenizer, which only this target permits.
+    export_merged_model(spec, weights, tmp_path / "merged", tokenizer_target="llama_cpp")
     merged_loss = compute_stock_loss(load_stock_model(tmp_path / "merged"), SAMPLES).item()
     assert merged_loss == pytest.approx(evaluate_loss_sum(spec, weights), rel=1e-5)
     assert merged_loss != pytest.approx(evaluate_loss_sum(spec, None), rel=1e-4)
@@ -114,7 +115,7 @@ def test_export_is_complete_and_its_model_card_reproduces_training(tmp_path, mon
     spec = create_spec(family, tmp_path / "model")
     (spec.directory / "chat_template.jinja").write_text("{{ messages[0].content }}")
     weights = create_random_adapters(spec)
-    export(spec, weights, tmp_path / "export")
+    export(spec, weights, tmp_path / "export", tokenizer_target="chat")
     export_adapter(spec, weights, tmp_path / "reference")
     [sample] = tokenize_messages(["See you"], load_tokenizer(spec), spec, SampleSettings())
     expected_logits = load_stock_model(spec.directory, tmp_path / "reference")(

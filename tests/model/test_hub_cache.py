@@ -73,12 +73,12 @@ def spec(tmp_path, monkeypatch, request):
 
 @pytest.mark.parametrize("spec", ["listed", "unlisted"], indirect=True)
 def test_export_downloads_the_missing_chat_template(spec, tmp_path):
-    export_adapter(spec, initialize_adapters(spec, 0), tmp_path / "adapter")
+    export_adapter(spec, initialize_adapters(spec, 0), tmp_path / "adapter", tokenizer_target="chat")
     assert (tmp_path / "adapter" / "chat_template.jinja").read_text() == TEMPLATE
 
 
 def test_offline_export_warns_of_the_missing_chat_template(spec, tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_OFFLINE", True)
-    export_adapter(spec, initialize_adapters(spec, 0), tmp_path / "adapter")
+    export_adapter(spec, initialize_adapters(spec, 0), tmp_path / "adapter", tokenizer_target="chat")
     assert "may lack the chat template" in caplog.text
     assert (tmp_path / "adapter" / "adapter_config.json").exists()

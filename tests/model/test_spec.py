@@ -10,7 +10,7 @@ from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.errors import ConfigurationError, ModelError
 from splittune.model.adapters import initialize_adapters
 from splittune.model.parts import PhoneModel, ShardModel
-from splittune.model.spec import inspect_model, load_tokenizer
+from splittune.model.spec import inspect_checkpoint, inspect_model, load_tokenizer
 from tests.model.reference import create_random_adapters, load_stock_model, run_split_step
 from tests.tiny_models import END_OF_TEXT, FAMILIES, create_random_samples, create_tiny_model
 
@@ -126,7 +126,7 @@ def test_digest_follows_the_content_and_not_the_path(tmp_path):
 def test_bos_defaults_to_the_first_eos(tmp_path):
     create_tiny_model("llama", tmp_path, bos_token_id=None, eos_token_id=[7, 8])
     (tmp_path / "tokenizer_config.json").unlink()
-    spec = inspect_directory(tmp_path)
+    spec = inspect_checkpoint(ModelSettings(name=str(tmp_path)))
     assert (spec.bos_token_id, spec.eos_token_id) == (7, 7)
 
 

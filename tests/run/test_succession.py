@@ -63,7 +63,7 @@ def test_next_run_is_refused_until_a_lost_rotation_is_repeated(run, change_secre
 def test_next_run_with_an_initial_adapter_does_not_read_a_damaged_average(run, monkeypatch):
     seal_run(run)
     weights = torch.tensor(_read_previous_run(run.path).weights)
-    monkeypatch.setattr("splittune.run.initialization.load_adapter", lambda spec, path: weights)
+    monkeypatch.setattr("splittune.run.initialization.load_initial_adapter", lambda spec, path: weights)
     with run.open_ledger() as ledger:
         changes = {"average": weights.numpy(), "average_digest": b"damaged"}
         execute_statement(ledger.settings, stream_heads.update().values(changes))

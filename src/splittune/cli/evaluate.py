@@ -4,7 +4,7 @@ import argparse
 import dataclasses
 
 from splittune.cli import options
-from splittune.cli.output import print_json, print_table, print_warnings
+from splittune.cli.output import REGRESSION_STATUS, print_json, print_table, print_warnings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
 
@@ -17,13 +17,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_evaluation_options(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> None:
+def run_command(arguments: argparse.Namespace) -> int | None:
     settings = options.read_settings(arguments)
 
     from splittune.report.evaluation import Evaluator
     from splittune.report.held_out import build_evaluation_batches, read_held_out
     from splittune.report.quality import measure_held_out_quality, read_initial_weights
     from splittune.report.units import format_perplexity
+    from splittune.report.verdicts import list_verdicts, record_verdict
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
 
@@ -43,6 +44,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     quality = measure_held_out_quality(
         evaluator, batches, held_out.training_overlap, selection, initial_weights
     )
+    verdicts = [record_verdict(run, selection, quality), *list_verdicts(run, selection)]
+    regressions = [verdict for verdict in verdicts if verdict.is_worse_than_start]
     version_number = selection.adapters.shard_version_number
     if arguments.json:
         header = {"format_version": EVALUATION_FORMAT_VERSION, "version_number": version_number}
@@ -74,4 +77,7 @@ def run_command(arguments: argparse.Namespace) -> None:
                 )
                 rows.append([label, format_perplexity(result.perplexity), *map("{:.1%}".format, shares)])
         print_table(rows)
-    print_warnings(quality.warnings)
+    print_warnings(
+        quality.warnings + [item.describe_figures() for item in regressions if item.source != quality.source]
+    )
+    return REGRESSION_STATUS if regressions else None

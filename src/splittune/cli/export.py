@@ -12,10 +12,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_run_directory_argument(parser)
     parser.add_argument("--output-dir", type=Path, required=True, metavar="DIRECTORY", help="where to write")
     parser.add_argument("--merged", action="store_true", help="write a whole transformers checkpoint")
-    parser.add_argument(
+    parser.set_defaults(tokenizer_target="messages")
+    targets = parser.add_mutually_exclusive_group()
+    targets.add_argument(
+        "--chat-template",
+        dest="tokenizer_target",
+        action="store_const",
+        const="chat",
+        help="keep the chat templates; messages then need split_special_tokens=True",
+    )
+    targets.add_argument(
         "--llama-cpp",
-        action="store_true",
+        dest="tokenizer_target",
+        action="store_const",
+        const="llama_cpp",
         help="write the tokenizer for llama.cpp's converter, not transformers",
+    )
+    parser.add_argument(
+        "--force", action="store_true", help="export adapters that evaluated worse than the run's start"
     )
     options.add_version_option(parser)
     options.add_local_model_option(parser)
@@ -30,38 +44,37 @@ def run_command(arguments: argparse.Namespace) -> None:
             "an adapter and a whole model need separate directories"
         )
 
-    import torch
-
-    from splittune.model.export import check_export_directory, export_adapter, export_merged_model
-    from splittune.model.export_metadata import HubModel, restore_base_tokenizer
+    from splittune.model.export import check_export_directory
     from splittune.report.comparison import read_reported_warnings
+    from splittune.report.run_export import export_selection
+    from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
     from splittune.report.version_selection import PENDING_EVALUATION_WARNING, select_version
     from splittune.run.directory import RunDirectory
-    from splittune.run.privacy_guarantee import export_privacy_guarantee, read_privacy_guarantee
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
         selection = select_version(ledger, run.bundle.manifest.settings.evaluation, arguments.version)
     selection.require_final_evaluation("pass --version latest to export it unevaluated")
+    verdicts = list_verdicts(run, selection)
+    if not arguments.force:
+        require_no_regression(
+            selection, verdicts, "Select another --version, or pass --force to export this one."
+        )
     spec = run.bundle.inspect_model(arguments.model)
     if arguments.output_dir.resolve() == spec.directory.resolve():
         raise ConfigurationError(
             f"--output-dir {arguments.output_dir} is the base model; choose another directory"
         )
     check_export_directory(arguments.output_dir)
-    export = export_merged_model if arguments.merged else export_adapter
-    manifest = run.bundle.manifest
-    origin = (
-        HubModel(manifest.settings.model.name, manifest.model_revision) if manifest.model_revision else None
+    guarantee = export_selection(
+        run,
+        spec,
+        selection,
+        verdicts,
+        arguments.output_dir,
+        is_merged=arguments.merged,
+        tokenizer_target=arguments.tokenizer_target,
     )
-    guarantee = read_privacy_guarantee(run)
-
-    def write_other_files() -> None:
-        export_privacy_guarantee(guarantee, arguments.output_dir)
-        if arguments.llama_cpp:
-            restore_base_tokenizer(spec, arguments.output_dir)
-
-    export(spec, torch.tensor(selection.adapters.weights), arguments.output_dir, origin, write_other_files)
     print(f"Exported {selection.describe_version()} to {arguments.output_dir}")
     if guarantee:
         print(f"Differential privacy: {guarantee}")
@@ -69,3 +82,4 @@ def run_command(arguments: argparse.Namespace) -> None:
     print_warnings(
         selection.list_warnings() or [text for text in reported if text != PENDING_EVALUATION_WARNING]
     )
+    print_warnings(list_verdict_warnings(selection, verdicts))

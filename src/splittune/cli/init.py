@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
-from splittune.config.loading import Settings, build_settings
+from splittune.config.loading import Settings, build_settings, reset_settings
 from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -24,6 +24,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         metavar="RUN",
         help="start from a sealed run's export, with its settings, addresses, package and enrolment policy",
+    )
+    parser.add_argument(
+        "--reset",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="SETTING",
+        help="with --after: settings that return to their defaults, such as training.learning_rate",
     )
     parser.add_argument(
         "--shard-url",
@@ -52,12 +60,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     previous = _read_previous_run(arguments.after, arguments.initial_adapter) if arguments.after else None
-    settings = explicit = options.read_settings(
-        arguments, _clear_inputs(previous.settings) if previous else None
-    )
+    if arguments.reset and previous is None:
+        raise ConfigurationError("--reset needs --after, since only that inherits settings")
+    inherited = reset_settings(previous.settings, arguments.reset) if previous else Settings()
+    settings = explicit = options.read_settings(arguments, _clear_inputs(inherited))
     if previous is not None:
-        _require_explicit_planned_tokens(arguments, previous.settings, explicit)
-        settings = _inherit_inputs(explicit, previous.settings)
+        _require_explicit_planned_tokens(arguments, inherited, explicit)
+        settings = _inherit_inputs(explicit, inherited)
         file_names = (explicit.package.prior_file, explicit.codec.calibrated.calibration_file)
         previous = replace(previous, explicit_file_names=file_names)
         arguments.shard_url = arguments.shard_url or previous.directory.bundle.shard_urls
@@ -121,6 +130,7 @@ def _require_explicit_planned_tokens(
 
 
 def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "PreviousRun":
+    from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.phone_files import synchronize_authority
@@ -145,7 +155,14 @@ def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "Prev
             selection.require_final_evaluation(
                 "pass the result of `export --version latest` as --initial-adapter"
             )
-            print_warnings(selection.list_warnings())
+            verdicts = list_verdicts(run, selection)
+            require_no_regression(
+                selection,
+                verdicts,
+                "To continue from another version, pass the result of `export --version N` as "
+                "--initial-adapter. `--reset training.learning_rate` restores the default rate.",
+            )
+            print_warnings(selection.list_warnings() + list_verdict_warnings(selection, verdicts))
             weights = selection.adapters.weights
         # The next run keeps the authority, and its own files show no trace of a leaked key.
         print_warnings(synchronize_authority(run))

@@ -4,6 +4,9 @@ import json
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 
+REGRESSION_STATUS = 1
+"""The exit status of a command whose adapters are worse than the run's start."""
+
 
 def print_rows(rows: Mapping[str, object]) -> None:
     width = max(map(len, rows))

@@ -5,11 +5,9 @@ from pathlib import Path
 
 from splittune import example
 from splittune.cli import options
-from splittune.cli.output import print_rows, print_warnings
+from splittune.cli.output import REGRESSION_STATUS, print_rows, print_warnings
 from splittune.processes import freeze_new_objects
 from splittune.simulation.local_cluster import LOG_DIRECTORY_NAME, LocalCluster
-
-REGRESSION_STATUS = 1
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -107,6 +107,12 @@ def build_settings(values: Mapping[str, Any], base: Settings | None = None) -> S
         raise ConfigurationError(f"{subject}: {problem}" if name else problem) from None
 
 
+def reset_settings(settings: Settings, names: Collection[str]) -> Settings:
+    """Return `settings` with the defaults of the dotted `names`."""
+    defaults = flatten_settings(Settings())
+    return build_settings({name: defaults.get(name) for name in names}, settings)
+
+
 def _quote_line(text: str, error: tomllib.TOMLDecodeError) -> str:
     """Show the line with non-ASCII characters escaped, unless it has a URL, which may hold a password."""
     location = re.search(r"at line (\d+)", str(error))

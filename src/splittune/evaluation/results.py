@@ -134,7 +134,11 @@ class FederatedResults:
             return []
         label = format_version_label(latest.candidate.shard_version_number, is_average=True)
         source = f"{latest.phone_count:,} evaluating phones"
-        return [describe_regression(label, latest.start_evaluation, latest.evaluation, source)]
+        return [
+            describe_regression(
+                label, latest.start_evaluation.perplexity, latest.evaluation.perplexity, source
+            )
+        ]
 
 
 def format_version_label(version_number: int, *, is_average: bool) -> str:
@@ -142,10 +146,15 @@ def format_version_label(version_number: int, *, is_average: bool) -> str:
     return f"Average up to version {version_number}" if is_average else f"Version {version_number}"
 
 
-def describe_regression(label: str, start: Evaluation, evaluation: Evaluation, source: str) -> str:
+def is_perplexity_worse(start_perplexity: float, perplexity: float) -> bool:
+    """For two figures on the same text, which have no sampling error."""
+    return not perplexity <= start_perplexity * math.exp(MIN_REGRESSION_NATS)
+
+
+def describe_regression(label: str, start_perplexity: float, perplexity: float, source: str) -> str:
     return (
         f"{label} is WORSE than the run's start: on {source}, perplexity rose from "
-        f"{start.perplexity:.4g} to {evaluation.perplexity:.4g}. "
+        f"{start_perplexity:.4g} to {perplexity:.4g}. "
         "Try a lower --learning-rate or fewer --epochs."
     )
 

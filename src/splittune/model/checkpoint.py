@@ -7,9 +7,13 @@ import logging
 from pathlib import Path
 from typing import Any
 
+import torch
+from safetensors import safe_open
+
 from splittune.errors import ModelError
 from splittune.files import DECODE_ERRORS
 from splittune.model.architecture import Architecture
+from splittune.model.backend import use_single_thread
 from splittune.model.weights import Weights
 
 _WEIGHT_FILE = "model.safetensors"
@@ -47,12 +51,11 @@ def locate_checkpoint(name: str, revision: str | None = None) -> Path:
     if path.is_absolute() or path.exists() or name.startswith("."):
         raise ModelError("it is not a directory; pass a checkpoint directory or a Hugging Face Hub name")
     # Imported here because a process that is given a directory does not need the HTTP stack.
-    from huggingface_hub import snapshot_download, try_to_load_from_cache
+    from huggingface_hub import snapshot_download
 
     try:
-        cached_config = try_to_load_from_cache(name, "config.json", revision=revision)
-        if isinstance(cached_config, str) and _is_complete(Path(cached_config).parent):
-            return Path(cached_config).parent
+        if directory := find_local_checkpoint(name, revision):
+            return directory
         return Path(snapshot_download(name, revision=revision, allow_patterns=_DOWNLOAD_PATTERNS))
     except Exception as error:  # The Hub client also lets the errors of its HTTP library through.
         cause = _describe_error(error)
@@ -60,6 +63,22 @@ def locate_checkpoint(name: str, revision: str | None = None) -> Path:
             f"it is not a directory, and its download from the Hugging Face Hub failed ({cause}); "
             "check the name and the network"
         ) from error
+
+
+def find_local_checkpoint(name: str, revision: str | None) -> Path | None:
+    """Return the directory `name`, or the Hub's cached snapshot, if it holds a whole checkpoint."""
+    from huggingface_hub import try_to_load_from_cache
+
+    directory = Path(name).expanduser() if name.startswith("~/") else Path(name)
+    if not directory.is_dir():
+        try:
+            cached_config = try_to_load_from_cache(name, "config.json", revision=revision)
+        except ValueError:  # The name is not valid on the Hub.
+            return None
+        if not isinstance(cached_config, str):
+            return None
+        directory = Path(cached_config).parent
+    return directory if _is_complete(directory) else None
 
 
 def download_missing_tokenizer_files(name: str, commit: str) -> None:
@@ -102,6 +121,10 @@ def read_json_object(path: Path) -> dict[str, Any]:
     return content
 
 
+def write_json_object(path: Path, content: dict[str, Any]) -> None:
+    path.write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")
+
+
 def list_weight_files(directory: Path) -> list[Path]:
     if (directory / _WEIGHT_FILE).is_file():
         return [directory / _WEIGHT_FILE]
@@ -119,9 +142,27 @@ def compute_checkpoint_digest(directory: Path) -> bytes:
     """SHA-256 over the configuration, tokenizer and weights. It does not depend on the directory's path."""
     digest = hashlib.sha256()
     for path in list_checkpoint_files(directory):
-        status = path.stat()
-        digest.update(_hash_file(path, (status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
+        digest.update(_hash_file(path, _read_file_version(path)))
     return digest.digest()
+
+
+def _read_file_version(path: Path) -> tuple[int, ...]:
+    status = path.stat()
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+@functools.cache
+def _are_tensors_equal(*locations: tuple[Path, str, tuple[int, ...]]) -> bool:
+    """Each location is a file, a name in it, and the file's version."""
+    tensors = []
+    for path, name, _ in locations:
+        with safe_open(path, "pt") as file:
+            tensors.append(file.get_tensor(name))
+    first, second = tensors
+    # A caller may fork later, which PyTorch's thread pool would not survive.
+    with use_single_thread():
+        chunk_pairs = zip(first.split(1024), second.split(1024), strict=True)
+        return first.shape == second.shape and all(torch.equal(*pair) for pair in chunk_pairs)
 
 
 @functools.cache
@@ -142,6 +183,20 @@ class Checkpoint(Weights):
 
     def __init__(self, directory: Path, architecture: Architecture) -> None:
         super().__init__(list_weight_files(directory), architecture)
+        head_name = f"{super().get_head_module()}.weight"
+        if architecture.has_tied_head and head_name in self:
+            # Like transformers, accept a tied matrix under either of its names.
+            embedding_name = f"{architecture.names.token_embedding}.weight"
+            self._locations.setdefault(embedding_name, self._locations[head_name])
+
+    def get_head_module(self) -> str:
+        """A stored head that equals the embedding counts as tied, so that phones download one matrix."""
+        head, embedding = super().get_head_module(), self.architecture.names.token_embedding
+        if head == embedding:
+            return head if self.architecture.has_tied_head else "lm_head"
+        locations = [self.get_location(f"{module}.weight") for module in (head, embedding)]
+        versioned_locations = ((path, name, _read_file_version(path)) for path, name in locations)
+        return embedding if _are_tensors_equal(*versioned_locations) else head
 
     def list_weight_shapes(self, block_indices: range) -> dict[str, tuple[int, ...]]:
         """Return the stored weight shape that the configuration implies for each module of these blocks."""

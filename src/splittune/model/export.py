@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -11,19 +11,24 @@ from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_file, save_file
 
 from splittune.errors import ConfigurationError, ModelError
+from splittune.model.base_identity import compute_weight_fingerprint, find_base_mismatch
 from splittune.model.checkpoint import (
     TOKENIZER_FILE_PATTERNS,
     Checkpoint,
     download_missing_tokenizer_files,
     read_json_object,
+    write_json_object,
 )
 from splittune.model.export_metadata import (
     HubModel,
     has_legacy_model_card,
     has_own_model_card,
-    list_tokenizer_files,
-    write_json_object,
     write_model_card,
+)
+from splittune.model.export_tokenizer import (
+    TokenizerTarget,
+    check_exported_tokenizer,
+    list_tokenizer_files,
     write_tokenizer,
 )
 from splittune.model.spec import ModelSpec
@@ -32,6 +37,7 @@ _CONFIG_FILE = "adapter_config.json"
 _WEIGHT_FILE = "adapter_model.safetensors"
 _MERGED_WEIGHT_FILE = "model.safetensors"
 _WEIGHT_METADATA = {"format": "pt", "producer": "splittune"}
+_FINGERPRINT_KEY = "base_weight_fingerprint"
 _GENERATION_CONFIG_FILE = "generation_config.json"
 _UNSUPPORTED_PEFT_OPTIONS = (
     "use_rslora",
@@ -68,12 +74,16 @@ def export_adapter(
     directory: Path,
     origin: HubModel | None = None,
     write_other_files: Callable[[], object] = lambda: None,
+    *,
+    card_facts: Sequence[str] = (),
+    tokenizer_target: TokenizerTarget = "messages",
 ) -> None:
     """Write `weights` (the phone's values, then the shard's) for `PeftModel.from_pretrained`.
 
     `origin` is the Hub model of which `spec` is a local copy. The export does not load before
     `write_other_files` has returned.
     """
+    check_exported_tokenizer(spec, tokenizer_target)
     origin = _get_hub_model(spec) or origin
     matrices = spec.full_layout.split_matrices(weights)
     tensors = {name: matrix.clone() for name, matrix in zip(_list_peft_names(spec), matrices, strict=True)}
@@ -91,9 +101,9 @@ def export_adapter(
         "inference_mode": True,
     }
     directory.mkdir(parents=True, exist_ok=True)
-    _replace_export(spec, tensors, directory / _WEIGHT_FILE, _CONFIG_FILE)
-    write_tokenizer(spec, directory)
-    write_model_card(spec, directory, origin, is_merged=False)
+    _replace_export(spec, tensors, directory / _WEIGHT_FILE, _CONFIG_FILE, tokenizer_target)
+    write_tokenizer(spec, directory, tokenizer_target)
+    write_model_card(spec, directory, origin, card_facts, is_merged=False)
     write_other_files()
     write_json_object(directory / _CONFIG_FILE, config)
 
@@ -104,10 +114,15 @@ def export_merged_model(
     directory: Path,
     origin: HubModel | None = None,
     write_other_files: Callable[[], object] = lambda: None,
+    *,
+    card_facts: Sequence[str] = (),
+    tokenizer_target: TokenizerTarget = "messages",
 ) -> None:
     """Write a float32 transformers checkpoint. A 16-bit type would round away much of a small update."""
     if directory.resolve() == spec.directory.resolve():
         raise ModelError(f"the output directory {directory} is the base model's; choose another")
+    config = _read_config_with_eos(spec, "config.json") | {"dtype": "float32", "torch_dtype": "float32"}
+    check_exported_tokenizer(spec, tokenizer_target, config)
     matrices = spec.full_layout.split_matrices(weights)
     checkpoint = Checkpoint(spec.directory, spec.architecture)
     factors = {
@@ -128,15 +143,13 @@ def export_merged_model(
         tensors[name] = tensors[name] + (update.T if spec.architecture.has_transposed_weights else update)
 
     directory.mkdir(parents=True, exist_ok=True)
-    _replace_export(spec, tensors, directory / _MERGED_WEIGHT_FILE, "config.json")
-    config = _read_config_with_eos(spec, "config.json")
-    config.update(dtype="float32", torch_dtype="float32")
+    _replace_export(spec, tensors, directory / _MERGED_WEIGHT_FILE, "config.json", tokenizer_target)
     if (spec.directory / _GENERATION_CONFIG_FILE).is_file():
         write_json_object(
             directory / _GENERATION_CONFIG_FILE, _read_config_with_eos(spec, _GENERATION_CONFIG_FILE)
         )
-    write_tokenizer(spec, directory)
-    write_model_card(spec, directory, _get_hub_model(spec) or origin, is_merged=True)
+    write_tokenizer(spec, directory, tokenizer_target)
+    write_model_card(spec, directory, _get_hub_model(spec) or origin, card_facts, is_merged=True)
     write_other_files()
     write_json_object(directory / "config.json", config)
 
@@ -181,6 +194,27 @@ def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
     return weights
 
 
+def load_initial_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
+    """`load_adapter` for a new run. It also raises if the adapter was trained on other base weights."""
+    weights = load_adapter(spec, directory)
+    config = read_json_object(directory / _CONFIG_FILE)
+    name, revision = config.get("base_model_name_or_path"), config.get("revision")
+    fingerprint = _read_export_metadata(directory / _WEIGHT_FILE).get(_FINGERPRINT_KEY)
+    if name and (cause := find_base_mismatch(spec, str(name), revision and str(revision), fingerprint)):
+        is_merged = bool(_read_export_metadata(spec.directory / _MERGED_WEIGHT_FILE))
+        advice = (
+            "The model is a merged export, which already holds an adapter: omit --initial-adapter"
+            if is_merged
+            else "Pass the adapter's base model as --model"
+        )
+        raise ModelError(
+            f"the initial adapter {directory} was trained on {name!r}, which is not the model "
+            f"{spec.settings.name!r} ({cause}). {advice}. To transfer the adapter on purpose, set "
+            f"base_model_name_or_path in its {_CONFIG_FILE} to null"
+        )
+    return weights
+
+
 def _get_hub_model(spec: ModelSpec) -> HubModel | None:
     return HubModel(spec.settings.name, spec.revision) if spec.revision else None
 
@@ -195,17 +229,17 @@ def _read_export_metadata(weight_path: Path) -> dict[str, str]:
     return metadata if _WEIGHT_METADATA.items() <= metadata.items() else {}
 
 
-def _list_copied_files(directory: Path, weight_path: Path) -> list[str]:
+def _list_copied_files(directory: Path, weight_path: Path, target: TokenizerTarget) -> list[str]:
     """Return the files in `directory` that an export with `weight_path` takes from its base model."""
     is_merged = weight_path.name == _MERGED_WEIGHT_FILE
     has_generation_config = is_merged and (directory / _GENERATION_CONFIG_FILE).is_file()
-    return list_tokenizer_files(directory) + [_GENERATION_CONFIG_FILE] * has_generation_config
+    return list_tokenizer_files(directory, target) + [_GENERATION_CONFIG_FILE] * has_generation_config
 
 
 def _delete_copied_files(weight_path: Path) -> None:
     """Delete what the export with `weight_path` took from its base model. Earlier releases kept no list."""
     listed = _read_export_metadata(weight_path).get("files")
-    for name in _list_copied_files(weight_path.parent, weight_path):
+    for name in _list_copied_files(weight_path.parent, weight_path, "chat"):
         if listed is None or name in listed.splitlines():
             (weight_path.parent / name).unlink()
 
@@ -237,14 +271,19 @@ def _list_peft_names(spec: ModelSpec) -> list[str]:
     ]
 
 
-def _replace_export(spec: ModelSpec, tensors: dict[str, torch.Tensor], path: Path, config_name: str) -> None:
+def _replace_export(
+    spec: ModelSpec, tensors: dict[str, torch.Tensor], path: Path, config_name: str, target: TokenizerTarget
+) -> None:
     """Replace the weights in `path` atomically, and delete the other files of an earlier export.
 
     The caller writes `config_name` last, so that an interrupted export does not load.
     """
     if spec.revision is not None:
         download_missing_tokenizer_files(spec.settings.name, spec.revision)
-    metadata = _WEIGHT_METADATA | {"files": "\n".join(_list_copied_files(spec.directory, path))}
+    metadata = _WEIGHT_METADATA | {
+        "files": "\n".join(_list_copied_files(spec.directory, path, target)),
+        _FINGERPRINT_KEY: compute_weight_fingerprint(spec, spec.directory),
+    }
     # safetensors writes a temporary file with a random name. After a crash, the next export deletes it here.
     staging_directory = path.with_name(".splittune-export")
     staging_directory.mkdir(exist_ok=True)

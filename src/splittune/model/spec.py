@@ -12,6 +12,8 @@ from tokenizers import Tokenizer
 from splittune.config.model import ModelSettings
 from splittune.errors import ModelError
 from splittune.model.architecture import Architecture
+from splittune.model.backend import use_single_thread
+from splittune.model.boundary_tokens import is_text_token, select_eos_token
 from splittune.model.checkpoint import (
     Checkpoint,
     compute_checkpoint_digest,
@@ -19,7 +21,7 @@ from splittune.model.checkpoint import (
     read_json_object,
 )
 from splittune.model.families.registry import parse_architecture
-from splittune.model.validation import check_tokenizer_files, check_weight_files, read_special_tokens
+from splittune.model.validation import check_tokenizer_files, check_unused_tensors, check_weight_files
 
 
 @dataclass(frozen=True)
@@ -97,18 +99,22 @@ class ModelSpec:
 
 
 def inspect_model(settings: ModelSettings) -> ModelSpec:
-    """Return the model of a new run, whose messages end with the tokenizer's EOS token. Raises ModelError."""
+    """Return the model of a new run, which must pass more checks than a stored run's. Raises ModelError."""
     spec = inspect_checkpoint(settings)
-    file_name, token = next(iter(read_special_tokens(spec.directory, "eos_token").items()), (None, None))
-    if token is None:
-        return spec
-    token_id = load_tokenizer(spec).token_to_id(token)
-    if token_id is None or token_id >= spec.vocabulary_size:
-        raise ModelError(
-            f"cannot use model {settings.name!r}: eos_token in {file_name} is {token!r}, "
-            "which the model's vocabulary lacks"
-        )
-    return dataclasses.replace(spec, eos_token_id=token_id)
+    checkpoint = Checkpoint(spec.directory, spec.architecture)
+    tokenizer = load_tokenizer(spec)
+    try:
+        check_unused_tensors(checkpoint)
+        if is_text_token(tokenizer, spec.bos_token_id):
+            raise ModelError(
+                f"config.json implies the BOS token {tokenizer.id_to_token(spec.bos_token_id)!r}, with ID "
+                f"{spec.bos_token_id}, which ordinary text also encodes to; correct bos_token_id"
+            )
+        with use_single_thread():
+            eos_token_id = select_eos_token(spec.directory, checkpoint, tokenizer)
+    except ModelError as error:
+        raise ModelError(f"cannot use model {settings.name!r}: {error}") from error
+    return dataclasses.replace(spec, eos_token_id=eos_token_id)
 
 
 def inspect_checkpoint(settings: ModelSettings) -> ModelSpec:

@@ -9,6 +9,7 @@ from splittune.model.checkpoint import Checkpoint, read_json_object
 
 _SPACE_MARKERS = ("Ġ", "▁")
 """A leading space in the tokens of a byte-level and of a SentencePiece vocabulary."""
+_LEGACY_BUFFER_SUFFIXES = (".attn.bias", ".attention.bias", ".masked_bias", ".inv_freq")
 
 
 def check_weight_files(directory: Path, checkpoint: Checkpoint) -> None:
@@ -34,6 +35,22 @@ def check_weight_files(directory: Path, checkpoint: Checkpoint) -> None:
             raise ModelError(
                 f"the checkpoint {'lacks' if has_bias else 'has'} the tensor {module}.bias, which "
                 "contradicts model_type, attention_bias or mlp_bias in config.json"
+            )
+
+
+def check_unused_tensors(checkpoint: Checkpoint) -> None:
+    """A block with a further parameter was trained as another architecture than `model_type`."""
+    architecture = checkpoint.architecture
+    block_indices = range(architecture.block_count)
+    prefixes = tuple(f"{architecture.names.blocks}.{index}." for index in block_indices)
+    modules = checkpoint.list_weight_shapes(block_indices)
+    for name in checkpoint.list_tensors():
+        module, _, kind = name.rpartition(".")
+        is_used = module in modules and kind in ("weight", "bias")
+        if name.startswith(prefixes) and not (is_used or name.endswith(_LEGACY_BUFFER_SUFFIXES)):
+            raise ModelError(
+                f"the checkpoint has the tensor {name}, which the model_type {architecture.family!r} in "
+                "config.json would ignore; correct model_type, or use the model's unquantized checkpoint"
             )
 
 

@@ -42,6 +42,9 @@ class Weights:
     def __contains__(self, name: str) -> bool:
         return name in self._locations
 
+    def list_tensors(self) -> list[str]:
+        return sorted(self._locations)
+
     def list_modules(self) -> list[str]:
         return sorted(name.removesuffix(".weight") for name in self._locations if name.endswith(".weight"))
 
@@ -52,10 +55,8 @@ class Weights:
         return self._locations[name]
 
     def get_head_module(self) -> str:
-        for module in _HEAD_MODULES:
-            if f"{module}.weight" in self:
-                return module
-        return self.architecture.names.token_embedding if self.architecture.has_tied_head else "lm_head"
+        modules = (module for module in _HEAD_MODULES if f"{module}.weight" in self)
+        return next(modules, self.architecture.names.token_embedding)
 
     def map_tensor(self, name: str) -> torch.Tensor:
         """Return a memory-mapped tensor in its stored type. Its pages are released together with it."""

@@ -6,7 +6,7 @@ from typing import Literal
 
 import torch
 
-from splittune.evaluation.results import MIN_REGRESSION_NATS, describe_regression
+from splittune.evaluation.results import describe_regression, is_perplexity_worse
 from splittune.evaluation.sums import Evaluation
 from splittune.model.batch import TokenBatch
 from splittune.report.evaluation import Evaluator
@@ -44,11 +44,14 @@ def measure_held_out_quality(
     """`initial_weights` is None if the run started from the base model."""
     base, tuned = evaluator.evaluate_all([None, torch.tensor(selection.adapters.weights)], batches)
     initial = base if initial_weights is None else evaluator.evaluate(initial_weights, batches)
-    is_worse = tuned.loss > initial.loss + MIN_REGRESSION_NATS
+    is_worse = is_perplexity_worse(initial.perplexity, tuned.perplexity)
     overlap_warnings = list_overlap_warnings(training_overlap)
     warnings = selection.list_warnings() + overlap_warnings
     if is_worse:
-        warnings.insert(0, describe_regression(selection.label, initial, tuned, "the evaluation text"))
+        warnings.insert(
+            0,
+            describe_regression(selection.label, initial.perplexity, tuned.perplexity, "the evaluation text"),
+        )
     return Quality(
         source="training_text" if overlap_warnings else "held_out",
         base=base,

@@ -30,6 +30,7 @@ from splittune.report.rounds import summarize_rounds
 from splittune.report.summary import Summary, build_summary
 from splittune.report.timeline import build_timeline
 from splittune.report.traffic import TrafficTotals
+from splittune.report.verdicts import record_verdict
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.run.privacy_guarantee import read_privacy_guarantee
@@ -79,6 +80,7 @@ def write_report(
                 quality = measure_held_out_quality(
                     evaluator, batches, held_out.training_overlap, selection, initial_weights
                 )
+                record_verdict(run, selection, quality)
                 on_progress("Evaluating", 0.7)
             curve = pending_curve.result()
             suggestions = pending_suggestions.result()

@@ -17,7 +17,7 @@ from splittune.files import compute_file_digest, read_text_file, replace_file
 from splittune.model.adapters import initialize_adapters
 from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
-from splittune.model.export import load_adapter
+from splittune.model.export import load_initial_adapter
 from splittune.model.spec import inspect_model
 from splittune.processes import release_free_memory, select_thread_count
 from splittune.protocol.enrolment_file import require_http_url, require_no_credentials, write_enrolment_file
@@ -127,7 +127,11 @@ def initialize_run(
         if model_revision := previous.directory.bundle.manifest.model_revision:
             # Another `model.name` is only this machine's copy of the Hub model.
             settings = replace(settings, model=previous.settings.model)
-    weights = torch.tensor(start_weights) if initial_adapter is None else load_adapter(spec, initial_adapter)
+    weights = (
+        torch.tensor(start_weights)
+        if initial_adapter is None
+        else load_initial_adapter(spec, initial_adapter)
+    )
     run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates, previous)
 

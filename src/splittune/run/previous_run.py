@@ -1,6 +1,7 @@
 """What `init --after` takes from the run before."""
 
 import dataclasses
+import logging
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,7 +16,9 @@ from splittune.config.model import ModelSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import compute_file_digest
-from splittune.model.spec import ModelSpec
+from splittune.model.boundary_tokens import find_eos_defect
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.run.certificates import read_certificate_chain
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
@@ -25,6 +28,8 @@ from splittune.run.phone_files import read_package_urls
 from splittune.run.revocation_records import PHONE_KIND, read_revoked_values
 from splittune.store.rotations import SecretKind
 from splittune.store.succession import INHERITED_SECRET_KINDS, EnrolmentPolicy
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -87,7 +92,17 @@ class PreviousRun:
                 raise ConfigurationError(
                     f"model.{name} is {values[name]!r}; after {self.directory.path} it must be {expected!r}"
                 )
-        return self.directory.bundle.inspect_model(settings.name)
+        spec = self.directory.bundle.inspect_model(settings.name)
+        tokenizer = load_tokenizer(spec)
+        if cause := find_eos_defect(
+            Checkpoint(spec.directory, spec.architecture), tokenizer, spec.eos_token_id
+        ):
+            logger.warning(
+                "--after keeps the EOS token %r, %s; a run without --after selects another",
+                tokenizer.id_to_token(spec.eos_token_id),
+                cause,
+            )
+        return spec
 
     def _has_new_text(self, file_name: str | None, stored_digest: str) -> bool:
         """An absent file or an inherited descriptor counts as unchanged. A pipe has no digest."""

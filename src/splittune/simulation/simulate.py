@@ -4,12 +4,9 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-import torch
-
 from splittune.config.loading import Settings, build_settings, format_settings
 from splittune.files import lock_directory, replace_file
-from splittune.model.export import export_adapter
-from splittune.model.spec import inspect_model
+from splittune.model.spec import inspect_checkpoint
 from splittune.phone.data.reader import hold_out_users
 from splittune.phone.observer import ProgressObserver
 from splittune.processes import count_usable_cores
@@ -22,10 +19,11 @@ from splittune.report.held_out import (
 )
 from splittune.report.overlap import measure_overlap
 from splittune.report.results import write_report
+from splittune.report.run_export import export_selection
 from splittune.report.summary import Summary
+from splittune.report.verdicts import list_verdicts
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
-from splittune.run.privacy_guarantee import export_privacy_guarantee, read_privacy_guarantee
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.corpus import Corpus, ObservedCorpus, read_corpus
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
@@ -117,7 +115,7 @@ def run_simulation(
         held_out = read_corpus(evaluation_path, requested.data, observer.report_task)
     population = Population(corpus, requested.fleet)
     require_file_descriptors(min(population.phone_count, requested.fleet.active_phones))
-    spec = inspect_model(requested.model)
+    spec = inspect_checkpoint(requested.model)
     epoch = measure_epoch(population, spec, requested)
     settings = adopt_stored_settings(directory, requested, plan_training(requested, population, epoch))
     settings = build_settings(divide_cores(settings, epoch, spec.hidden_size, count_usable_cores()), settings)
@@ -133,6 +131,7 @@ def run_simulation(
                 initial_adapter=adapter_path,
                 on_progress=on_progress,
             )
+        spec = run.bundle.apply_eos_token(spec)
         evaluating = select_evaluating_users(held_out, settings, epoch)
         with run.open_ledger() as ledger:
             is_sealed = ledger.read_status().state is RunState.SEALED
@@ -166,16 +165,7 @@ def run_simulation(
                 _train_until_sealed(cluster, run, settings, shard_urls, tracker=tracker, observer=observer)
         finally:
             cluster.stop_processes()
-        with run.open_ledger() as ledger:
-            weights = torch.tensor(select_version(ledger, settings.evaluation).adapters.weights)
-        guarantee, adapter_path = read_privacy_guarantee(run), directory / ADAPTER_DIRECTORY_NAME
-        export_adapter(
-            spec,
-            weights,
-            adapter_path,
-            write_other_files=lambda: export_privacy_guarantee(guarantee, adapter_path),
-        )
-        return write_report(
+        summary = write_report(
             run,
             spec,
             held_out_text,
@@ -184,6 +174,12 @@ def run_simulation(
             device=settings.compute.device,
             on_progress=observer.report_task,
         )
+        with run.open_ledger() as ledger:
+            selection = select_version(ledger, settings.evaluation)
+        export_selection(
+            run, spec, selection, list_verdicts(run, selection), directory / ADAPTER_DIRECTORY_NAME
+        )
+        return summary
 
 
 def _count_final_evaluations(ledger: Ledger) -> int:

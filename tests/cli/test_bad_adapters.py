@@ -1,0 +1,109 @@
+"""No command passes on the adapters of a diverged run silently."""
+
+import json
+import shutil
+
+import pytest
+
+import splittune
+from splittune.cli.main import main
+from splittune.run.directory import RunDirectory
+from tests.cluster_harness import SMALL_SETTINGS, write_data_file
+from tests.tiny_models import create_tiny_model
+
+
+@pytest.fixture(scope="module")
+def diverged_path(tmp_path_factory):
+    """Training on one letter raises the loss of the held-out text."""
+    directory = tmp_path_factory.mktemp("diverged")
+    rows = (f"u{index % 2},{'Q' * (5 + index)}\n" for index in range(40))
+    (directory / "train.csv").write_text("user,text\n" + "".join(rows))
+    values = {
+        "model.name": str(create_tiny_model("gpt2", directory / "model")),
+        "codec.name": "none",
+        "training.learning_rate": 0.3,
+        "samples.max_phrase_repetitions": 0,
+        "cluster.aggregators": 1,
+        "cluster.shards": 1,
+    }
+    summary = splittune.simulate(
+        directory / "train.csv",
+        directory / "run",
+        splittune.build_settings(SMALL_SETTINGS | values),
+        evaluation_data=write_data_file(directory / "held_out.jsonl", [30]),
+    )
+    assert summary.is_worse_than_start
+    return directory / "run"
+
+
+@pytest.fixture
+def run_path(diverged_path, tmp_path):
+    return shutil.copytree(diverged_path, tmp_path / "run")
+
+
+@pytest.fixture
+def run_cli(capsys):
+    def run_arguments(*arguments, expected_status=None):
+        capsys.readouterr()
+        with pytest.raises(SystemExit) as caught:
+            main(list(map(str, arguments)))
+        errors = capsys.readouterr().err
+        assert caught.value.code == expected_status, errors
+        return errors
+
+    return run_arguments
+
+
+@pytest.mark.parametrize(("command", "status"), [("evaluate", 1), ("report", None)])
+def test_export_warns_before_an_evaluation_and_refuses_after_it(run_path, run_cli, tmp_path, command, status):
+    shutil.rmtree(run_path / "evaluations")
+    (run_path / "summary.json").unlink()
+    assert "Nothing has evaluated" in run_cli("export", run_path, "--output-dir", tmp_path / "first")
+    assert "Not evaluated" in (tmp_path / "first" / "README.md").read_text()
+
+    arguments = ["--output-dir", tmp_path / "report"] if command == "report" else []
+    assert "WORSE" in run_cli(command, run_path, *arguments, expected_status=status)
+
+    arguments = ["export", run_path, "--output-dir", tmp_path / "second"]
+    assert "--force" in run_cli(*arguments, expected_status=2)
+    assert not (tmp_path / "second").exists()
+    assert not run_cli(*arguments, "--version", 0)
+    assert "Worse than the run's start" in run_cli(*arguments, "--force")
+
+
+def test_summary_of_an_earlier_release_is_an_evaluation(run_path, run_cli, tmp_path):
+    shutil.rmtree(run_path / "evaluations")
+    assert "WORSE" in run_cli("export", run_path, "--output-dir", tmp_path / "adapter", expected_status=2)
+
+
+def test_good_result_on_training_text_does_not_permit_an_export(run_path, diverged_path, run_cli, tmp_path):
+    run_cli("evaluate", run_path, "--eval-data", diverged_path.with_name("train.csv"), expected_status=1)
+    run_cli("export", run_path, "--output-dir", tmp_path / "adapter", expected_status=2)
+
+
+def test_model_card_names_the_run_the_version_the_base_model_and_the_figures(run_path):
+    summary = json.loads((run_path / "summary.json").read_text())
+    manifest = RunDirectory(run_path).bundle.manifest
+    card = (run_path / "adapter" / "README.md").read_text()
+    for expected in (
+        manifest.run_id,
+        manifest.model_digest,
+        f"version {summary['exported_version_number']} ",
+        f"{summary['perplexity']:.4g}, against {summary['initial_perplexity']:.4g}",
+        "Worse than the run's start",
+    ):
+        assert expected in card
+
+
+def test_next_run_needs_another_version_and_can_reset_the_learning_rate(run_path, run_cli, tmp_path):
+    arguments = ["init", tmp_path / "next", "--after", run_path]
+    assert "--initial-adapter" in run_cli(*arguments, expected_status=2)
+    run_cli("export", run_path, "--version", 0, "--output-dir", tmp_path / "start")
+    arguments += ["--initial-adapter", tmp_path / "start", "--reset"]
+    assert "did you mean training.learning_rate" in run_cli(*arguments, "learning_rate", expected_status=2)
+
+    run_cli(*arguments, "training.learning_rate", "training.planned_token_count")
+
+    settings = RunDirectory(tmp_path / "next").bundle.manifest.settings
+    assert (settings.training.learning_rate, settings.training.planned_token_count) == (None, None)
+    assert settings.codec.name == "none"
