@@ -112,6 +112,15 @@ def test_put_synchronizes_the_file_and_each_directory_entry_on_its_path(tmp_path
     assert ancestors <= {inode for inode, _ in synchronized}
 
 
+def test_listing_makes_the_names_of_another_process_durable(tmp_path, monkeypatch):
+    writer, reader = (ObjectDirectory(tmp_path, create=True) for _ in range(2))
+    writer.write_object("log/a", b"")
+    inodes = []
+    monkeypatch.setattr(os, "fsync", lambda file: inodes.append(os.fstat(file).st_ino))
+    assert [each.list_durable_names("log/") for each in (writer, reader, reader)] == [["log/a"]] * 3
+    assert inodes == [(tmp_path / "log").stat().st_ino]
+
+
 def test_listing_of_the_tail_reads_only_its_partitions(tmp_path, monkeypatch):
     directory = ObjectDirectory(tmp_path, create=True)
     names = format_entry_names(range(0, 300_000, 1000))

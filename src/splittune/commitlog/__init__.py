@@ -2,7 +2,7 @@
 
 from splittune.commitlog.blobs import read_blob, write_blob
 from splittune.commitlog.copying import copy_log
-from splittune.commitlog.creation import create_log
+from splittune.commitlog.creation import create_log, has_log
 from splittune.commitlog.follower import LogFollower, LogTip, StateMachine, read_tip
 from splittune.commitlog.format import LogPosition
 from splittune.commitlog.leader import LogLeader
@@ -17,6 +17,7 @@ __all__ = [
     "StoreSet",
     "copy_log",
     "create_log",
+    "has_log",
     "read_blob",
     "read_tip",
     "write_blob",

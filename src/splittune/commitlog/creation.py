@@ -38,6 +38,14 @@ async def create_log(stores: StoreSet) -> AsyncIterator[LogLeader]:
         await leader.close()
 
 
+async def has_log(stores: StoreSet) -> bool:
+    """Return whether a log's creation was completed, without replaying it."""
+    if await find_listing_start(stores):
+        return True
+    tail = await find_tail(stores, await quorum.list_quorum(stores, ""), "")
+    return tail is not None and tail.entry.publication_index is not None
+
+
 def create_exists_error(stores: StoreSet) -> LogExistsError:
     return LogExistsError(f"the store already has a log under {stores.prefix!r}; use an empty store")
 

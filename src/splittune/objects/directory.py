@@ -32,7 +32,9 @@ class DirectoryStore:
         return await self._run_in_thread(lambda: self._directory.read_object(name))
 
     async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
-        return Listing(await self._run_in_thread(lambda: self._directory.list_names(prefix, start_after)))
+        return Listing(
+            await self._run_in_thread(lambda: self._directory.list_durable_names(prefix, start_after))
+        )
 
     async def delete_objects(self, names: Sequence[str]) -> None:
         await self._run_in_thread(lambda: self._directory.delete_objects(names))

@@ -1,6 +1,7 @@
 """Objects as files. Any number of threads and processes may share a directory, and none takes a lock."""
 
 import contextlib
+import errno
 import fcntl
 import heapq
 import itertools
@@ -8,7 +9,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from splittune.files import sync_directory
@@ -17,6 +18,7 @@ from splittune.objects.limits import is_valid_name, is_valid_prefix
 _PARTITION_SUFFIX = "+"
 _PARTIAL_DIRECTORY_NAME = ".partial"
 _MAX_PARTIAL_AGE_SECONDS = 600.0
+_RECENT_NAME_COUNT = 256
 _ENTRY_PATTERN = re.compile(r"(.+)(.{3}).{2}\.entry")
 
 
@@ -32,6 +34,7 @@ class ObjectDirectory:
         self.path = path
         self._may_create = create
         self._durable_directories: set[Path] = set()
+        self._durable_names: set[str] = set()
 
     def get_path(self, name: str) -> Path:
         if not is_valid_name(name):
@@ -49,6 +52,7 @@ class ObjectDirectory:
         except FileNotFoundError:
             self._durable_directories.clear()
             self._replace_file(path, content)
+        self._remember_durable_names([name])
 
     def read_object(self, name: str) -> bytes | None:
         try:
@@ -101,6 +105,24 @@ class ObjectDirectory:
             if not start_after:
                 return names
 
+    def list_durable_names(self, prefix: str, start_after: str = "") -> list[str]:
+        """Like `list_names`, but a power loss cannot undo a write of another process that it shows."""
+        names = self.list_names(prefix, start_after)
+        # Only the highest names of a log can still be in progress.
+        self.sync_names([name for name in names[-_RECENT_NAME_COUNT:] if name not in self._durable_names])
+        return names
+
+    def sync_names(self, names: Sequence[str]) -> None:
+        """Make the names durable, in case their writer is between its rename and its fsync, or was killed."""
+        for directory in {self.get_path(name).parent for name in names}:
+            try:
+                sync_directory(directory)
+            except OSError as error:
+                # A backup may be on a read-only file system.
+                if error.errno not in (errno.EROFS, errno.EINVAL):
+                    raise
+        self._remember_durable_names(names)
+
     def list_highest_names(self, prefix: str, count: int) -> list[str]:
         """Return the `count` highest names in ascending order, reading only the partitions that hold them."""
         names: list[str] = []
@@ -115,6 +137,11 @@ class ObjectDirectory:
             if len(names) >= count:
                 break
         return sorted(names + files)[-count:]
+
+    def _remember_durable_names(self, names: Iterable[str]) -> None:
+        if len(self._durable_names) > 4 * _RECENT_NAME_COUNT:
+            self._durable_names.clear()
+        self._durable_names.update(names)
 
     def _read_directory(self, key: str, directory: str) -> Iterator[tuple[str, str]]:
         """Yield each file's name with "", and the common start of each directory's names with its path."""

@@ -15,7 +15,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from splittune.files import sync_directory
 from splittune.objects.interface import Listing
 from splittune.objects.replica_protocol import PAGE_NAME_COUNT, NamePage
 from splittune.replica.disk import MemberDisk, get_log_prefix, is_damage
@@ -129,7 +128,5 @@ class Member:
         tail = _LogTail()
         for name in self.disk.objects.list_highest_names(prefix, TAIL_NAME_COUNT + 1):
             tail.add_name(name)
-        # The previous process may have been killed between a rename and its fsync.
-        for directory in {self.disk.objects.get_path(name).parent for name in tail.names}:
-            sync_directory(directory)
+        self.disk.objects.sync_names(tail.names)
         return tail

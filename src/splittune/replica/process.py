@@ -5,6 +5,7 @@ import contextlib
 import logging
 import shutil
 import time
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -13,6 +14,7 @@ from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.files import lock_directory, replace_file
 from splittune.monitoring import serve_monitoring
+from splittune.objects.files import ObjectDirectory
 from splittune.objects.replica_client import create_replica_clients
 from splittune.objects.replica_protocol import (
     MemberStatus,
@@ -37,18 +39,25 @@ MAX_IN_FLIGHT_COUNT = 64
 """Under load, a healthy member always lacks a few objects that are still on their way to it."""
 
 
-async def run_member(settings: MemberSettings, stop: asyncio.Event) -> None:
-    """Serve until `stop` is set."""
+async def run_member(
+    settings: MemberSettings,
+    stop: asyncio.Event,
+    export_old_data: Callable[[MemberSettings, ObjectDirectory], None],
+) -> None:
+    """Serve until `stop` is set. Before that, `export_old_data` converts what an earlier release left."""
     raise_open_file_limit()
     with lock_directory(settings.directory):
-        await _MemberProcess(settings).serve(stop)
+        disk = MemberDisk(settings.directory, derive_password(settings.secret))
+        disk.require_own_store()
+        export_old_data(settings, disk.objects)
+        await _MemberProcess(settings, disk).serve(stop)
 
 
 class _MemberProcess:
-    def __init__(self, settings: MemberSettings) -> None:
+    def __init__(self, settings: MemberSettings, disk: MemberDisk) -> None:
         self._settings = settings
         self._password = derive_password(settings.secret)
-        self._disk = MemberDisk(settings.directory, self._password)
+        self._disk = disk
         self._member = Member(self._disk)
         self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
         self._repairer = Repairer(self._member, self._peers)

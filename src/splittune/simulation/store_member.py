@@ -11,12 +11,13 @@ from splittune.config.replicated_store import MemberSettings
 from splittune.errors import SplittuneError
 from splittune.event_loop import run_server_loop
 from splittune.replica.process import run_member
+from splittune.upgrade.store.member_data import export_member_data
 
 
 async def serve_until_parent_exits(settings: MemberSettings) -> None:
     stop = asyncio.Event()
     asyncio.get_running_loop().add_reader(sys.stdin.fileno(), stop.set)
-    await run_member(settings, stop)
+    await run_member(settings, stop, export_member_data)
 
 
 def main() -> None:

@@ -1,0 +1,125 @@
+"""A run in the exports of the members of `splittune store`.
+
+Each confirmed commit was on two members. So of any two intact exports, the newer has every commit. No single
+export can be trusted: it may be from a deposed primary, a lagging standby, or an old or damaged disk.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+
+from splittune.commitlog import StoreSet
+from splittune.config.store import StoreSettings
+from splittune.errors import LedgerRollbackError, StoreUnavailableError
+from splittune.objects.opening import open_object_stores
+from splittune.upgrade.store.member_exports import (
+    FORCED_NAME,
+    IMPORTED_NAME,
+    SUMMARY_SUFFIX,
+    UPGRADE_PREFIX,
+    ExportSummary,
+    get_run_prefix,
+)
+
+MIN_INTACT_COUNT = 2
+
+
+class MemberSource:
+    def __init__(self, settings: StoreSettings, run_id: bytes) -> None:
+        self._settings = settings
+        self._prefix = get_run_prefix(run_id)
+
+    def write_snapshot(self, path: Path, *, is_final: bool) -> bool:
+        """Return False if there is no run to import. No old server can use members that have exported."""
+        return asyncio.run(self._download_snapshot(path))
+
+    def mark_imported(self) -> None:
+        asyncio.run(self._replace_exports())
+
+    async def _download_snapshot(self, path: Path) -> bool:
+        async with _open_members(self._settings) as stores:
+            summaries, names = await _read_summaries(stores, self._prefix)
+            if not summaries:
+                return False
+            if (doubt := _find_doubt(summaries)) and self._prefix + FORCED_NAME not in names:
+                raise LedgerRollbackError(f"{doubt}. `splittune store recover` imports the best data anyway")
+            with path.open("wb") as file:
+                for name in max(summaries, key=_rank_export).part_names:
+                    file.write(await stores.read_object(name))
+            return True
+
+    async def _replace_exports(self) -> None:
+        async with _open_members(self._settings) as stores:
+            await stores.write_object(self._prefix + IMPORTED_NAME, b"")
+            names = await _list_names(stores, self._prefix) - {self._prefix + IMPORTED_NAME}
+            await stores.gather_results(lambda member: member.delete_objects(names), stores.is_majority)
+
+
+def recover_exports(settings: StoreSettings, *, accepts_data_loss: bool) -> list[str]:
+    """Describe each run whose import may lose commits. With `accepts_data_loss`, allow that import."""
+
+    async def recover_runs() -> list[str]:
+        descriptions = []
+        async with _open_members(settings) as stores:
+            for run_name in sorted(
+                {name.split("/")[1] for name in await _list_names(stores, UPGRADE_PREFIX)}
+            ):
+                prefix = get_run_prefix(bytes.fromhex(run_name))
+                summaries, _ = await _read_summaries(stores, prefix)
+                if summaries and (doubt := _find_doubt(summaries)):
+                    member = max(summaries, key=_rank_export).member
+                    descriptions.append(f"Run {run_name}: {doubt}. The best data is on {member}.")
+                    if accepts_data_loss:
+                        await stores.write_object(prefix + FORCED_NAME, b"")
+        return descriptions
+
+    return asyncio.run(recover_runs())
+
+
+@contextlib.asynccontextmanager
+async def _open_members(settings: StoreSettings) -> AsyncIterator[StoreSet]:
+    stores = StoreSet(open_object_stores(settings))
+    try:
+        yield stores
+    finally:
+        await stores.close()
+
+
+async def _list_names(stores: StoreSet, prefix: str) -> set[str]:
+    try:
+        listings = await stores.gather_results(lambda member: member.list_objects(prefix), stores.is_all)
+    except StoreUnavailableError as error:
+        raise StoreUnavailableError(
+            f"the store has no log of this run, and an upgrade needs all its members: {error}"
+        ) from None
+    return {name for listing in listings.values() for name in listing.names}
+
+
+async def _read_summaries(stores: StoreSet, prefix: str) -> tuple[list[ExportSummary], set[str]]:
+    """Return each member's best export, unless the run was imported, and all names under `prefix`."""
+    names = await _list_names(stores, prefix)
+    summaries = [
+        msgspec.msgpack.decode(await stores.read_object(name), type=ExportSummary)
+        for name in names
+        if name.endswith(SUMMARY_SUFFIX) and prefix + IMPORTED_NAME not in names
+    ]
+    return list({summary.member: summary for summary in sorted(summaries, key=_rank_export)}.values()), names
+
+
+def _rank_export(summary: ExportSummary) -> tuple[object, ...]:
+    # At equal positions, a difference in rows is damage that no other table reveals.
+    return not summary.inconsistency, summary.position, summary.row_count
+
+
+def _find_doubt(summaries: list[ExportSummary]) -> str:
+    intact_members = [summary.member for summary in summaries if not summary.inconsistency]
+    if len(intact_members) >= MIN_INTACT_COUNT:
+        return ""
+    causes = "".join(f"; on {each.member}, {each.inconsistency}" for each in summaries if each.inconsistency)
+    return (
+        f"{len(intact_members)} of the store's members have intact data of the earlier release, and "
+        f"{MIN_INTACT_COUNT} are needed to be sure of every commit (see their logs{causes})"
+    )
