@@ -153,7 +153,26 @@ def test_final_rounds_of_few_phones_hardly_enter_the_average():
         rounds = run_schedule([200] * 200, get_weight=lambda index: 1 if index < 160 else weight)
         return 1 - math.prod(1 - schedule.average_weight for schedule in rounds[160:])
 
-    assert compute_final_share(0.1) < 0.02 < 0.5 < compute_final_share(1)
+    assert compute_final_share(0.1) < 0.05 < 0.95 < compute_final_share(1)
+
+
+@pytest.mark.parametrize(
+    ("reported_round_counts", "token_count", "dilation_factor"),
+    [
+        ([60] * 60, 512, 0.3),
+        ([min(index + 8, 24) for index in range(24)], 430, 1.0),
+        ([1000] * 1000, 2048, 1.0),
+    ],
+    ids=["many epochs on little text", "short with phones that replace each other", "long"],
+)
+def test_average_hardly_lags_a_run_that_still_improves(reported_round_counts, token_count, dilation_factor):
+    regularization = replace(REGULARIZATION, dilation_factor=dilation_factor)
+    rounds = run_schedule(reported_round_counts, regularization=regularization, token_count=token_count)
+    distance = average_distance = 0.0
+    for schedule in rounds:
+        distance += schedule.learning_rate
+        average_distance += schedule.average_weight * (distance - average_distance)
+    assert average_distance > 0.985 * distance
 
 
 def test_run_of_only_low_weights_has_a_positive_rate():

@@ -23,9 +23,11 @@ MAX_UNDAMPED_STALENESS = 3.0
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
 MAX_DECAY_EPOCH_FRACTION = 0.03
 """A round counts as at most this part of an epoch, or a tiny data set would forget its earlier rounds."""
-AVERAGE_EXPONENT = 6
-"""A version's weight in the average grows with this power of the tokens before it."""
+AVERAGE_EXPONENT = 16
+"""A version's weight in the average grows with this power of the tokens before it, in a fully mixed run."""
 MIN_AVERAGE_EXPONENT = 2
+SHORT_RUN_TOKEN_COUNT = 200_000
+"""The exponent is at least this over the averaged tokens, since early versions still improve quickly."""
 FULL_OVERLAP_FRACTION = 2 / 3
 """The peak of the remaining tokens over the reported ones, from which a run counts as fully mixed."""
 
@@ -97,7 +99,7 @@ def schedule_round(
     size_factor = _compute_size_factor(regularization, counts.token_count, run_fraction)
     epoch_fraction = regularization.visit_factor * settings.epochs * run_fraction
     weight_decay = regularization.weight_decay * min(epoch_fraction, MAX_DECAY_EPOCH_FRACTION)
-    average_exponent = _compute_average_exponent(state, regularization)
+    average_exponent = _compute_average_exponent(state)
     earlier_fraction = previous.averaged_token_count / (state.averaged_token_count or 1)
     return RoundSchedule(
         learning_rate=regularization.learning_rate * size_factor * factor,
@@ -135,14 +137,17 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     )
 
 
-def _compute_average_exponent(state: ScheduleState, regularization: Regularization) -> float:
-    """The average reaches further back where late versions overfit.
+def _compute_average_exponent(state: ScheduleState) -> float:
+    """The average reaches far back only if phones replace each other, since late versions fit late phones.
 
-    They fit the late phones if phones have replaced each other, and single samples in a dilated run.
+    Otherwise the falling rate removes the noise, and a long average lags (journal/export-average.md).
     """
     overlap = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
-    fraction = min(overlap / FULL_OVERLAP_FRACTION, regularization.dilation_factor)
-    return max(fraction * AVERAGE_EXPONENT, MIN_AVERAGE_EXPONENT)
+    return max(
+        AVERAGE_EXPONENT * min(overlap / FULL_OVERLAP_FRACTION, 1.0) ** 2,
+        SHORT_RUN_TOKEN_COUNT / max(state.averaged_token_count, 1),
+        MIN_AVERAGE_EXPONENT,
+    )
 
 
 def _compute_size_factor(regularization: Regularization, token_count: int, run_fraction: float) -> float:
