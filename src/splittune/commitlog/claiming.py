@@ -14,10 +14,8 @@ async def claim_epoch(
 ) -> tuple[str, EncodedEntry | None]:
     """Fence all lower epochs. Return the new one, and a tail that includes all that those can commit."""
     epoch = create_epoch(highest_epoch)
-    # Without the second listing, one replica could forget the claim and be confirmed by the previous
-    # leader before the next replica received it.
     view = await quorum.commit_object(
-        stores, format_claim_name(epoch), msgspec.msgpack.encode(claim), start_after, always_repeat=True
+        stores, format_claim_name(epoch), msgspec.msgpack.encode(claim), start_after
     )
     tail = await find_tail(stores, view, start_after)
     if tail and tail.entry.epoch > epoch:

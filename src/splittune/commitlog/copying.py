@@ -1,15 +1,25 @@
-"""Backup and restore, which both copy a committed prefix of a log into an empty store."""
+"""Backup and restore, which both copy a committed prefix of a log into another store."""
 
+import collections
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable, Iterable
 
-from splittune.commitlog import garbage, quorum, snapshots
+from splittune.commitlog import snapshots
 from splittune.commitlog.chain import ENTRY_PREFETCH_COUNT, find_epoch, map_concurrently
-from splittune.commitlog.creation import create_exists_error
 from splittune.commitlog.follower import LogFollower
-from splittune.commitlog.format import BLOB_PREFIX, LogPosition, format_entry_name
-from splittune.commitlog.store_set import StoreSet
-from splittune.errors import StoreUnavailableError
+from splittune.commitlog.format import (
+    BLOB_PREFIX,
+    ENTRY_SUFFIX,
+    LOG_PREFIX,
+    SNAPSHOT_PREFIX,
+    LogPosition,
+    format_entry_name,
+    parse_epoch,
+    parse_index,
+)
+from splittune.commitlog.store_set import Member, StoreSet
+from splittune.errors import LogExistsError, StoreUnavailableError
 
 CONCURRENT_BLOB_COUNT = 8
 MAX_BLOB_ROUND_COUNT = 20
@@ -20,28 +30,35 @@ async def copy_log(
 ) -> LogPosition:
     """Copy all that was committed before the call, and return the copy's last position.
 
-    It writes nothing to `source`, whose leader may run. An interrupted copy cannot be opened.
+    It writes nothing to `source`, whose leader may run, and deletes nothing. `destination` is empty, or has
+    an earlier or interrupted copy, which is completed. It cannot be opened while entries are being copied.
     """
-    if (await quorum.list_all(destination, await snapshots.find_listing_start(destination))).list_names():
-        raise create_exists_error(destination)
+    stored_names, last_name = await _list_destination(destination)
 
     async def copy_object(name: str) -> None:
-        await destination.write_object(name, await source.read_object(name))
+        if name not in stored_names:
+            await destination.write_object(name, await source.read_object(name))
 
     async def copy_parts(manifest: snapshots.Manifest) -> snapshots.Manifest:
         await _run_concurrently(copy_object, manifest.part_names, snapshots.PART_PREFETCH_COUNT)
         return manifest
 
-    # What the leader may delete comes first. Entries are never deleted.
-    manifest = await snapshots.use_newest_snapshot(source, copy_parts)
     follower = LogFollower(source, None, watermarks)
-    if manifest and manifest.chain.position:
-        follower.add_watermark(manifest.chain.position)
     if not await follower.catch_up():
         raise StoreUnavailableError("the stores disagree about the last entry; retry, or start an aggregator")
+    if last_name and not follower.contains_position(
+        LogPosition(parse_index(last_name), parse_epoch(last_name), b"")
+    ):
+        raise LogExistsError(
+            f"the destination has the entry {destination.prefix}{last_name}, which the source lacks; "
+            "use an empty destination"
+        )
+    # What the leader may delete comes first. Entries are never deleted.
+    manifest = await snapshots.use_newest_snapshot(source, copy_parts)
+    if manifest and manifest.chain.position:
+        follower.add_watermark(manifest.chain.position)
+        await follower.catch_up()
     await _copy_live_blobs(follower, copy_object)
-    inventory = await garbage.list_inventory(destination, BLOB_PREFIX)
-    await garbage.delete_garbage(inventory, garbage.merge_names(inventory) - follower.chain.live_blobs)
 
     # With the last entry first and the snapshot last, a partial copy has a gap that stops every replay.
     position, epoch_starts = follower.position, follower.chain.epoch_starts
@@ -51,6 +68,19 @@ async def copy_log(
     if manifest:
         await snapshots.write_manifest(destination, manifest)
     return position
+
+
+async def _list_destination(stores: StoreSet) -> tuple[set[str], str]:
+    """Return the names that a majority has, and the highest name of an entry on any store."""
+
+    async def list_names(member: Member) -> list[str]:
+        prefixes = (LOG_PREFIX, BLOB_PREFIX, SNAPSHOT_PREFIX)
+        return [name for prefix in prefixes for name in (await member.list_objects(prefix)).names]
+
+    listings = await stores.gather_results(list_names, stores.is_all)
+    counts = collections.Counter(itertools.chain(*listings.values()))
+    last_name = max((name for name in counts if name.endswith(ENTRY_SUFFIX)), default="")
+    return {name for name, count in counts.items() if count >= stores.majority_count}, last_name
 
 
 async def _copy_live_blobs(follower: LogFollower, copy_object: Callable[[str], Awaitable[None]]) -> None:

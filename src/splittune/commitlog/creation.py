@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from splittune.commitlog import quorum
 from splittune.commitlog.chain import Chain
 from splittune.commitlog.claiming import claim_epoch
+from splittune.commitlog.follower import LogFollower
 from splittune.commitlog.format import Claim, EncodedEntry, Entry
 from splittune.commitlog.leader import LogLeader
 from splittune.commitlog.snapshots import find_listing_start
@@ -20,13 +21,15 @@ async def create_log(stores: StoreSet) -> AsyncIterator[LogLeader]:
 
     An interrupted creation can be repeated, and of concurrent ones at most one succeeds.
     """
-    if await find_listing_start(stores):
-        raise create_exists_error(stores)
-    view = await quorum.list_quorum(stores, "")
     # This first check keeps the claim from fencing the leader of an existing log.
-    _require_unpublished(stores, await find_tail(stores, view, ""))
+    if await has_log(stores):
+        raise _create_exists_error(stores)
+    view = await quorum.list_quorum(stores, "")
     epoch, tail = await claim_epoch(stores, Claim("", None), view.find_highest_epoch(), "")
-    _require_unpublished(stores, tail)
+    if _is_published(tail):
+        # A concurrent creation has won. Until an entry follows this claim, readers cannot decide its tail.
+        await (await LogFollower(stores).claim()).close()
+        raise _create_exists_error(stores)
     first, chain = EncodedEntry(Entry(0, epoch, None, None, None, 0, 0, 0)), Chain()
     await quorum.commit_object(stores, first.name, first.content, "")
     chain.append_entry(first)
@@ -42,14 +45,12 @@ async def has_log(stores: StoreSet) -> bool:
     """Return whether a log's creation was completed, without replaying it."""
     if await find_listing_start(stores):
         return True
-    tail = await find_tail(stores, await quorum.list_quorum(stores, ""), "")
-    return tail is not None and tail.entry.publication_index is not None
+    return _is_published(await find_tail(stores, await quorum.list_quorum(stores, ""), ""))
 
 
-def create_exists_error(stores: StoreSet) -> LogExistsError:
+def _create_exists_error(stores: StoreSet) -> LogExistsError:
     return LogExistsError(f"the store already has a log under {stores.prefix!r}; use an empty store")
 
 
-def _require_unpublished(stores: StoreSet, tail: EncodedEntry | None) -> None:
-    if tail and tail.entry.publication_index is not None:
-        raise create_exists_error(stores)
+def _is_published(tail: EncodedEntry | None) -> bool:
+    return tail is not None and tail.entry.publication_index is not None

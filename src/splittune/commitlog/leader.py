@@ -261,14 +261,17 @@ class LogLeader(ChainReader):
 
     async def _attempt_commit(self, encoded: EncodedEntry) -> None:
         # A boot becomes confirmable through a commit that began after the boot was seen. That proves that
-        # the replica has not forgotten the claim of a higher epoch.
+        # the replica has not forgotten the claim of a higher epoch. It must also have the entry, which
+        # fences the lower epochs.
         seen_boot_ids, confirmable_boot_ids = dict(self._unconfirmed_boot_ids), self._confirmable_boot_ids
 
         async def confirm_replica(member: Member, listing: Listing) -> None:
             if listing.is_confirmed:
                 self._unconfirmed_boot_ids.pop(member, None)
                 return
-            self._unconfirmed_boot_ids[member] = listing.boot_id
+            if self._unconfirmed_boot_ids.get(member) != listing.boot_id:
+                self._unconfirmed_boot_ids[member] = listing.boot_id
+                self._has_work.set()
             if confirmable_boot_ids.get(member) == listing.boot_id and encoded.name in listing.names:
                 with contextlib.suppress(StoreUnavailableError):
                     await member.confirm_boot(LOG_PREFIX, listing.boot_id)

@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from splittune.commitlog.format import LOG_PREFIX, parse_epoch
+from splittune.commitlog.format import ENTRY_SUFFIX, LOG_PREFIX, parse_epoch
 from splittune.commitlog.store_set import Member, StoreSet
 from splittune.errors import NotLeaderError, StoreUnavailableError
 from splittune.objects.interface import Listing
@@ -85,7 +85,6 @@ async def commit_object(
     start_after: str,
     *,
     is_new: bool = True,
-    always_repeat: bool = False,
     observe_listing: Callable[[Member, Listing], Awaitable[None]] | None = None,
 ) -> QuorumView:
     """Make one attempt to commit a claim or an entry, and return the listings that prove it.
@@ -116,15 +115,20 @@ async def commit_object(
     listings = await stores.gather_results(
         write_and_list, lambda results: has_quorum_of_holders(results) or stores.is_all(results)
     )
-    if not stores.is_majority(select_holders(listings, name)):
+    holders, is_claim = select_holders(listings, name), not name.endswith(ENTRY_SUFFIX)
+    if has_quorum_of_holders(listings):
+        # Between the first two listings of a claim, one replica could forget it and be confirmed by the
+        # previous leader.
+        view = (
+            await repeat_listings(stores, holders, start_after) if is_claim else QuorumView(listings, False)
+        )
+    elif stores.is_all(holders) if is_claim else stores.is_majority(holders):
+        # A claim needs all stores here. One without it could complete the commit of an entry that a
+        # restarted replica has acknowledged and lost.
+        view = await repeat_listings(stores, listings, start_after)
+    else:
         reasons = "; ".join(map(str, write_errors)) or "the stores acknowledged it, but do not list it"
         raise StoreUnavailableError(f"{stores.prefix}{name} was not stored: {reasons}")
-    if not has_quorum_of_holders(listings):
-        view = await repeat_listings(stores, listings, start_after)
-    elif always_repeat:
-        view = await repeat_listings(stores, select_holders(listings, name), start_after)
-    else:
-        view = QuorumView(listings, False)
     _require_highest_epoch(name, view.find_highest_epoch())
     return view
 

@@ -1,0 +1,110 @@
+"""Removes one rule from the real code, for the duration of a test."""
+
+import contextlib
+import inspect
+import textwrap
+
+from splittune.commitlog import copying, follower, leader, quorum, store_set, tail
+from splittune.replica.member import Member
+
+Follower, Leader = follower.LogFollower, leader.LogLeader
+
+MUTATIONS = {
+    "no fence": (
+        quorum.commit_object,
+        "_require_highest_epoch(name, _get_highest_epoch(listing))",
+        "listing.names[:] = [other for other in listing.names if other <= name]",
+    ),
+    "no restart rule": (quorum.is_confirmed_quorum, "listing.is_confirmed", "True"),
+    "no listing from memory": (
+        Member.list_page,
+        "tail.names[bisect.bisect_right(tail.names, start_after) :]",
+        "self._read_names(prefix, max(start_after, floor))",
+    ),
+    "fence checked before the write": (
+        quorum.commit_object,
+        "listing = None if is_new else await member.list_objects(LOG_PREFIX, start_after)",
+        "listing = await member.list_objects(LOG_PREFIX, start_after)\n"
+        "        await member.put_object(name, sealed)\n"
+        "        listing.names[:] = sorted({*listing.names, name})",
+    ),
+    "claim listed once": (
+        quorum.commit_object,
+        "start_after) if is_claim else",
+        "start_after) if False else",
+    ),
+    "claim on an unconfirmed majority": (
+        quorum.commit_object,
+        "is_all(holders) if is_claim",
+        "is_all(holders) if False",
+    ),
+    "boots not compared": (quorum.repeat_listings, "listings[member].boot_id != listing.boot_id", "False"),
+    "all stores listed once": (
+        quorum.commit_object,
+        "view = await repeat_listings(stores, listings, start_after)",
+        "view = QuorumView(listings, True)",
+    ),
+    "early confirmation": (
+        Leader._attempt_commit,
+        "self._confirmable_boot_ids = seen_boot_ids",
+        "self._confirmable_boot_ids = dict(self._unconfirmed_boot_ids)",
+    ),
+    "confirmation without the entry": (Leader._attempt_commit, " and encoded.name in listing.names", ""),
+    "longest log wins": (
+        tail._read_highest_entry,
+        "reversed(view.list_names())",
+        "sorted(view.list_names(), key=lambda name: name.split('-')[2], reverse=True)",
+    ),
+    "unreadable tail skipped": (
+        tail._read_highest_entry,
+        "ObjectLostError:\n                if not await _is_abandoned(stores, view, name, start_after):",
+        "ObjectLostError.__base__:\n                if False:",
+    ),
+    "abandoned tail never skipped": (tail._is_abandoned, "not view.is_stable_and_total or", "True or"),
+    "majority's tail skipped": (tail._is_abandoned, " or stores.is_majority(holders)", ""),
+    "no listing after the reads": (
+        tail._is_abandoned,
+        "describe_copies(listings) == describe_copies(view.listings)",
+        "True",
+    ),
+    "tail not copied": (Follower.claim, "await self.stores.write_object(tail.name, tail.content)", "pass"),
+    "uncommitted tail applied": (
+        Follower._follow_log,
+        "quorum.is_committed(self.stores, view, tail.name)",
+        "True",
+    ),
+    "successor of another epoch proves a commit": (
+        follower._infer_committed_index,
+        "first_index < index",
+        "True",
+    ),
+    "read without a leadership check": (Leader._commit_batch, "await self._commit_entry(self._head)", "pass"),
+    "checksum ignored": (store_set.Member.get_content, " and is_intact(self._prefix + name, sealed)", ""),
+    "snapshot includes later records": (Leader.write_snapshot, "self._batches.append(_Batch())", "pass"),
+    "stale blob accepted": (Leader.check_blob, "index < self._submitted_blob_floor_index", "False"),
+    "blob above the floor deleted": (
+        Leader.collect_garbage,
+        "parse_blob_index(name) < self._head.entry.blob_floor_index",
+        "True",
+    ),
+    "uncommitted removal deletes a blob": (
+        Leader.collect_garbage,
+        "self.chain.live_blobs",
+        "self._submitted_live_blobs",
+    ),
+    "backup omits deleted blobs": (copying._copy_live_blobs, "if not errors:", "if True:"),
+}
+
+
+@contextlib.contextmanager
+def apply_mutation(name):
+    function, old_text, new_text = MUTATIONS[name]
+    source = textwrap.dedent(inspect.getsource(function))
+    assert old_text in source, f"the mutation {name!r} no longer matches the source"
+    namespace = dict(function.__globals__)
+    exec(source.replace(old_text, new_text), namespace)
+    original_code, function.__code__ = function.__code__, namespace[function.__name__].__code__
+    try:
+        yield
+    finally:
+        function.__code__ = original_code
