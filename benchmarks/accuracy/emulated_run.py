@@ -6,6 +6,7 @@ when the tokens behind it exceed that queue's share of the limits, so no result 
 
 import collections
 import math
+import random
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
@@ -18,16 +19,13 @@ from splittune.config.run import RunSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch
 from splittune.model.spec import ModelSpec
+from splittune.training.clip_norms import measure_clip_norms
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import (
-    UpdateWeigher,
-    count_discounted_tokens,
-    extrapolate_discounted_tokens,
-)
+from splittune.training.update_weight import compute_update_weight
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,6 +36,8 @@ class Capacity:
     admitted_token_count: int = 65536
     is_synchronous: bool = False
     """Both streams have the shard's round size, and no gradient is stale."""
+    lost_update_fraction: float = 0.0
+    """Of the phone updates, those that never reach a shard."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,8 +57,7 @@ class StepReply:
     references: tuple[Reference, ...]
     byte_counts: dict[str, int]
     activation_error: float
-    repetition_weight: float = 1.0
-    is_plausible: bool = False
+    weighted_token_count: int
 
 
 @dataclass(kw_only=True)
@@ -66,9 +65,8 @@ class Update:
     phone_index: int
     gradient: np.ndarray
     token_count: int
+    weighted_token_count: int
     version_number: int
-    repetition_weights: list[float] = field(default_factory=list)
-    is_plausible: bool = False
 
 
 @dataclass(kw_only=True)
@@ -82,7 +80,7 @@ class AdmittedStep:
 
 
 class EmulatedStream:
-    def __init__(self, optimizer: StreamOptimizer, weights: np.ndarray) -> None:
+    def __init__(self, optimizer: StreamOptimizer, weights: np.ndarray, clip_norm: float) -> None:
         self.weights = optimizer.project(weights)
         self.state = OptimizerState()
         self.stalenesses: list[float] = []
@@ -90,7 +88,7 @@ class EmulatedStream:
         self.update_weights: list[float] = []
         self.unclaimed_token_count = 0
         self._optimizer = optimizer
-        self._weigher = UpdateWeigher(optimizer.settings)
+        self._clip_norm = clip_norm
         self._updates: list[tuple[float, Update]] = []
 
     @property
@@ -98,11 +96,9 @@ class EmulatedStream:
         return len(self.stalenesses)
 
     def add_update(self, update: Update, round_token_count: int, progress: RunProgress) -> None:
-        phone_id = b"%d" % update.phone_index
-        repetition_weight = float(np.mean(update.repetition_weights))
-        arguments = (phone_id, update.gradient, update.token_count, progress, repetition_weight)
-        weight = self._weigher.compute_weight(*arguments, update.is_plausible)
-        self._weigher.record_update(*arguments)
+        weight = compute_update_weight(
+            update.gradient, update.token_count, update.weighted_token_count, self._clip_norm
+        )
         self.update_weights.append(weight)
         self._updates.append((weight, update))
         self.unclaimed_token_count += update.token_count
@@ -154,8 +150,9 @@ class EmulatedRun:
         weights = np.split(initialize_adapters(spec, settings.seed).numpy(), [spec.phone_layout.value_count])
         self._plan_traffic = create_traffic_planner(settings, spec)
         optimizers = create_optimizers(settings.training, spec, plan_traffic=self._plan_traffic)
-        self.phone_stream = EmulatedStream(optimizers.phone, weights[0])
-        self.shard_stream = EmulatedStream(optimizers.shard, weights[1])
+        clip_norms = measure_clip_norms(spec, settings.training)
+        self.phone_stream = EmulatedStream(optimizers.phone, weights[0], clip_norms.phone)
+        self.shard_stream = EmulatedStream(optimizers.shard, weights[1], clip_norms.shard)
         self.references: dict[tuple[int, int], tuple[Reference, ...]] = {}
         self.byte_counts: dict[str, list[int]] = collections.defaultdict(
             lambda: [0] * settings.training.epochs
@@ -167,9 +164,8 @@ class EmulatedRun:
         self._capacity = capacity
         self._submit_step = submit_step
         self._random_generator = np.random.default_rng(settings.seed)
+        self._loss_generator = random.Random(settings.seed)
         self._progress = RunProgress()
-        self._phone_token_counts: dict[int, tuple[int, int, int]] = {}
-        """Each phone's discounted, acknowledged and planned tokens."""
         self._canonical = adapter_codec.quantize(self.phone_stream.weights, None)
         self._canonical_version_number = 0
         self._held_versions: dict[int, tuple[int, bytes | None]] = {}
@@ -185,7 +181,6 @@ class EmulatedRun:
         token_count = self._settings.epochs * sum(
             batch.layout.token_count for batch in self._phones[phone_index]
         )
-        self._phone_token_counts[phone_index] = (0, 0, token_count)
         self._progress = replace(
             self._progress,
             reported_token_count=self._progress.reported_token_count + token_count,
@@ -282,32 +277,19 @@ class EmulatedRun:
         self.max_activation_error = max(self.max_activation_error, reply.activation_error)
         for name, byte_count in reply.byte_counts.items():
             self.byte_counts[name][step.epoch_index] += byte_count
-        self._acknowledge_tokens(step.phone_index, admitted.token_count, reply.repetition_weight)
+        acknowledged_token_count = self._progress.acknowledged_token_count + admitted.token_count
+        self._progress = replace(self._progress, acknowledged_token_count=acknowledged_token_count)
         update = Update(
             phone_index=step.phone_index,
             gradient=reply.shard_gradient,
             token_count=admitted.token_count,
+            weighted_token_count=reply.weighted_token_count,
             version_number=admitted.shard_version_number,
-            repetition_weights=[reply.repetition_weight],
-            is_plausible=reply.is_plausible,
         )
         self.shard_stream.add_update(update, self._plan_rounds().shard_round_token_count, self._progress)
         self._downlink.append(admitted)
         while count_tokens(self._downlink) > self._get_link_token_count():
             self._finish_step(self._downlink.popleft())
-
-    def _acknowledge_tokens(self, phone_index: int, token_count: int, repetition_weight: float) -> None:
-        discounted_token_count = count_discounted_tokens(token_count, repetition_weight)
-        previous = self._phone_token_counts[phone_index]
-        counts = (previous[0] + discounted_token_count, previous[1] + token_count, previous[2])
-        self._phone_token_counts[phone_index] = counts
-        planned_change = extrapolate_discounted_tokens(*counts) - extrapolate_discounted_tokens(*previous)
-        self._progress = replace(
-            self._progress,
-            acknowledged_token_count=self._progress.acknowledged_token_count + token_count,
-            discounted_token_count=self._progress.discounted_token_count + discounted_token_count,
-            planned_discounted_token_count=self._progress.planned_discounted_token_count + planned_change,
-        )
 
     def _finish_step(self, admitted: AdmittedStep) -> None:
         step = admitted.step
@@ -322,12 +304,13 @@ class EmulatedRun:
             phone_index=step.phone_index,
             gradient=np.zeros_like(gradient),
             token_count=0,
+            weighted_token_count=0,
             version_number=admitted.phone_version_number,
         )
         update = self._unsent_updates.setdefault(step.phone_index, empty_update)
         update.gradient += gradient
         update.token_count += admitted.token_count
-        update.repetition_weights.append(admitted.reply.result().repetition_weight)
+        update.weighted_token_count += admitted.reply.result().weighted_token_count
         is_stale = admitted.phone_version_number > update.version_number
         is_full = update.token_count >= self._plan_rounds().max_summed_token_count
         if step.ends_session or is_stale or is_full:
@@ -335,7 +318,7 @@ class EmulatedRun:
 
     def _send_phone_update(self, step: Step) -> None:
         update = self._unsent_updates.pop(step.phone_index, None)
-        if update is None:
+        if update is None or self._loss_generator.random() < self._capacity.lost_update_fraction:
             return
         token_count = math.ceil(update.token_count / self._plan_traffic(self._progress).gradient_noise_factor)
         frame = self._adapter_codec.encode_gradient(update.gradient, self._random_generator, token_count)

@@ -50,7 +50,6 @@ from splittune.report.evaluation import Evaluator
 from splittune.training.progress import RunProgress
 from splittune.training.repetition_limit import compute_copy_limit
 from splittune.training.step import run_step
-from splittune.training.update_weight import compute_repetition_weight
 
 PHONES_PER_ACTIVE_PHONE = 8
 
@@ -93,8 +92,7 @@ class StepWorker:
         return StepReply(
             phone_gradient=result.phone_gradient.numpy(),
             shard_gradient=result.shard_gradient.numpy(),
-            repetition_weight=compute_repetition_weight(coders[1].context.layout, result.masked_row_count),
-            is_plausible=result.is_plausible,
+            weighted_token_count=result.weighted_token_count,
             references=tuple(
                 extend_reference(reference, *link) if (link := coder.build_link()) else reference
                 for reference, coder in zip(request.references, coders, strict=True)
@@ -250,6 +248,7 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--computing-tokens", type=int, default=Capacity.computing_token_count)
     parser.add_argument("--admitted-tokens", type=int, default=Capacity.admitted_token_count)
     parser.add_argument("--synchronous", action="store_true")
+    parser.add_argument("--lost-updates", type=float, default=0.0, help="fraction of the phone updates")
     parser.add_argument("--workers", type=int, default=1, help="steps computed at once")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="any run setting")
     return parser
@@ -271,6 +270,7 @@ def main() -> None:
             computing_token_count=arguments.computing_tokens,
             admitted_token_count=arguments.admitted_tokens,
             is_synchronous=arguments.synchronous,
+            lost_update_fraction=arguments.lost_updates,
         ),
         order=arguments.order,
         active_phone_count=arguments.active_phones,

@@ -30,8 +30,10 @@ from splittune.shard.store_client import StoreClient
 from splittune.store.ledger import Ledger
 from splittune.store.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
 from splittune.training.traffic_plan import plan_traffic
-from splittune.training.update_weight import UpdateWeigher
+from splittune.training.update_weight import compute_update_weight
 
+CLIP_NORM = 1e6
+"""No synthetic update reaches it."""
 PHONES_PER_SHARD = 32
 STEPS_PER_PHONE_UPDATE = 4
 GRADIENT_COUNT = 5
@@ -105,7 +107,6 @@ class LoadedShard:
         planner = functools.partial(plan_traffic, RunSettings(), sum(map(load.count_values, Stream)))
         self._gate = RunGate(load.training, planner, self._tracker, DrainState(), Signer(b"", load.run_id))
         self._workers = WorkerScheduler(load.worker_count)
-        self._weighers = {stream: UpdateWeigher(load.training) for stream in Stream}
         self._has_capacity = asyncio.Event()
         self._start_time = self._end_time = math.inf
 
@@ -228,9 +229,8 @@ class LoadedShard:
         self, update: ShardUpdate | PhoneUpdate, commit: Callable[[Any], Awaitable[object]]
     ) -> None:
         """Weigh and commit the update. Like a phone, retry it after a refusal that has a hint."""
-        arguments = (update.phone_id, update.gradient, update.token_count, self._tracker.view.progress)
-        weight = await asyncio.to_thread(self._weighers[update.stream].compute_weight, *arguments)
-        await asyncio.to_thread(self._weighers[update.stream].record_update, *arguments)
+        arguments = (update.gradient, update.token_count, update.token_count, CLIP_NORM)
+        weight = await asyncio.to_thread(compute_update_weight, *arguments)
         while True:
             try:
                 await commit(dataclasses.replace(update, weight=weight))

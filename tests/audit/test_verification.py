@@ -59,15 +59,8 @@ def test_check_without_data_is_not_reported_as_passed(tmp_path):
         assert list_checks(run.verify(empty_directory), "ok") == expected
         run.finish_run()
         expected |= {Check.ONCE_PER_EPOCH, Check.STEPS_COVERED_ONCE, Check.ONE_ROUND, Check.SKETCHES_MATCH}
-        expected.add(Check.TRAINING_KEPT)
         assert list_checks(run.verify(empty_directory), "no data") == CHECKS - expected
         assert list_checks(run.verify(), "no data") == {Check.AUDITS_PASSED, Check.RETRY_HINTS}
-
-
-@pytest.mark.parametrize("table", [schema.shard_updates, schema.phone_updates])
-def test_discarded_training_is_caught(run, table):
-    execute_statement(run.ledger.settings, table.update().values(weight=1e-14))
-    assert run.verify().violation_counts == {Check.TRAINING_KEPT: 1}
 
 
 def test_only_a_withdrawn_phone_may_lack_its_history(run):
@@ -340,7 +333,7 @@ def test_unclaimed_update_that_no_round_will_apply_is_caught(open_run, script):
 
 def test_every_check_has_a_planted_violation():
     planted = {check for _, check in (*LEDGER_VIOLATIONS.values(), *HISTORY_VIOLATIONS.values())}
-    assert planted | {Check.SKETCHES_MATCH, Check.TRAINING_KEPT} == CHECKS
+    assert planted | {Check.SKETCHES_MATCH} == CHECKS
 
 
 def test_report_lists_a_bounded_number_of_examples(run):

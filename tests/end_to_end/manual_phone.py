@@ -123,7 +123,8 @@ class ManualPhone:
         frame = runtime.codec.adapters.encode_gradient(gradient, np.random.default_rng(0))
         token_count = len(step_indexes) * TOKEN_COUNT
         return replace(
-            messages.UpdateRequest(secrets.token_bytes(8), step_indexes, token_count, 0, frame), **changes
+            messages.UpdateRequest(secrets.token_bytes(8), step_indexes, token_count, token_count, 0, frame),
+            **changes,
         )
 
     def send_update(self, update):

@@ -76,6 +76,7 @@ def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tm
         UpdateOutbox, "take_update", lambda outbox: take_update(outbox) if is_at_limit() else nullcontext()
     )
     values = {
+        "training.planned_token_count": 1,
         "training.differential_privacy.epsilon": 4,
         "training.differential_privacy.max_phone_token_count": 400,
         "training.round_timeout_seconds": 0.5,
@@ -92,6 +93,7 @@ def test_waves_of_phones_that_do_not_overlap_stay_near_round_count(tmp_path):
     """Each wave is one phone with `round_count` steps. The hint is too high to fill any round."""
     round_count = 2
     values = {
+        "training.planned_token_count": 1,
         "training.differential_privacy.epsilon": 4,
         "training.differential_privacy.round_count": round_count,
         "training.epochs": round_count,

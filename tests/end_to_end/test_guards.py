@@ -160,6 +160,7 @@ def test_invalid_phone_update_is_refused_and_its_step_continues(phone, harness):
         phone.build_update(0, gradient_frame=b"broken"),
         phone.build_update(0, gradient_value=1e30),
         phone.build_update(0, token_count=0),
+        phone.build_update(0, weighted_token_count=TOKEN_COUNT + 1),
         miscounted,
         phone.build_update(0, 0),
         phone.build_update(0, 7),
@@ -186,7 +187,8 @@ def test_oversized_updates_are_clipped_in_both_streams(phone, harness):
     for stream in Stream:
         group_ids = [group.group_id for group in harness.ledger.peek_backlog().groups[stream]]
         max_norm = max(map(np.linalg.norm, harness.ledger.peek_gradient_sums(group_ids).values()))
-        assert max_norm <= 1.001 * harness.settings.training.max_update_norm * TOKEN_COUNT
+        clip_norm = getattr(harness.run.bundle.manifest.clip_norms, stream.value)
+        assert max_norm <= 1.01 * clip_norm * TOKEN_COUNT**0.5
 
 
 def test_late_request_is_refused_and_the_shard_doubles_the_timeout(phone):

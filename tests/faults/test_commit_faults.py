@@ -17,7 +17,11 @@ LARGE_ADAPTERS = {
     "training.learning_rate": 1e-3,
     "training.epochs": 2,
 }
-PRIVACY = {"training.differential_privacy.epsilon": 8, "training.round_timeout_seconds": 0.5}
+PRIVACY = {
+    "training.differential_privacy.epsilon": 8,
+    "training.round_timeout_seconds": 0.5,
+    "training.planned_token_count": 1,
+}
 
 
 def isolate_aggregator(cluster, index):

@@ -201,6 +201,7 @@ def test_steps_of_a_refused_update_are_replayed_once(phone, monkeypatch, refusal
 
 def test_phone_at_its_privacy_limit_replays_and_awaits_the_end_of_the_run(tmp_path):
     values = {
+        "training.planned_token_count": 1,
         "training.differential_privacy.epsilon": 4,
         "training.differential_privacy.max_phone_token_count": 400,
         "training.round_timeout_seconds": 0.5,
@@ -304,7 +305,11 @@ def test_observer_is_not_called_for_a_replay(phone):
 
 
 def test_private_run_admits_the_replay_of_a_step_in_its_open_round(tmp_path):
-    values = {"training.epochs": 1, "training.differential_privacy.epsilon": 4}
+    values = {
+        "training.epochs": 1,
+        "training.differential_privacy.epsilon": 4,
+        "training.planned_token_count": 1,
+    }
     with start_harness(tmp_path, values, has_aggregator=False) as harness:
         phone = HarnessPhone(harness)
         crash_session(phone, ["hello there"])

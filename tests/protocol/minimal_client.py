@@ -170,13 +170,14 @@ class MinimalClient:
         frame = encode_frame(HEAD_GRADIENT, torch.autograd.grad(loss_sum, final_hidden)[0])
         reply = self.send_request(f"backward/{attempt_id.hex()}", [frame, None, None, audit_rows])
         frame, self.last_receipt, self.shard_version = reply[:3]
+        token_counts = [token_count, pad_fields(reply, 7)[6] or 0]
         self.remaining_token_count -= token_count
 
         cut_gradient = decode_payload(extract_payload(frame, CUT_GRADIENT), len(activation))
         gradients = torch.autograd.grad(activation, self.adapters, cut_gradient)
         gradient = torch.cat([part.flatten() for part in gradients])
         frame = encode_frame(ADAPTER_GRADIENT, gradient[None])
-        self.pending_update = [os.urandom(8), [step_index], token_count, self.phone_version[0], frame]
+        self.pending_update = [os.urandom(8), [step_index], *token_counts, self.phone_version[0], frame]
         return loss_sum.item(), gradient
 
     def _admit_step(self, offer):

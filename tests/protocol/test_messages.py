@@ -19,7 +19,7 @@ from splittune.protocol.replies import decode_reply
 
 OFFER = StepOffer(b"attempt1", 3, 0, bytes(16), [5, 3], bytes(32))
 ADMISSION = AdmitRequest((OFFER,), 10, last_receipt=Receipt(2, b"attempt0", bytes(16)))
-REQUEST = StepRequest(b"frame", ADMISSION, UpdateRequest(b"update00", (1, 2), 20, 0, b"gradient"))
+REQUEST = StepRequest(b"frame", ADMISSION, UpdateRequest(b"update00", (1, 2), 20, 19, 0, b"gradient"))
 ENCODED = encode_message(REQUEST)
 
 

@@ -73,16 +73,15 @@ def test_only_a_steered_phone_releases_its_slot_when_deferred(tmp_path, arrivals
         assert harness.ledger.read_status().sample_count == 20
 
 
-def test_harmful_phones_send_flipped_scaled_or_unrelated_gradients(tmp_path):
+def test_harmful_phones_send_impossible_or_unrelated_gradients(tmp_path):
     # Without an aggregator, every step is computed on version 0.
     values = {
         "training.epochs": 1,
         "codec.name": "none",
-        "training.max_update_norm": 1e6,
         "samples.max_phrase_repetitions": 0,
     }
     data_path = write_data_file(tmp_path / "messages.jsonl", [2])
-    sketches = {}
+    updates = {}
     with start_harness(tmp_path, values, has_aggregator=False) as harness:
         for fraction, harm in ((0, "flipped"), (1, "flipped"), (1, "scaled"), (1, "garbage")):
             config_path = write_config_file(
@@ -97,15 +96,12 @@ def test_harmful_phones_send_flipped_scaled_or_unrelated_gradients(tmp_path):
                 tmp_path / f"{harm}-{fraction}",
             ]
             assert run_command("fleet", harness.run.phone_path, *options).returncode == 0
-            sketches |= {
-                update.phone_id: update.sketch / update.weight for update in harness.ledger.iterate_updates()
-            }
+            updates |= {update.phone_id: update for update in harness.ledger.iterate_updates()}
 
-    honest, flipped, scaled, garbage = sketches.values()
-    tolerance = 0.05 * np.linalg.norm(honest)
-    assert np.linalg.norm(flipped + honest) < tolerance
-    assert np.linalg.norm(scaled / 100 - honest) < tolerance
-    assert np.linalg.norm(garbage - honest) > tolerance
+    honest, flipped, scaled, garbage = updates.values()
+    assert flipped.weight == scaled.weight == 0 < min(honest.weight, garbage.weight)
+    difference = garbage.sketch / garbage.weight - honest.sketch / honest.weight
+    assert np.linalg.norm(difference) > 0.05 * np.linalg.norm(honest.sketch / honest.weight)
 
 
 def test_every_phone_of_the_data_trains_whatever_the_evaluating_fraction(tmp_path):

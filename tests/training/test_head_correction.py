@@ -17,13 +17,18 @@ from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
     MAX_KNOWN_PHRASE_LOSS,
     add_prediction_term,
-    correct_head_gradient,
+    decode_head_gradient,
     sum_phrase_losses,
 )
 from tests.tiny_models import create_random_samples, create_tiny_model
 
 SAMPLES = create_random_samples([1, 5, 40, 11])
 PHONE_LOGIT_SCALE = 0.5
+
+
+def correct_head_gradient(coder, frame, final_hidden, *, phone_head, exact_head):
+    label_term = decode_head_gradient(coder, frame, phone_head).compute_label_term()
+    return add_prediction_term(label_term, final_hidden, exact_head, coder.context.layout)
 
 
 @pytest.mark.parametrize("omitted_indices", [(), (0, 2), (0, 1, 2, 3)])
@@ -132,7 +137,11 @@ def compute_limited_gradient(head, hidden, labels, copy_count):
     batch = build_token_batch([[0, *labels]], tuple((row, copy_count) for row in range(1, len(labels))))
     # The offset keeps a certain prediction's row from being zero.
     label_term = head.compute_loss_gradient(hidden, batch)[1] - head.compute_expected_rows(hidden) + 1e-5
-    return add_prediction_term(label_term, hidden, head, batch.layout)
+    limited, unlimited = (
+        add_prediction_term(label_term, hidden, head, layout).gradient
+        for layout in (batch.layout, batch.layout.allow_copies(256))
+    )
+    return SimpleNamespace(gradient=limited, masked_row_count=int((limited != unlimited).any(1).sum()))
 
 
 @pytest.mark.parametrize(("copy_count", "masked_row_count"), [(4, 3), (EARLIER_RUN_COPY_COUNT, 2)])

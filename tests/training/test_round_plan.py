@@ -7,9 +7,16 @@ from hypothesis import strategies as st
 from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.config.loading import build_settings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.errors import ConfigurationError
 from splittune.protocol.manifest import RunManifest, decode_manifest, encode_manifest
+from splittune.run.initialization import initialize_run
 from splittune.training.progress import RunProgress, estimate_run_length
-from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
+from splittune.training.round_plan import (
+    compute_max_round_count,
+    compute_private_idle_timeout_seconds,
+    describe_round_limit,
+    plan_rounds,
+)
 from splittune.training.schedule import MAX_UNDAMPED_STALENESS
 
 LONG_RUN = RunProgress(reported_token_count=10**9)
@@ -106,19 +113,44 @@ def test_private_run_with_gradual_arrivals_has_round_count_rounds():
     assert count_private_rounds(40_000 * 1000) == pytest.approx(100, abs=1)
 
 
-@pytest.mark.parametrize(("is_old", "expected_token_count"), [(True, 20_000), (False, 80_000)])
-def test_private_run_of_release_0_3_0_keeps_its_round_size(is_old, expected_token_count):
+@pytest.mark.parametrize(("is_old", "expected_token_count"), [(True, 10_000), (False, 80_000)])
+def test_private_run_of_release_0_3_0_ignores_its_uncapped_plan(is_old, expected_token_count):
     values = {"training.planned_token_count": 8 * 10**6, "training.differential_privacy.epsilon": 10}
     settings = build_settings(values).get_run_settings()
     manifest = RunManifest(run_id="", model_digest="", profile_digest="", settings=settings)
     fields = json.loads(encode_manifest(manifest))
     if is_old:
+        fields["format_version"] = 2
         fields["settings"]["training"]["differential_privacy"] = {"epsilon": 10, "round_count": 100}
     training = decode_manifest(json.dumps(fields).encode()).settings.training
     plan = plan_rounds(training, RunProgress(reported_token_count=10**6))
     assert plan.shard_round_token_count == expected_token_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's length is unknown without the hint")
-def test_private_run_with_gradual_arrivals_and_no_hint_has_about_round_count_rounds():
-    assert count_private_rounds(None) <= 150
+@pytest.mark.parametrize(
+    ("values", "expected_round_count"),
+    [
+        ({}, 200),
+        ({"differential_privacy.round_count": 1}, 2),
+        ({"round_token_count": 1000}, 2000),
+        ({"round_token_count": 10**6}, 200),
+    ],
+)
+def test_private_run_has_at_most_twice_its_planned_rounds(values, expected_round_count):
+    values = values | {"planned_token_count": 10**6, "differential_privacy.epsilon": 10}
+    settings = build_settings({f"training.{name}": value for name, value in values.items()}).training
+    assert compute_max_round_count(settings) == expected_round_count
+    assert f"limit of {expected_round_count} noisy rounds" in describe_round_limit(settings)
+
+
+def test_run_without_privacy_has_no_round_limit():
+    assert compute_max_round_count(TrainingSettings(planned_token_count=10**6)) is None
+
+
+def test_private_run_without_a_plan_is_refused_before_anything_is_written(tmp_path):
+    settings = build_settings({"training.differential_privacy.epsilon": 10})
+    with pytest.raises(ConfigurationError, match="pass --planned-tokens"):
+        initialize_run(
+            tmp_path, settings.get_run_settings(), settings.store, shard_urls=["https://localhost:1"]
+        )
+    assert not any(tmp_path.iterdir())

@@ -4,19 +4,12 @@ import random
 import string
 
 import pytest
-import torch
 
 from splittune.config.data import SampleSettings
-from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.config.model import ModelSettings
 from splittune.model.batch import (
-    EARLIER_RUN_COPY_COUNT,
-    BatchLayout,
     build_token_batch,
-    join_rows,
-    split_layout,
-    split_rows,
 )
-from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data.batches import build_samples, encode_messages
 from splittune.phone.data.dataset import apply_messages, mark_repetitions
@@ -26,59 +19,30 @@ from splittune.phone.data.phrase_filter import (
     create_filter_content,
 )
 from splittune.phone.data.repetition import RepetitionCounter
-from splittune.training.head_correction import add_prediction_term
-from splittune.training.update_weight import MIN_REPETITION_WEIGHT, compute_repetition_weight
+from splittune.training.update_weight import count_weighted_tokens
 from tests.cluster_harness import create_messages
 from tests.tiny_models import create_tiny_model
 
+MAX_OLD_TEXT_WEIGHT = 0.1
+"""In a packed sample, a message's first label has a row, and no mark."""
+
+
+def compute_weight(layout):
+    return count_weighted_tokens(layout, is_plausible=True) / layout.token_count
+
 
 @pytest.mark.parametrize("is_packed", [False, True])
-@pytest.mark.parametrize(("new_message_count", "expected"), [(0, MIN_REPETITION_WEIGHT), (10, 1), (20, 1)])
-def test_second_run_weights_down_only_the_text_of_the_first(tmp_path, is_packed, new_message_count, expected):
+@pytest.mark.parametrize(
+    ("new_message_count", "min_weight", "max_weight"), [(0, 0, 0.1), (10, 0.2, 0.5), (20, 0.5, 1)]
+)
+def test_second_run_weights_down_only_the_text_of_the_first(
+    tmp_path, is_packed, new_message_count, min_weight, max_weight
+):
+    """The messages have few distinct words, so new ones share phrases with old ones."""
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     messages = create_messages(20), create_messages(20 + new_message_count)[-20:]
     (layout,) = mark_second_run(spec, SampleSettings(pack=is_packed), b"\x01" * 65536, *messages)
-    weight = compute_repetition_weight(layout, masked_row_count=len(layout.repetitions) // 2)
-    assert weight == pytest.approx(expected, rel=0.05)
-
-
-def create_layout(new_rows):
-    """Return 64 samples of 10 labels, in which all other rows are from an earlier run."""
-    rows = (row for row in range(1, 577) if row not in new_rows)
-    return BatchLayout((9,) * 64, tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
-
-
-@pytest.mark.parametrize("part_count", [1, 2, 32])
-def test_few_new_messages_are_trained_without_the_old_ones_of_their_step(tmp_path, part_count):
-    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
-    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
-    layout = create_layout(new_rows=range(541, 577))
-    hidden = torch.randn(layout.row_count, spec.hidden_size, generator=torch.Generator().manual_seed(0))
-
-    def compute_gradient(part, rows):
-        # This label term gives every row a negative loss, so that none is masked.
-        return add_prediction_term(-10 * rows, rows, head, part).gradient
-
-    parts = split_layout(layout, part_count)
-    gradient = join_rows(list(map(compute_gradient, parts, split_rows(hidden, parts))))
-    unmarked_gradient = compute_gradient(BatchLayout(layout.sample_row_counts), hidden)
-    weights = compute_repetition_weight(layout, 0) * gradient.norm(dim=1) / unmarked_gradient.norm(dim=1)
-
-    assert weights[541:].min() > 0.35
-    assert weights[:541].max() < 0.1
-
-
-def test_single_unmarked_labels_do_not_count_as_new_text():
-    """In packed old text, they are the first labels of messages. Rows 9 and 10 are in different samples."""
-    layout = create_layout(new_rows=[9, 10, *range(12, 577, 2)])
-    assert compute_repetition_weight(layout, 0) == MIN_REPETITION_WEIGHT
-
-
-@pytest.mark.parametrize("omitted_label_count", [0, 20])
-def test_one_short_new_message_is_trained_beside_old_ones(omitted_label_count):
-    old = create_layout(new_rows=())
-    layout = BatchLayout((*old.sample_row_counts, 6), old.repetitions, omitted_label_count)
-    assert compute_repetition_weight(layout, 0) > 0.1
+    assert min_weight <= compute_weight(layout) <= max_weight
 
 
 def create_second_run_marker(spec, settings, filter_content, first_messages):
@@ -117,7 +81,7 @@ def mark_second_run(spec, settings, filter_content, first_messages, second_messa
 
 
 def compute_second_run_weights(*arguments):
-    return [compute_repetition_weight(layout, masked_row_count=0) for layout in mark_second_run(*arguments)]
+    return [compute_weight(layout) for layout in mark_second_run(*arguments)]
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
@@ -134,7 +98,7 @@ def test_new_message_of_12_tokens_is_trained_beside_old_ones(tmp_path, monkeypat
             old_messages,
             [*old_messages, "QUICK JUMPER"],
         )
-        assert weight > 0.1
+        assert weight > 0
 
 
 def create_random_messages(count):
@@ -155,7 +119,7 @@ def test_repacked_old_text_with_one_token_per_letter_is_weighted_down(
     weights = compute_second_run_weights(
         spec, settings, bytes(1 << 18), messages, messages[deleted_message_count:]
     )
-    assert len(weights) > 4 and set(weights) == {MIN_REPETITION_WEIGHT}
+    assert len(weights) > 4 and max(weights) < MAX_OLD_TEXT_WEIGHT
 
 
 def test_recount_without_the_preceding_batch_keeps_the_filter_hashes(tmp_path):
@@ -210,8 +174,8 @@ def test_only_old_text_is_weighted_down_after_a_change_of_packing(
     monkeypatch.setattr("splittune.phone.data.dataset.BATCHES_PER_COUNT", batches_per_count)
     lengths = [*range(125, 131), 3000, 5, *range(254, 259)]
     old, new = create_long_messages(lengths), create_long_messages(lengths, first_seed=100)
-    assert set(compute_weights_after_pack_change(spec, was_packed, old, old)) == {MIN_REPETITION_WEIGHT}
-    assert set(compute_weights_after_pack_change(spec, was_packed, old, new)) == {1}
+    assert max(compute_weights_after_pack_change(spec, was_packed, old, old)) < 0.02
+    assert min(compute_weights_after_pack_change(spec, was_packed, old, new)) > 0.9
 
 
 def test_deletions_from_a_packed_batch_of_old_text_leave_no_new_text(tmp_path):
@@ -225,4 +189,4 @@ def test_deletions_from_a_packed_batch_of_old_text_leave_no_new_text(tmp_path):
         (batch,) = batches = apply_messages(batches, encoded[deleted_count:], spec, settings).batches
         samples = build_samples(batch.segments, spec, settings)
         layout = build_token_batch(samples, batch.repetitions, batch.omitted_label_indices).layout
-        assert compute_repetition_weight(layout, 0) == MIN_REPETITION_WEIGHT
+        assert compute_weight(layout) < MAX_OLD_TEXT_WEIGHT

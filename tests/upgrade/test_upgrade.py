@@ -1,6 +1,5 @@
 """A run that release 0.1.0 began, and that was killed while it trained, opens whole and resumes."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,8 +11,6 @@ from splittune.audit.findings import Check
 from splittune.errors import StoreUnavailableError
 from splittune.store.migrations import two_streams
 from splittune.store.records import RunState, Stream
-from splittune.training.progress import RunProgress
-from splittune.training.update_weight import UpdateWeigher
 from tests.cluster_harness import run_command
 from tests.ledger_fixtures import execute_statement
 from tests.upgrade.old_run import (
@@ -23,12 +20,6 @@ from tests.upgrade.old_run import (
 )
 
 FIXTURE_PATH = Path(__file__).with_name("interrupted_run_0_1_0.tar.xz")
-
-
-def test_update_that_the_old_release_would_clip_keeps_its_weight(run):
-    assert json.loads(run.bundle.manifest_json)["settings"]["training"]["max_update_norm"] == 10
-    weigher = UpdateWeigher(run.bundle.manifest.settings.training)
-    assert weigher.compute_weight(b"phone", np.array([30.0], np.float32), 1, RunProgress()) == 1
 
 
 def test_update_enrolment_names_only_the_phone_directory(run):
@@ -129,13 +120,6 @@ def test_size_of_the_phone_stream_follows_from_the_canonical_form(
 
 
 def test_interrupted_simulation_resumes_and_saves_every_sample_once_per_epoch(run, old_tables):
-    assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
-
-
-@pytest.mark.parametrize("run", ["sqlite"], indirect=True)
-def test_simulation_with_a_configured_clipping_norm_resumes(run, old_tables):
-    with Path("settings.toml").open("a") as file:
-        file.write("training.max_update_norm = 10\n")
     assert_simulation_resumes(run, old_tables["phones"], old_tables["updates"])
 
 

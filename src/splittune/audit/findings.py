@@ -23,7 +23,6 @@ class Check(enum.Enum):
     PARTICIPATION_LIMITED = "no phone exceeds max_phone_token_count, or has two updates in one round"
     ONE_ROUND = "every update is in exactly one round of its stream, or awaits one"
     SKETCHES_MATCH = "every round applied the weighted sum of its updates, by their sketches"
-    TRAINING_KEPT = "at most a quarter of each stream's tokens are in updates with a weight near 0"
     VERSION_CHAIN = "each stream's versions form one hash chain, and the retained weights match it"
     VERSIONS_INCREASE = "the versions that a phone saw never decreased"
     VERSIONS_MATCH = "every version that a phone saw is in the ledger, with the same digest"

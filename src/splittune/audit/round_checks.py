@@ -21,9 +21,6 @@ SKETCH_TOLERANCE = 1e-5
 """Rounding error of float32 sums, relative to the sum of the updates' sketch norms."""
 MIN_SKETCH_TOLERANCE = 1e-30
 """The rounding error of denormal values is absolute."""
-DISCARDED_WEIGHT = 1e-4
-"""Only the limit on an update's norm gives a lower weight."""
-MAX_DISCARDED_FRACTION = 0.25
 COUNT_NAMES = ("update_count", "sample_count", "token_count")
 _GROUP_ID_TYPE = f"S{GROUP_ID_BYTES}"
 
@@ -42,8 +39,6 @@ class RoundChecker:
         self._findings = findings
         self._digests: dict[int, bytes | None] = {}
         self._next_number = 0
-        self._token_count = 0
-        self._discarded_token_count = 0
         # A target is a round, or a group that awaits one: a sum that its updates must add up to.
         self._target_names: list[str] = []
         self._expected_counts: list[list[int]] = []
@@ -68,11 +63,6 @@ class RoundChecker:
         """Return the name of the round or unclaimed group of each update that was in one at the start."""
         self._findings.update_counts[self._stream] += len(updates)
         self._findings.item_counts[Check.ONE_ROUND] += len(updates)
-        self._findings.item_counts[Check.TRAINING_KEPT] += len(updates)
-        self._token_count += sum(item.token_count for item in updates)
-        self._discarded_token_count += sum(
-            item.token_count for item in updates if item.weight < DISCARDED_WEIGHT
-        )
         group_ids = np.array([update.group_id for update in updates], _GROUP_ID_TYPE)
         indices = np.searchsorted(self._group_ids, group_ids)
         is_known = np.searchsorted(self._group_ids, group_ids, side="right") > indices
@@ -91,12 +81,6 @@ class RoundChecker:
 
     def check_sums(self) -> None:
         add_violation = self._findings.add_violation
-        if self._discarded_token_count > MAX_DISCARDED_FRACTION * self._token_count:
-            add_violation(
-                Check.TRAINING_KEPT,
-                f"{self._discarded_token_count:,} of the {self._stream} stream's {self._token_count:,} "
-                f"tokens have a weight below {DISCARDED_WEIGHT:g}",
-            )
         for target, name in enumerate(self._target_names):
             counts = self._counts[target].tolist()
             expected_counts = self._expected_counts[target]

@@ -18,11 +18,9 @@ class DifferentialPrivacySettings:
     max_phone_token_count: int = 24_576
     """Tokens that one phone may train on over all epochs. The noise grows with its square root."""
     round_count: int = 100
-    """Rounds of the whole run, unless `round_token_count` is set. It does not affect `epsilon`."""
-    use_planned_token_count: bool = True
-    """Whether all of `planned_token_count` sizes the rounds.
+    """Planned rounds of the whole run, unless `round_token_count` is set. It does not affect `epsilon`.
 
-    It is false for a private run of 0.3.0 or earlier, and for runs `--after` it.
+    The run stops after twice its planned rounds, since every round adds the full noise.
     """
     clip_norm: float = 0.1
     """An update is clipped to this norm times the square root of its tokens. The default clips nearly all."""

@@ -9,6 +9,14 @@ NOMINAL_STEP_TOKEN_COUNT = 1024
 
 
 @dataclass(frozen=True, kw_only=True)
+class ClipNorms:
+    """An update of each stream is clipped to this norm times the square root of its tokens."""
+
+    phone: float
+    shard: float
+
+
+@dataclass(frozen=True, kw_only=True)
 class TrainingSettings:
     epochs: int = 3
     """Passes of each phone over its samples."""
@@ -16,7 +24,7 @@ class TrainingSettings:
     """A hint of the tokens of all phones over all epochs.
 
     Phones report their own plans when they join. The hint adds at most their remaining tokens, and so raises
-    the limits on tokens in flight while few phones have joined. All of it sizes a private run's rounds.
+    the limits on tokens in flight while few phones have joined. A private run requires it.
     """
     active_phone_limit: int = 5000
     """Limit on the phones with an admitted step, summed over all shards.
@@ -61,8 +69,6 @@ class TrainingSettings:
     """
     max_gradient_norm: float = 0.5
     """A round's mean gradient is clipped to this norm."""
-    max_update_norm: float = 1000.0
-    """An update whose mean gradient exceeds this norm is weighted down, however large the others are."""
     differential_privacy: DifferentialPrivacySettings = field(default_factory=DifferentialPrivacySettings)
 
     def __post_init__(self) -> None:
@@ -72,4 +78,4 @@ class TrainingSettings:
         require_range(self, "phone_round_token_count", "computing_token_count", minimum=1)
         require_range(self, "learning_rate", minimum=1e-9, maximum=1)
         require_range(self, "weight_decay", minimum=0, maximum=100)
-        require_range(self, "round_timeout_seconds", "max_gradient_norm", "max_update_norm", minimum=1e-3)
+        require_range(self, "round_timeout_seconds", "max_gradient_norm", minimum=1e-3)

@@ -23,8 +23,6 @@ from splittune.model.linear import (
 from splittune.model.task_pool import map_tasks
 from splittune.model.weights import Weights
 
-MAX_PLAUSIBLE_LOSS_RATIO = 2 / 3
-"""Of the loss of a uniform distribution. Random text is above it (journal/bug-minority-language.md)."""
 _TILE_TOKEN_COUNT = {"cpu": 1088, "cuda": 65536}
 """On the CPU, a tile's logits stay in a core's cache. The counts are multiples of oneDNN's block of 64."""
 _CHUNK_LOGIT_BYTES = 28 << 20
@@ -34,6 +32,7 @@ _MAX_UNSHIFTED_LOGIT = 80
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
 _QUANTILE_COUNT = 32
+_MIN_DISTANCE_RATIO = 0.2
 _SAMPLED_TILE_TOKEN_COUNT = 3072
 _MIN_SAMPLED_SIZE = 1 << 22
 """A smaller head's second product costs no more than sampling."""
@@ -193,27 +192,26 @@ class OutputHead:
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
         return float(entropy_sum + (final_hidden * head_gradient).sum())
 
-    def is_gradient_plausible(
-        self, head_gradient: torch.Tensor, loss_sum: float, layout: BatchLayout
-    ) -> bool:
-        """Return whether real text can have this gradient and loss.
-
-        A row after row 0 is the difference of two points in the convex hull of the weight's rows, which
-        bounds its norm.
-        """
-        max_energy = (layout.row_count - 1) * (2 * float(self._row_norms.max())) ** 2
-        max_loss_sum = MAX_PLAUSIBLE_LOSS_RATIO * layout.token_count * math.log(self._vocabulary_size)
-        return float(head_gradient[1:].square().sum()) <= max_energy and loss_sum <= max_loss_sum
+    def compute_max_row_distance(self) -> float:
+        """Return a bound on the distance between two points in the convex hull of the weight's rows."""
+        return 2 * float(self._row_norms.max())
 
     @flush_denormals()
-    def compute_row_distances(self, points: torch.Tensor) -> torch.Tensor:
-        """Return the distance from each row of `points` to the nearest row of the weight."""
-        centered_points = points - self._mean_row.cpu()
-        token_ids = [
-            self.compute_logits(centered_points[rows]).sub_(self._row_norms.square() / 2).argmax(1)
-            for rows in self.iterate_row_chunks(len(points))
-        ]
-        return (self._read_rows(torch.cat(token_ids)).float().cpu() - points).norm(dim=1)
+    def compute_best_cosines(self, origins: torch.Tensor, directions: torch.Tensor) -> torch.Tensor:
+        """Return how well each direction, and its opposite, points from its origin to some row of the weight.
+
+        The arguments are [row_count, hidden_size], with a few rows. The result is [2, row_count].
+        """
+        centered_origins = origins - self._mean_row.cpu()
+        origin_logits, products = self.compute_logits(torch.cat([centered_origins, directions])).chunk(2)
+        products.sub_((centered_origins * directions).sum(1, keepdim=True))
+        squared_norms = self._row_norms.square() + centered_origins.square().sum(1, keepdim=True)
+        # Rounding dominates the distance to a row that nearly equals the origin.
+        distances = squared_norms.sub(origin_logits, alpha=2).maximum(_MIN_DISTANCE_RATIO**2 * squared_norms)
+        scores = products.mul_(distances.rsqrt_())
+        token_ids = torch.cat([scores.argmax(1), scores.argmin(1)])
+        offsets = self._read_rows(token_ids).float().cpu().view(2, *origins.shape) - origins
+        return torch.cosine_similarity(offsets, torch.stack([directions, -directions]), dim=2)
 
     @functools.cached_property
     def _row_norms(self) -> torch.Tensor:

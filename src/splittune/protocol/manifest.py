@@ -13,7 +13,7 @@ import msgspec
 from splittune.codec.weights.package_files import PROFILE_FILE, FileEntry, PackageFiles
 from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
-from splittune.config.training import TrainingSettings
+from splittune.config.training import ClipNorms
 from splittune.errors import ConfigurationError, ModelError
 from splittune.files import DECODE_ERRORS, replace_file
 
@@ -21,8 +21,9 @@ if TYPE_CHECKING:
     from splittune.codec.interface import Codec
     from splittune.model.spec import ModelSpec
 
-MANIFEST_FORMAT_VERSION = 2
-"""Format 1 has no package: its phones read the checkpoint, and `profile.bin` beside the manifest."""
+MANIFEST_FORMAT_VERSION = 3
+"""Format 2 has no `clip_norms`. Format 1 has no package either: its phones read the checkpoint, and
+`profile.bin` beside the manifest."""
 FILES_DIRECTORY_NAME = "files"
 _CERTIFICATE_PATTERN = re.compile(
     r"(?:^|(?<=^\ufeff)|(?<=CERTIFICATE-----))-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-#]+-----END \1-----",
@@ -53,6 +54,8 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
     """The phone package, by logical name."""
     previous_runs: dict[str, str] = {}
     """The manifest digests of the runs that this one follows, by run ID, oldest first."""
+    clip_norms: ClipNorms | None = None
+    """Without this field, each shard measures them when it starts."""
     settings: RunSettings
 
 
@@ -69,16 +72,18 @@ def predates_size_rules(manifest_json: bytes) -> bool:
     return "data_rich_noise_factor" not in stored_targets
 
 
-def _keep_private_round_size(manifest: RunManifest, manifest_json: bytes) -> RunManifest:
-    """Up to 0.3.0, `planned_token_count` also counted tokens past `max_phone_token_count`."""
+def _drop_uncapped_plan(manifest: RunManifest, manifest_json: bytes) -> RunManifest:
+    """Up to 0.3.0, `planned_token_count` also counted tokens past `max_phone_token_count`.
+
+    A private run's rounds would be too large with it. 0.4.0 marked a plan that it could use.
+    """
     training = manifest.settings.training
-    if not training.differential_privacy.is_enabled:
+    if manifest.format_version > 2 or not training.differential_privacy.is_enabled:
         return manifest
     stored_privacy = msgspec.json.decode(manifest_json)["settings"]["training"]["differential_privacy"]
-    if "use_planned_token_count" in stored_privacy:
+    if stored_privacy.get("use_planned_token_count"):
         return manifest
-    privacy = dataclasses.replace(training.differential_privacy, use_planned_token_count=False)
-    training = dataclasses.replace(training, differential_privacy=privacy)
+    training = dataclasses.replace(training, planned_token_count=None)
     return msgspec.structs.replace(
         manifest, settings=dataclasses.replace(manifest.settings, training=training)
     )
@@ -94,19 +99,13 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
         is_old = predates_size_rules(manifest_json)
     except DECODE_ERRORS as error:
         raise ValueError(f"its manifest is malformed: {error}") from None
-    manifest = _keep_private_round_size(manifest, manifest_json)
+    manifest = _drop_uncapped_plan(manifest, manifest_json)
     if not is_old:
         return manifest
     # A run that was created without this setting keeps its noise targets at every size.
     calibrated = dataclasses.replace(manifest.settings.codec.calibrated, data_rich_noise_factor=1.0)
     codec = dataclasses.replace(manifest.settings.codec, calibrated=calibrated)
-    training = manifest.settings.training
-    if format_version == 1:
-        # Release 0.1.0 clipped an update at this norm. Now an update past it loses nearly all its weight.
-        max_update_norm = max(training.max_update_norm, TrainingSettings().max_update_norm)
-        training = dataclasses.replace(training, max_update_norm=max_update_norm)
-    settings = dataclasses.replace(manifest.settings, codec=codec, training=training)
-    return msgspec.structs.replace(manifest, settings=settings)
+    return msgspec.structs.replace(manifest, settings=dataclasses.replace(manifest.settings, codec=codec))
 
 
 def extract_certificates(pem: str) -> str:

@@ -106,8 +106,6 @@ class JoinRequest(Message, frozen=True):
     role: Literal["auto", "train", "evaluate"] = "auto"
     """Read at the phone's first enrolment only, as is `enrolment_token`."""
     enrolment_token: str | None = None
-    estimated_discounted_token_count: Count = 0
-    """Of the unsaved tokens in `planned_token_count`, the part that repetition weights will remove."""
 
 
 class RenewedRecords(Message, frozen=True):
@@ -241,6 +239,8 @@ class UpdateRequest(Message, frozen=True):
     """Ascending."""
     token_count: Count
     """Sum over the steps."""
+    weighted_token_count: Count
+    """Sum over the steps of `StepReply.weighted_token_count`."""
     version_number: Count
     """Of the oldest adapters that any of the steps used."""
     gradient_frame: bytes
@@ -274,6 +274,8 @@ class StepReply(Message, frozen=True):
     admission: AdmitReply | None = None
     update: UpdateReply | None = None
     audit_sample_index: Count | None = None
+    weighted_token_count: Count = 0
+    """The step's tokens times its weight. Set with `receipt`, for the step's phone update."""
 
 
 class LeaveReason(enum.IntEnum):

@@ -40,6 +40,8 @@ from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory, ServerConfiguration
 from splittune.run.previous_run import PreviousRun
 from splittune.store.ledger import Ledger, create_run
+from splittune.training.clip_norms import measure_clip_norms
+from splittune.training.round_plan import require_private_plan
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,7 @@ def initialize_run(
     """Create a run in the store and write its directory. The manifest, written last, marks completion."""
     run = RunDirectory(directory)
     run.require_unused()
+    require_private_plan(settings.training)
     host_names = list(dict.fromkeys([*(parse_shard_url(url).host for url in shard_urls), *extra_host_names]))
     for url in package_urls:
         require_http_url(url)
@@ -132,12 +135,16 @@ def initialize_run(
         if initial_adapter is None
         else load_initial_adapter(spec, initial_adapter)
     )
+    has_initial_adapter = initial_adapter is not None or previous is not None
     run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates, previous)
 
     with use_threads(select_thread_count(spec.hidden_size)):
         model_files = model_files or build_model_files(spec, settings, on_progress)
         contents = profile or {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
+        clip_norms = measure_clip_norms(
+            spec, settings.training, weights.numpy() if has_initial_adapter else None
+        )
     # The calibration of a 1B model leaves about 18 GB on the heap, and `simulate` then starts its shards.
     release_free_memory()
     files = write_package_files(contents | model_files.contents, run.phone_path / FILES_DIRECTORY_NAME)
@@ -151,6 +158,7 @@ def initialize_run(
         profile_digest=files.entries[PROFILE_FILE].digest,
         files=dict(files.entries),
         previous_runs=previous.list_manifest_digests() if previous else {},
+        clip_norms=clip_norms,
         settings=settings,
     )
     bundle = PhoneBundle(
@@ -187,7 +195,7 @@ def initialize_run(
         enrolment_secret_hash=first_secret_hash,
         admin_secret_hash=hash_secret(admin_secret).hex(),
         store=store,
-        has_initial_adapter=initial_adapter is not None or previous is not None,
+        has_initial_adapter=has_initial_adapter,
         package_urls=tuple(package_urls),
         enrolment_url=previous.next_run_url if previous else "",
         inherited_filter_seed=previous.directory.server_configuration.get_filter_seed() if previous else b"",

@@ -62,10 +62,10 @@ from splittune.shard.step.updates import UpdateService
 from splittune.shard.step.worker_pool import WorkerPool
 from splittune.shard.store_client import StoreClient
 from splittune.shard.watermark import WATERMARK_FILE_NAME
-from splittune.store.records import ShardLease, Stream
+from splittune.store.records import ShardLease
 from splittune.store.rotations import SecretKind
+from splittune.training.clip_norms import measure_clip_norms
 from splittune.training.traffic_plan import create_traffic_planner
-from splittune.training.update_weight import UpdateWeigher
 
 
 class ShardComponents:
@@ -231,7 +231,8 @@ class ShardComponents:
                     self._store.ledger, options.resolved_shard_id, self._aggregators.commit_submission
                 ),
                 adapter_codec=codec.adapters,
-                weighers={stream: UpdateWeigher(self._settings.training) for stream in Stream},
+                clip_norms=self._run.bundle.manifest.clip_norms
+                or measure_clip_norms(self._spec, self._settings.training),
                 observe_stage=options.observe_stage,
             ),
             references=references,

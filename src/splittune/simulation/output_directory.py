@@ -34,7 +34,6 @@ _ENTRY_NAMES = (
 _DIGEST_KEY = "the training data's digest"
 _DERIVED_SETTING_NAMES = (
     "training.planned_token_count",
-    "training.differential_privacy.use_planned_token_count",
     "training.pace_phones",
     "training.active_phone_limit",
 )
@@ -110,10 +109,6 @@ def open_run(
             on_progress=on_progress,
         )
     stored = (_read_identity(directory) or {}) | flatten_settings(run.bundle.manifest.settings)
-    # Decoding raises the value of release 0.1.0.
-    original_norm = json.loads(run.bundle.manifest_json)["settings"]["training"]["max_update_norm"]
-    if settings.training.max_update_norm == original_norm:
-        stored["training.max_update_norm"] = original_norm
     for name, value in (identity | flatten_settings(settings.get_run_settings())).items():
         # Earlier releases stored no digests of those files.
         if stored.get(name, value) != value:

@@ -105,12 +105,11 @@ class Ledger(EvaluationLedger):
         is_evaluating: bool = False,
         planned_token_count: int = 0,
         token_id: bytes | None = None,
-        estimated_discounted_token_count: int = 0,
     ) -> PhoneRecord:
         """Enrol the phone and record its plan. A repeated enrolment keeps the first role."""
         with self._open_transaction(Access.WRITE) as transaction:
             insert_phone(transaction, phone_id, is_evaluating, token_id)
-            record = write_plan(transaction, phone_id, planned_token_count, estimated_discounted_token_count)
+            record = write_plan(transaction, phone_id, planned_token_count)
         if record is None:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "enrolment_token has already enrolled another phone")
         return record
@@ -120,12 +119,10 @@ class Ledger(EvaluationLedger):
             has_token = phones.c.token_id.is_not(None)
             return transaction.read_records(phones, UsedToken, has_token, order_by=[phones.c.token_id])
 
-    def report_plan(
-        self, phone_id: bytes, planned_token_count: int, estimated_discounted_token_count: int = 0
-    ) -> PhoneRecord | None:
+    def report_plan(self, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
         """Record the phone's tokens over all epochs, saved ones included. Return None if it is unknown."""
         with self._open_transaction(Access.WRITE) as transaction:
-            return write_plan(transaction, phone_id, planned_token_count, estimated_discounted_token_count)
+            return write_plan(transaction, phone_id, planned_token_count)
 
     def resume_phone(
         self,
@@ -134,7 +131,6 @@ class Ledger(EvaluationLedger):
         held_receipts: Mapping[Stream, StoredReceipt],
         start_index: int,
         limit: int,
-        estimated_discounted_token_count: int = 0,
     ) -> PhoneResumption | None:
         """Do `report_plan`, `has_receipt` and `list_saved_steps`.
 
@@ -152,8 +148,8 @@ class Ledger(EvaluationLedger):
         record = fetch_phones().get(phone_id)
         if record is None:
             return None
-        if apply_plan(transaction, record, planned_token_count, estimated_discounted_token_count) != record:
-            self.report_plan(phone_id, planned_token_count, estimated_discounted_token_count)
+        if apply_plan(transaction, record, planned_token_count) != record:
+            self.report_plan(phone_id, planned_token_count)
         return PhoneResumption(
             missing_receipts={
                 stream: receipt

@@ -14,7 +14,6 @@ from splittune.store.completions import record_completion
 from splittune.store.records import PhoneRecord
 from splittune.store.schema import PHONE_PARTITION_COUNT, phone_totals, phones
 from splittune.store.transaction import RUN_ID, RunTransaction, select_records
-from splittune.training.update_weight import extrapolate_discounted_tokens
 
 # Sorted keys keep two transactions that lock the same phones from deadlocking.
 _SELECT_PHONES = (
@@ -49,13 +48,6 @@ def write_phones(
     transaction: RunTransaction, stored: Mapping[bytes, PhoneRecord], records: Collection[PhoneRecord]
 ) -> None:
     """Replace the locked rows in `stored` with `records`, and update the run's totals."""
-    # A phone's first saved step replaces the estimate of its first plan.
-    records = [
-        dataclasses.replace(record, estimated_discounted_token_count=None)
-        if record.acknowledged_token_count and not stored[record.phone_id].acknowledged_token_count
-        else record
-        for record in records
-    ]
     transaction.replace_columns(phones, map(vars, records))
     differences = defaultdict[int, Counter[str]](Counter)
     for record in records:
@@ -69,23 +61,7 @@ def write_phones(
 
 def _count_tokens(record: PhoneRecord) -> dict[str, int]:
     """Return the phone's contribution to `phone_totals`, by column name."""
-    discounted_token_count = record.discounted_token_count or 0
-    remaining_discounted_token_count = extrapolate_discounted_tokens(
-        min(record.estimated_discounted_token_count or 0, record.planned_token_count),
-        record.planned_token_count,
-        max(record.planned_token_count - record.acknowledged_token_count, 0),
-    )
-    planned_discounted_token_count = max(
-        discounted_token_count + remaining_discounted_token_count,
-        extrapolate_discounted_tokens(
-            discounted_token_count, record.acknowledged_token_count, record.planned_token_count
-        ),
-    )
-    return {
-        "reported_token_count": record.planned_token_count,
-        "discounted_token_count": discounted_token_count,
-        "planned_discounted_token_count": planned_discounted_token_count,
-    }
+    return {"reported_token_count": record.planned_token_count}
 
 
 def build_totals_insert(run_id: bytes, phone_count: int = 0, reported_token_count: int = 0) -> sa.Insert:
@@ -127,13 +103,12 @@ def write_plan(
     transaction: RunTransaction,
     phone_id: bytes,
     planned_token_count: int,
-    estimated_discounted_token_count: int = 0,
 ) -> PhoneRecord | None:
     """Return the phone's updated record, or None if it is not enrolled."""
     stored = request_phones(transaction, [phone_id], locks_rows=True)()
     if not stored:
         return None
-    record = apply_plan(transaction, stored[phone_id], planned_token_count, estimated_discounted_token_count)
+    record = apply_plan(transaction, stored[phone_id], planned_token_count)
     if record != stored[phone_id]:
         write_phones(transaction, stored, [record])
         if record.planned_token_count == record.acknowledged_token_count:
@@ -146,21 +121,12 @@ def apply_plan(
     transaction: RunTransaction,
     record: PhoneRecord,
     planned_token_count: int,
-    estimated_discounted_token_count: int = 0,
 ) -> PhoneRecord:
     """Return `record` with as much of the plan as the phone may train. Nothing is written."""
     if record.is_revoked or record.is_evaluating:
         planned_token_count = 0
     elif transaction.run_row.max_phone_token_count is not None:
         planned_token_count = min(planned_token_count, transaction.run_row.max_phone_token_count)
-    elif not record.acknowledged_token_count or planned_token_count != record.planned_token_count:
-        remaining_token_count = max(planned_token_count - record.acknowledged_token_count, 0)
-        estimate = extrapolate_discounted_tokens(
-            min(estimated_discounted_token_count, remaining_token_count),
-            remaining_token_count,
-            planned_token_count,
-        )
-        record = dataclasses.replace(record, estimated_discounted_token_count=estimate or None)
     return dataclasses.replace(
         record, planned_token_count=max(planned_token_count, record.acknowledged_token_count)
     )

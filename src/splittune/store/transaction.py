@@ -125,8 +125,6 @@ class RunTransaction:
             phone_count=totals.phone_count,
             cool_down_start_token_count=self.run_row.cool_down_start_token_count,
             is_cool_down_complete=bool(self.run_row.is_cool_down_complete),
-            discounted_token_count=totals.discounted_token_count,
-            planned_discounted_token_count=totals.planned_discounted_token_count,
         )
 
     def execute_statement(self, statement: sa.Executable, **parameters: Any) -> sa.CursorResult[Any]:

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from splittune.config.differential_privacy import DifferentialPrivacySettings
-from splittune.training.update_weight import compute_norm
+from splittune.training.update_weight import compute_clip_factor
 
 if TYPE_CHECKING:
     from splittune.training.stream_optimizer import RoundSum
@@ -37,8 +37,7 @@ class NoiseDeviations(NamedTuple):
 
 def compute_clip_weight(gradient: np.ndarray, token_count: int, clip_norm: float) -> float:
     """Return an update's weight. It must depend on no other update, or one phone could change the others'."""
-    max_norm = (1 - ROUNDING_MARGIN) * clip_norm * math.sqrt(token_count)
-    return max_norm / max(compute_norm(gradient), max_norm)
+    return compute_clip_factor(gradient, token_count, (1 - ROUNDING_MARGIN) * clip_norm)
 
 
 def compute_noise_deviations(settings: DifferentialPrivacySettings) -> NoiseDeviations:

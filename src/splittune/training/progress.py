@@ -18,33 +18,14 @@ class RunProgress:
     """`acknowledged_token_count` when the operator asked the run to finish."""
     is_cool_down_complete: bool = False
     """Whether the ledger has refused a step that would have exceeded the cool-down's tokens."""
-    discounted_token_count: int = 0
-    """Of the acknowledged tokens, the part that repetition weights have removed. 0 in a private run."""
-    planned_discounted_token_count: int = 0
-    """The same of the reported tokens, extrapolated from each phone's saved steps to its plan."""
 
     @property
     def remaining_token_count(self) -> int:
         return max(self.reported_token_count - self.acknowledged_token_count, 0)
 
-    @property
-    def effective_token_count(self) -> int:
-        """The reported tokens that train the adapters (journal/repetitive-phone-schedule.md)."""
-        return self.reported_token_count - self.planned_discounted_token_count
-
-    @property
-    def effective_remaining_token_count(self) -> int:
-        return max(
-            self.effective_token_count - self.acknowledged_token_count + self.discounted_token_count, 0
-        )
-
     def truncate_plans(self, end_token_count: int) -> "RunProgress":
         """Return the progress of a schedule that ends at `end_token_count` acknowledged tokens."""
-        return replace(
-            self,
-            reported_token_count=end_token_count,
-            planned_discounted_token_count=self.discounted_token_count,
-        )
+        return replace(self, reported_token_count=end_token_count)
 
     @property
     def cool_down_fraction(self) -> float:
@@ -84,24 +65,9 @@ class RunProgress:
 def estimate_run_length(settings: TrainingSettings, progress: RunProgress) -> int:
     """Return the expected tokens of the whole run, at least 1."""
     reported_token_count = max(progress.reported_token_count, progress.acknowledged_token_count)
-    return _apply_hint(
-        settings.planned_token_count or 0, reported_token_count, progress.remaining_token_count
-    )
-
-
-def estimate_effective_run_length(settings: TrainingSettings, progress: RunProgress) -> int:
-    """Return `estimate_run_length` without the discounted tokens."""
-    remaining_token_count = progress.effective_remaining_token_count
-    return _apply_hint(
-        (settings.planned_token_count or 0) - progress.planned_discounted_token_count,
-        progress.acknowledged_token_count - progress.discounted_token_count + remaining_token_count,
-        remaining_token_count,
-    )
-
-
-def _apply_hint(hinted_token_count: int, reported_token_count: int, remaining_token_count: int) -> int:
+    hinted_token_count = settings.planned_token_count or 0
     if reported_token_count == 0:
         return max(hinted_token_count, 1)
     # A hint that is too high loses its effect as the reported plans run out.
-    max_token_count = reported_token_count + remaining_token_count
+    max_token_count = reported_token_count + progress.remaining_token_count
     return max(reported_token_count, min(hinted_token_count, max_token_count))

@@ -57,7 +57,7 @@ def plan_regularization(
             learning_rate=settings.learning_rate,
             weight_decay=weight_decay if settings.weight_decay is None else settings.weight_decay,
         )
-    tokens_per_weight = progress.effective_token_count / settings.epochs / adapter_value_count
+    tokens_per_weight = progress.reported_token_count / settings.epochs / adapter_value_count
     tokens_per_weight = min(max(tokens_per_weight, MIN_TOKENS_PER_WEIGHT), MAX_TOKENS_PER_WEIGHT)
     useful_epoch_count = USEFUL_EPOCH_COUNT * tokens_per_weight**USEFUL_EPOCH_EXPONENT
     epoch_count = min(settings.epochs, MAX_EPOCH_RATIO * useful_epoch_count)

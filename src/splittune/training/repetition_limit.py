@@ -1,7 +1,7 @@
 """How many of one phone's copies of an unknown phrase a run trains on (journal/memorization.md)."""
 
 from splittune.config.run import RunSettings
-from splittune.training.progress import RunProgress, estimate_effective_run_length
+from splittune.training.progress import RunProgress, estimate_run_length
 
 COPIES_PER_TOKEN_RATIO = 3
 """Times the tokens of an epoch for each adapter weight. With less text, the adapters memorize sooner."""
@@ -14,6 +14,6 @@ def compute_copy_limit(
 ) -> int:
     if hidden_size > MAX_MULTIPLE_COPY_HIDDEN_SIZE:
         return 1
-    epoch_token_count = estimate_effective_run_length(settings.training, progress) / settings.training.epochs
+    epoch_token_count = estimate_run_length(settings.training, progress) / settings.training.epochs
     copy_count = int(COPIES_PER_TOKEN_RATIO * epoch_token_count / adapter_value_count)
     return max(min(copy_count, settings.samples.max_phrase_repetitions), 1)

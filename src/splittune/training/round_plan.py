@@ -4,7 +4,8 @@ import math
 from dataclasses import dataclass
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
-from splittune.training.progress import RunProgress, estimate_effective_run_length
+from splittune.errors import ConfigurationError
+from splittune.training.progress import RunProgress, estimate_run_length
 
 SERIAL_PASS_COUNT = 800
 """The run's tokens over those in gradient passes. Accuracy follows this number."""
@@ -26,6 +27,8 @@ MAX_SUMMED_ROUND_FRACTION = 0.25
 """The part of a phone-stream round that one update may cover."""
 MIN_IDLE_TIMEOUT_FRACTION = 1 / 30
 """Of `round_timeout_seconds`."""
+MAX_PRIVATE_ROUND_RATIO = 2
+"""A private run's limit on rounds over its planned rounds (journal/private-round-limit.md)."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,19 +53,16 @@ def plan_rounds(
     phone_end_token_count: int | None = None,
 ) -> RoundPlan:
     """The two token counts are the fleet's measured means. They determine the round sizes, not the limits."""
-    run_token_count = estimate_effective_run_length(settings, progress)
+    run_token_count = estimate_run_length(settings, progress)
     if settings.differential_privacy.is_enabled:
         # Rounds that are sized for the phones enrolled so far would each add the full noise to few tokens.
-        if (
-            settings.differential_privacy.use_planned_token_count
-            and progress.cool_down_start_token_count is None
-        ):
+        if progress.cool_down_start_token_count is None:
             run_token_count = max(run_token_count, settings.planned_token_count or 0)
         return _plan_private_rounds(settings, run_token_count)
     default_limit = _compute_default_computing_limit(run_token_count)
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
     if phone_end_token_count and progress.acknowledged_token_count <= phone_end_token_count:
-        run_token_count = phone_end_token_count - progress.discounted_token_count
+        run_token_count = phone_end_token_count
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
         settings.in_flight_token_count, settings.phone_round_token_count, max(default_limit, computing_limit)
@@ -89,6 +89,39 @@ def compute_private_idle_timeout_seconds(settings: TrainingSettings, progress: R
     """
     remaining_fraction = progress.remaining_token_count / max(progress.reported_token_count, 1)
     return settings.round_timeout_seconds * max(remaining_fraction, MIN_IDLE_TIMEOUT_FRACTION)
+
+
+def require_private_plan(settings: TrainingSettings) -> None:
+    """Raise ConfigurationError if a new private run has no plan from which to size its rounds."""
+    if settings.differential_privacy.is_enabled and settings.planned_token_count is None:
+        raise ConfigurationError(
+            f"epsilon is {settings.differential_privacy.epsilon:g}, but planned_token_count is not set; pass "
+            "--planned-tokens with the tokens of all phones over all epochs, counting at most "
+            f"max_phone_token_count={settings.differential_privacy.max_phone_token_count} for each phone"
+        )
+
+
+def compute_max_round_count(settings: TrainingSettings) -> int | None:
+    """Return the limit on the noisy rounds of each stream, or None if the run has no limit.
+
+    A round holds one update of a phone, so phones that do not train at the same time cannot fill one. The
+    ledger drains the run one round before the limit.
+    """
+    if not settings.differential_privacy.is_enabled or settings.planned_token_count is None:
+        return None
+    round_count = settings.differential_privacy.round_count
+    if settings.round_token_count:
+        round_count = max(round_count, math.ceil(settings.planned_token_count / settings.round_token_count))
+    return MAX_PRIVATE_ROUND_RATIO * round_count
+
+
+def describe_round_limit(settings: TrainingSettings) -> str:
+    """Return the message for a run that `compute_max_round_count` has ended."""
+    return (
+        f"The run stopped at its limit of {compute_max_round_count(settings)} noisy rounds, so some phones "
+        "may not have finished. Too few phones trained at the same time to fill the rounds, or "
+        f"planned_token_count={settings.planned_token_count} was too low."
+    )
 
 
 def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> RoundPlan:

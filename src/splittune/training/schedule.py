@@ -71,8 +71,8 @@ def create_schedule_state(progress: RunProgress) -> ScheduleState:
     return ScheduleState(
         round_count=0,
         averaged_token_count=0,
-        reported_token_count=progress.effective_token_count,
-        peak_remaining_token_count=progress.effective_token_count,
+        reported_token_count=progress.reported_token_count,
+        peak_remaining_token_count=progress.reported_token_count,
     )
 
 
@@ -90,9 +90,9 @@ def schedule_round(
     progress: RunProgress,
 ) -> RoundSchedule:
     state = _advance_state(previous, counts, progress)
-    run_fraction = counts.token_count / max(progress.effective_token_count, counts.token_count)
+    run_fraction = counts.token_count / max(progress.reported_token_count, counts.token_count)
     warm_up = min(max(state.round_count, 1) / WARM_UP_ROUND_COUNT, 1.0)
-    remaining_fraction = progress.effective_remaining_token_count / state.decay_token_count
+    remaining_fraction = progress.remaining_token_count / state.decay_token_count
     decay = max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
     damping = MAX_UNDAMPED_STALENESS / max(counts.mean_staleness, MAX_UNDAMPED_STALENESS)
     factor = warm_up * decay * damping * counts.mean_weight
@@ -115,8 +115,8 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     So it is the mean remaining fraction of the open plans: a linear decay if all phones join early, about a
     half while they replace each other, and a decay for each phone if they arrive one at a time.
     """
-    remaining_token_count = max(progress.effective_remaining_token_count, 1)
-    reported_change = progress.effective_token_count - state.reported_token_count
+    remaining_token_count = max(progress.remaining_token_count, 1)
+    reported_change = progress.reported_token_count - state.reported_token_count
     # A cancelled plan leaves both counts. Otherwise one huge report would lower the rate for good.
     cancelled_token_count = max(-reported_change, 0)
     decay_token_count = (state.decay_token_count or state.peak_remaining_token_count) - cancelled_token_count
@@ -129,7 +129,7 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
     return ScheduleState(
         round_count=state.round_count + (counts.mean_weight >= MIN_WARM_UP_WEIGHT),
         averaged_token_count=state.averaged_token_count + counts.token_count * counts.mean_weight**2,
-        reported_token_count=progress.effective_token_count,
+        reported_token_count=progress.reported_token_count,
         peak_remaining_token_count=max(
             state.peak_remaining_token_count - cancelled_token_count, remaining_token_count
         ),

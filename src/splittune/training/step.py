@@ -7,7 +7,9 @@ import torch
 from splittune.codec.interface import StepCoder, TensorKind
 from splittune.model.batch import TokenBatch
 from splittune.model.parts import PhoneModel, ShardModel
-from splittune.training.head_correction import correct_head_gradient
+from splittune.training.head_correction import add_prediction_term, decode_head_gradient
+from splittune.training.plausibility import is_head_gradient_plausible
+from splittune.training.update_weight import count_weighted_tokens
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -23,10 +25,9 @@ class StepResult:
     phone_gradient: torch.Tensor
     """Of the phone's adapters, before the adapter codec. It is empty if the step has no cut gradient."""
     shard_gradient: torch.Tensor
-    masked_row_count: int
     loss_sum: float
     """As the shard estimated it."""
-    is_plausible: bool
+    weighted_token_count: int
 
 
 def run_step(
@@ -55,18 +56,16 @@ def run_step(
         hidden = transfer_tensor(TensorKind.FINAL_HIDDEN, shard_pass.output, shard_coder, phone_coder)
         _, sent_gradient = phone_model.head.compute_loss_gradient(hidden, batch)
         frames[TensorKind.HEAD_GRADIENT] = phone_coder.encode(TensorKind.HEAD_GRADIENT, sent_gradient.numpy())
-    head_gradient, loss_sum, masked_row_count, is_plausible = correct_head_gradient(
-        shard_coder,
-        frames.get(TensorKind.HEAD_GRADIENT),
-        shard_pass.output,
-        phone_head=phone_model.head,
-        exact_head=shard_model.head,
+    received = decode_head_gradient(shard_coder, frames.get(TensorKind.HEAD_GRADIENT), phone_model.head)
+    head_gradient, loss_sum = add_prediction_term(
+        received.compute_label_term(), shard_pass.output, shard_model.head, batch.layout
     )
     cut_gradient, shard_gradient = shard_pass.backward(head_gradient)
     phone_gradient = torch.empty(0)
     if shard_coder.context.sends_cut_gradient:
         cut_gradient = transfer_tensor(TensorKind.CUT_GRADIENT, cut_gradient, shard_coder, phone_coder)
         phone_gradient = phone_pass.backward(cut_gradient)
+    is_plausible = is_head_gradient_plausible(received, phone_model.head)
     return StepResult(
         frames=frames,
         cut_activation=cut_activation,
@@ -74,7 +73,6 @@ def run_step(
         head_gradient=head_gradient,
         phone_gradient=phone_gradient,
         shard_gradient=shard_gradient,
-        masked_row_count=masked_row_count,
         loss_sum=loss_sum,
-        is_plausible=is_plausible,
+        weighted_token_count=count_weighted_tokens(batch.layout, is_plausible),
     )

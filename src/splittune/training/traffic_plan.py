@@ -48,7 +48,7 @@ def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunP
     targets = settings.codec.calibrated
     tokens_per_weight = targets.assumed_tokens_per_weight
     if tokens_per_weight is None:
-        tokens_per_weight = progress.effective_token_count / settings.training.epochs / adapter_value_count
+        tokens_per_weight = progress.reported_token_count / settings.training.epochs / adapter_value_count
     relative_size = min(tokens_per_weight / DATA_RICH_TOKENS_PER_WEIGHT, 1.0)
     noise_factor = max(relative_size * targets.data_rich_noise_factor, 1.0)
     if relative_size <= targets.data_rich_phone_fraction:
@@ -56,10 +56,9 @@ def plan_traffic(settings: RunSettings, adapter_value_count: int, progress: RunP
         return TrafficPlan(
             run_progress=progress.completed_fraction,
             gradient_noise_factor=noise_factor,
-            max_lag_token_count=round(lag_fraction * progress.effective_token_count),
+            max_lag_token_count=round(lag_fraction * progress.reported_token_count),
         )
-    end_token_count = round(targets.data_rich_phone_fraction / relative_size * progress.effective_token_count)
-    end_token_count += progress.discounted_token_count
+    end_token_count = round(targets.data_rich_phone_fraction / relative_size * progress.reported_token_count)
     return TrafficPlan(
         run_progress=progress.truncate_plans(end_token_count).completed_fraction,
         gradient_noise_factor=noise_factor,

@@ -25,8 +25,8 @@ from splittune.model.backend import select_backend
 from splittune.model.batch import BatchLayout, build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.references.chain import extend_reference
-from splittune.training.head_correction import correct_head_gradient
 from tests.tiny_models import create_random_samples
+from tests.training.test_head_correction import correct_head_gradient
 
 ACTIVATION, HIDDEN, HEAD_GRADIENT, CUT_GRADIENT = TensorKind
 BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))

@@ -66,9 +66,7 @@ class MembershipClient:
             url, _, shard_id = error.detail.partition(" ")
             self._rebalancing_target = ShardAddress(shard_id, url)
 
-    async def join_run(
-        self, planned_token_count: int, estimated_discounted_token_count: int = 0
-    ) -> list[ListedStep]:
+    async def join_run(self, planned_token_count: int) -> list[ListedStep]:
         """Select a shard, and return the saved steps that the phone may not know of."""
         saved_steps: list[ListedStep] = []
         unlisted_indexes = [
@@ -76,9 +74,7 @@ class MembershipClient:
         ]
         first_step_index = min([self._progress.first_unconfirmed_index, *unlisted_indexes])
         while True:
-            reply = await self._ask_shards(
-                planned_token_count, estimated_discounted_token_count, first_step_index
-            )
+            reply = await self._ask_shards(planned_token_count, first_step_index)
             self._progress.enrolment = reply.enrolment or self._progress.enrolment
             if reply.phrase_key and not reply.phrase_filter_key:
                 # Such a shard ignores `omitted_label_count`, and would compute a wrong gradient.
@@ -123,9 +119,7 @@ class MembershipClient:
             progress.used_shard_ids.discard(shard_id)
         return reply
 
-    async def _ask_shards(
-        self, planned_token_count: int, estimated_discounted_token_count: int, first_step_index: int
-    ) -> JoinReply:
+    async def _ask_shards(self, planned_token_count: int, first_step_index: int) -> JoinReply:
         """Ask the known shards in turn. The phone keeps its own shard if a rebalancing target fails."""
         target, self._rebalancing_target = self._rebalancing_target, None
         known_urls = self._list_known_urls(target)
@@ -145,7 +139,6 @@ class MembershipClient:
                 manifest_digest=self._context.runtime.bundle.manifest_digest,
                 enrolment_key=None,
                 planned_token_count=planned_token_count,
-                estimated_discounted_token_count=estimated_discounted_token_count,
                 first_step_index=first_step_index,
                 preferred_shard_id=target.shard_id if target and url == target.url else own_shard_id,
                 unreachable_urls=tuple(unusable_urls),

@@ -6,7 +6,6 @@ from dataclasses import replace
 import msgspec
 
 from splittune.errors import FrameError
-from splittune.model.batch import build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import build_samples
 from splittune.phone.data.dataset import StoredBatch, count_marked_copies, keep_lower_marks, mark_repetitions
@@ -18,41 +17,6 @@ from splittune.phone.session.lifecycle import report_storage_errors
 from splittune.phone.state.records import BatchCounts
 from splittune.phone.state.untrained_counts import subtract_untrained_counts
 from splittune.phone.step.plan import StepPlan
-from splittune.training.update_weight import compute_repetition_weight, count_discounted_tokens
-
-
-async def estimate_discounted_tokens(context: SessionContext, plan: StepPlan) -> int:
-    """Return the unsaved tokens of `plan` that repetition weights will remove.
-
-    The phone has no key before its first `join`, so it counts unmarked batches in a temporary table.
-    """
-    runtime, progress = context.runtime, context.state.progress
-    settings = runtime.settings.samples
-    epoch_counts = {
-        batch_id: count
-        for batch_id in plan.batches
-        if (count := runtime.settings.training.epochs - progress.saved_epoch_counts.get(batch_id, 0)) > 0
-    }
-    if progress.is_evaluating or not epoch_counts:
-        return 0
-
-    def count_tokens() -> int:
-        batches = [plan.batches[batch_id].stored for batch_id in epoch_counts]
-        if any(batch.repetitions is None for batch in batches):
-            counter = RepetitionCounter(
-                runtime.tokenizer, settings.max_phrase_repetitions, eos_token_id=runtime.spec.eos_token_id
-            )
-            batches = list(mark_repetitions(batches, counter, runtime.spec, settings))
-        token_count = 0
-        for batch in batches:
-            samples = plan.batches[batch.batch_id].samples
-            layout = build_token_batch(samples, batch.repetitions or (), batch.omitted_label_indices).layout
-            layout = layout.allow_copies(settings.max_phrase_repetitions)
-            weight = compute_repetition_weight(layout, len(layout.repetitions))
-            token_count += count_discounted_tokens(layout.token_count, weight) * epoch_counts[batch.batch_id]
-        return token_count
-
-    return await context.workers.run_computation(count_tokens)
 
 
 async def mark_new_batches(

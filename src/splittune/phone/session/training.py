@@ -26,7 +26,7 @@ from splittune.phone.history import JoinEvent
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
 from splittune.phone.session.membership import MembershipClient
-from splittune.phone.session.phrase_marking import estimate_discounted_tokens, mark_new_batches
+from splittune.phone.session.phrase_marking import mark_new_batches
 from splittune.phone.step.plan import StepPlan
 from splittune.phone.step.receipts import ReceiptRecorder
 from splittune.phone.step.scheduler import StepScheduler
@@ -66,7 +66,6 @@ class TrainingSession:
         self._report_progress = report_progress
         self._has_evaluated_all = False
         self._has_refused_replay = False
-        self._estimated_discounted_token_count: int | None = None
         self._last_receipt_time = time.monotonic()
         self._retries = RetryPolicy(context.settings, random.Random())
         self._membership = MembershipClient(context)
@@ -246,11 +245,7 @@ class TrainingSession:
     async def _join_run(self) -> None:
         context = self._context
         plan = self._plan
-        if self._estimated_discounted_token_count is None:
-            self._estimated_discounted_token_count = await estimate_discounted_tokens(context, plan)
-        saved_steps = await self._membership.join_run(
-            plan.planned_token_count, self._estimated_discounted_token_count
-        )
+        saved_steps = await self._membership.join_run(plan.planned_token_count)
         self._outbox.has_discarded_update = False
         if self._progress.is_membership_ended:
             return

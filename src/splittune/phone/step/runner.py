@@ -26,6 +26,7 @@ _UNSAVED_REFUSAL_CODES = (RefusalCode.RUN_PAUSED, RefusalCode.RUN_CLOSED, Refusa
 @dataclass(frozen=True, kw_only=True)
 class AttemptResult:
     adapter_gradient: np.ndarray | None
+    weighted_token_count: int
     compute_seconds: float
 
 
@@ -97,7 +98,9 @@ async def run_attempt(
     )
     hooks.observe_stage(StepStage.REFERENCE_STORED)
     return AttemptResult(
-        adapter_gradient=result.adapter_gradient, compute_seconds=computation.compute_seconds
+        adapter_gradient=result.adapter_gradient,
+        weighted_token_count=reply.weighted_token_count,
+        compute_seconds=computation.compute_seconds,
     )
 
 

@@ -236,7 +236,7 @@ class StepScheduler:
                 self._context.references.delete_references([attempt.step.batch_id])
             raise
         self._window.record_step(result.compute_seconds, step.wire_bytes)
-        await self._outbox.add_gradient(attempt, result.adapter_gradient)
+        await self._outbox.add_gradient(attempt, result.adapter_gradient, result.weighted_token_count)
 
     async def _send_step_request(
         self, step: _RunningStep, request_name: str, request: StepRequest, *, is_last: bool

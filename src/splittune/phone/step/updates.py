@@ -38,6 +38,7 @@ class _GradientSum:
     """The oldest that any of the steps used."""
     step_indexes: list[int] = field(default_factory=list)
     token_count: int = 0
+    weighted_token_count: int = 0
     epoch_index: int = 0
     noise_factor: float = 1.0
 
@@ -60,7 +61,9 @@ class UpdateOutbox:
     def unsent_update_count(self) -> int:
         return len(self._unsent_updates)
 
-    async def add_gradient(self, attempt: AdmittedStep, gradient: np.ndarray | None) -> None:
+    async def add_gradient(
+        self, attempt: AdmittedStep, gradient: np.ndarray | None, weighted_token_count: int
+    ) -> None:
         """Add a saved step's gradient to the open sum.
 
         The sum closes when it is full or spans two versions, and at a step without a gradient. A replay has a
@@ -87,6 +90,7 @@ class UpdateOutbox:
         total.version_number = min(total.version_number, attempt.version_number)
         total.step_indexes.append(step.index)
         total.token_count += self._plan.record_summed_step(step)
+        total.weighted_token_count += weighted_token_count
         total.epoch_index = step.epoch_index
         total.noise_factor = attempt.coder_context.gradient_noise_factor
         is_full = total.token_count >= attempt.max_update_token_count
@@ -175,6 +179,7 @@ class UpdateOutbox:
             update_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
             step_indexes=tuple(sorted(total.step_indexes)),
             token_count=total.token_count,
+            weighted_token_count=total.weighted_token_count,
             version_number=total.version_number,
             gradient_frame=frame,
         )

@@ -42,7 +42,6 @@ class RecordChecker:
             held_receipts,
             request.first_step_index,
             MAX_LIST_LENGTH,
-            request.estimated_discounted_token_count,
         )
         if resumption is None:
             await self.gate.tracker.halt_run("the store lacks a phone that was enrolled")

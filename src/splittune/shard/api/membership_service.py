@@ -117,9 +117,7 @@ class MembershipService:
     async def _report_plan(self, phone_id: bytes, request: JoinRequest) -> PhoneRecord | None:
         """Return None if the phone is not enrolled."""
         report_plan = self.store.ledger.report_plan
-        return await self.store.call_ledger(
-            report_plan, phone_id, request.planned_token_count, request.estimated_discounted_token_count
-        )
+        return await self.store.call_ledger(report_plan, phone_id, request.planned_token_count)
 
     async def _enrol_phone(self, phone_id: bytes, request: JoinRequest, secret: str) -> PhoneRecord:
         try:
@@ -137,7 +135,6 @@ class MembershipService:
             is_evaluating,
             request.planned_token_count,
             token_id,
-            request.estimated_discounted_token_count,
         )
 
     async def _list_saved_steps(self, phone_id: bytes, request: JoinRequest) -> list[SavedStep]:

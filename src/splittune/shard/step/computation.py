@@ -15,9 +15,15 @@ from splittune.codec.interface import Codec, StepContext, TensorKind
 from splittune.monitoring import create_counters
 from splittune.shard.step.passes import LocalPasses, PassInput
 from splittune.store.records import AdapterVersion
-from splittune.training.head_correction import compute_cancelled_rows, decode_label_term
+from splittune.training.head_correction import compute_cancelled_rows, decode_head_gradient
+from splittune.training.update_weight import count_weighted_tokens
 
-COUNTER_NAMES = ("model_cpu_seconds_total", "recomputed_passes_total", "reused_passes_total")
+COUNTER_NAMES = (
+    "implausible_steps_total",
+    "model_cpu_seconds_total",
+    "recomputed_passes_total",
+    "reused_passes_total",
+)
 
 
 @dataclass(kw_only=True)
@@ -54,9 +60,7 @@ class GradientResult:
     adapter_gradient: torch.Tensor
     loss_sum: float
     """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
-    masked_row_count: int
-    is_plausible: bool
-    """See `CorrectedGradient.is_plausible`."""
+    weighted_token_count: int
 
 
 class EncodedReply(NamedTuple):
@@ -79,6 +83,7 @@ class ShardComputation:
         self._input: PassInput | None = None
         self._cancelled_rows: torch.Tensor | None = None
         self._label_term: torch.Tensor | None = None
+        self._weighted_token_count = 0
         self._cut_gradient: torch.Tensor | None = None
 
     @property
@@ -110,9 +115,13 @@ class ShardComputation:
 
     def decode_inputs(self, head_gradient_frame: bytes | None) -> None:
         self.decode_activation()
-        self._label_term = decode_label_term(
-            self._coder, head_gradient_frame, self._resources.passes, self._cancelled_rows
-        )
+        passes = self._resources.passes
+        received = decode_head_gradient(self._coder, head_gradient_frame, passes, self._cancelled_rows)
+        with self._resources.measure_model_time():
+            is_plausible = passes.is_head_gradient_plausible(received)
+        self._resources.add_count("implausible_steps_total", not is_plausible)
+        self._weighted_token_count = count_weighted_tokens(self._layout, is_plausible)
+        self._label_term = received.compute_label_term()
         self._cancelled_rows = None
 
     def run_gradient_pass(self, version: AdapterVersion) -> GradientResult:
@@ -120,9 +129,7 @@ class ShardComputation:
         resources = self._resources
         with resources.measure_model_time():
             gradients = resources.passes.compute_gradients(self._input, self._label_term, version)
-        cut_gradient, adapter_gradient, loss_sum, masked_row_count, is_plausible, reuses_first_pass = (
-            gradients
-        )
+        cut_gradient, adapter_gradient, loss_sum, reuses_first_pass = gradients
         if self.needs_head_gradient:
             resources.add_count("reused_passes_total" if reuses_first_pass else "recomputed_passes_total")
         self._input = self._label_term = None
@@ -134,8 +141,7 @@ class ShardComputation:
             version=version,
             adapter_gradient=adapter_gradient,
             loss_sum=loss_sum,
-            masked_row_count=masked_row_count,
-            is_plausible=is_plausible,
+            weighted_token_count=self._weighted_token_count,
         )
 
     def encode_reply(self) -> EncodedReply:

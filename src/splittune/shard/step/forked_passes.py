@@ -12,10 +12,10 @@ import torch
 from splittune.forking import ForkedWorkers, WorkerExitError
 from splittune.model.backend import set_thread_count
 from splittune.model.batch import BatchLayout, join_rows, split_layout, split_rows
+from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel
 from splittune.shard.step.passes import MIN_CONCURRENT_VALUE_COUNT, LocalPasses, PassGradients, PassInput
 from splittune.store.records import AdapterVersion
-from splittune.training.head_correction import PhoneHead
 
 MAX_HIDDEN_SIZE = 1024
 """Threads scale on a wider model, and each part of a pass would read all of its weights from memory."""
@@ -30,7 +30,7 @@ class ForkedPasses(LocalPasses):
     def __init__(
         self,
         model: ShardModel,
-        phone_head: PhoneHead,
+        phone_head: OutputHead,
         graph_budget_bytes: int,
         process_count: int,
         part_count: int,
@@ -82,19 +82,12 @@ class ForkedPasses(LocalPasses):
         label_terms = split_rows(label_term, layouts)
         for layout, part in zip(layouts, label_terms, strict=True):
             part[0] *= layout.sample_count / step.layout.sample_count
-        cut_gradients, adapter_gradients, totals = self._map_parts(
+        cut_gradients, adapter_gradients, loss_sums = self._map_parts(
             self._compute_part_gradients, thread_count, layouts, activations, label_terms, adapters
         )
         cut_gradient = join_rows(cut_gradients)
         cut_gradient[0] = sum(part[0] for part in cut_gradients)
-        loss_sum, masked_row_count, implausible_count = torch.stack(totals).sum(0).tolist()
-        return PassGradients(
-            cut_gradient,
-            torch.stack(adapter_gradients).sum(0),
-            loss_sum,
-            int(masked_row_count),
-            not implausible_count,
-        )
+        return PassGradients(cut_gradient, torch.stack(adapter_gradients).sum(0), float(sum(loss_sums)))
 
     def _is_local(self, rows: torch.Tensor) -> bool:
         """A large, undivided pass is as fast on a thread, which shares the heap and the compiled kernels."""
@@ -144,8 +137,7 @@ class ForkedPasses(LocalPasses):
     ) -> list[torch.Tensor]:
         forward_pass = self._model.forward(cut_activation, layout, adapters)
         gradients = self._backpropagate_loss(forward_pass, layout, label_term)
-        totals = torch.tensor([gradients.loss_sum, gradients.masked_row_count, not gradients.is_plausible])
-        return [gradients.cut_gradient, gradients.adapter_gradient, totals]
+        return [gradients.cut_gradient, gradients.adapter_gradient, torch.tensor([gradients.loss_sum])]
 
 
 def _divide_pass(layout: BatchLayout, max_core_count: int) -> tuple[list[BatchLayout], int]:

@@ -8,9 +8,11 @@ from typing import NamedTuple
 import torch
 
 from splittune.model.batch import BatchLayout
+from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel, ShardPass
 from splittune.store.records import AdapterVersion
-from splittune.training.head_correction import PhoneHead, add_prediction_term
+from splittune.training.head_correction import ReceivedGradient, add_prediction_term
+from splittune.training.plausibility import is_head_gradient_plausible
 
 MIN_CONCURRENT_VALUE_COUNT = 200_000
 """Of a step's tensors. Threads that work on smaller ones spend most of their time exchanging the GIL."""
@@ -28,8 +30,6 @@ class PassGradients(NamedTuple):
     cut_gradient: torch.Tensor
     adapter_gradient: torch.Tensor
     loss_sum: float
-    masked_row_count: int
-    is_plausible: bool
     reuses_first_pass: bool = False
 
 
@@ -67,7 +67,7 @@ class PassCache:
 class LocalPasses:
     """Thread-safe."""
 
-    def __init__(self, model: ShardModel, phone_head: PhoneHead, graph_budget_bytes: int) -> None:
+    def __init__(self, model: ShardModel, phone_head: OutputHead, graph_budget_bytes: int) -> None:
         self._model = model
         self._phone_head = phone_head
         self._cache = PassCache(graph_budget_bytes)
@@ -94,6 +94,9 @@ class LocalPasses:
         """Evaluate the phones' head."""
         return self._phone_head.compute_expected_rows(hidden)
 
+    def is_head_gradient_plausible(self, received: ReceivedGradient) -> bool:
+        return is_head_gradient_plausible(received, self._phone_head)
+
     def compute_gradients(
         self, step: PassInput, label_term: torch.Tensor, version: AdapterVersion
     ) -> PassGradients:
@@ -108,7 +111,7 @@ class LocalPasses:
     def _backpropagate_loss(
         self, forward_pass: ShardPass, layout: BatchLayout, label_term: torch.Tensor
     ) -> PassGradients:
-        head_gradient, loss_sum, masked_row_count, is_plausible = add_prediction_term(
+        head_gradient, loss_sum = add_prediction_term(
             label_term, forward_pass.output, self._model.head, layout
         )
-        return PassGradients(*forward_pass.backward(head_gradient), loss_sum, masked_row_count, is_plausible)
+        return PassGradients(*forward_pass.backward(head_gradient), loss_sum)

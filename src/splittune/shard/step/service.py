@@ -86,7 +86,9 @@ class StepService:
             if link is not None:
                 await self.references.append_link(attempt, link)
         self.observe_stage(StepStage.REFERENCE_STORED)
-        yield StepReply(cut_gradient_frame, receipt, shard_version)
+        yield StepReply(
+            cut_gradient_frame, receipt, shard_version, weighted_token_count=result.weighted_token_count
+        )
 
     async def handle_request(self, attempt: Attempt, request: StepRequest) -> StepReply:
         """Answer a claimed attempt's request, with the phone update and the admission that it carries."""

@@ -1,0 +1,51 @@
+import math
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.emulated_run import Capacity
+from benchmarks.accuracy.emulation import create_worker, train_adapters
+from splittune import example
+from splittune.config.loading import build_settings
+from splittune.config.model import ModelSettings
+from splittune.config.training import TrainingSettings
+from splittune.errors import ModelError
+from splittune.model.adapters import initialize_adapters
+from splittune.model.backend import use_single_thread
+from splittune.model.spec import inspect_model
+from splittune.phone.data.reader import read_messages
+from splittune.training.clip_norms import measure_clip_norms
+from tests.pretrained_model import create_pretrained_model
+from tests.tiny_models import create_tiny_model
+
+
+def test_honest_run_is_hardly_clipped(tmp_path):
+    with use_single_thread():
+        model_directory = create_pretrained_model(tmp_path)
+    values = {"model.name": str(model_directory), "codec.name": "none", "samples.batch_token_count": 256}
+    settings = build_settings(values | {"samples.max_phrase_repetitions": 0})
+    worker = create_worker(settings, read_messages(example.TRAIN_PATH, settings.data))
+    _, run = train_adapters(settings, worker, Capacity(), "steered", None, 1)
+    assert min(np.mean(stream.update_weights) for stream in (run.phone_stream, run.shard_stream)) > 0.95
+
+
+def test_norms_follow_the_adapters_scale_and_the_initial_adapter(tmp_path):
+    """All three measurements share one cache."""
+    name = str(create_tiny_model("gpt2", tmp_path))
+    spec = inspect_model(ModelSettings(name=name))
+    norms = measure_clip_norms(spec, TrainingSettings())
+    scaled_spec = inspect_model(ModelSettings(name=name, lora_alpha=8 * spec.lora_scale * 8))
+    initial_weights = 10 * initialize_adapters(spec, 0).numpy()
+    for larger_norms in (
+        measure_clip_norms(scaled_spec, TrainingSettings()),
+        measure_clip_norms(spec, TrainingSettings(), initial_weights),
+    ):
+        assert larger_norms.phone > 2 * norms.phone > 0
+        assert larger_norms.shard > 2 * norms.shard > 0
+
+
+def test_initial_adapter_that_is_not_finite_is_refused(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    weights = np.full(spec.full_layout.value_count, math.nan, np.float32)
+    with pytest.raises(ModelError, match="not finite on sample text"):
+        measure_clip_norms(spec, TrainingSettings(), weights)
