@@ -9,6 +9,7 @@ from splittune.replica.member import Member
 
 Follower, Leader = follower.LogFollower, leader.LogLeader
 
+# A function, then pairs of old and new text.
 MUTATIONS = {
     "no fence": (
         quorum.commit_object,
@@ -51,17 +52,18 @@ MUTATIONS = {
     ),
     "confirmation without the entry": (Leader._attempt_commit, " and encoded.name in listing.names", ""),
     "longest log wins": (
-        tail._read_highest_entry,
+        tail.find_tail,
         "reversed(view.list_names())",
         "sorted(view.list_names(), key=lambda name: name.split('-')[2], reverse=True)",
     ),
     "unreadable tail skipped": (
-        tail._read_highest_entry,
-        "ObjectLostError:\n                if not await _is_abandoned(stores, view, name, start_after):",
-        "ObjectLostError.__base__:\n                if False:",
+        tail.find_tail,
+        "except ObjectLostError:",
+        "except ObjectLostError.__base__:\n            continue",
     ),
-    "abandoned tail never skipped": (tail._is_abandoned, "not view.is_stable_and_total or", "True or"),
-    "majority's tail skipped": (tail._is_abandoned, " or stores.is_majority(holders)", ""),
+    "abandoned tail never skipped": (tail._is_abandoned, "stores.is_majority(holders)", "True"),
+    "majority's tail skipped": (tail._is_abandoned, "stores.is_majority(holders)", "False"),
+    "tail skipped without the claim on all stores": (tail._is_abandoned, "if claim_name and", "if False and"),
     "no listing after the reads": (
         tail._is_abandoned,
         "describe_copies(listings) == describe_copies(view.listings)",
@@ -82,10 +84,17 @@ MUTATIONS = {
     "checksum ignored": (store_set.Member.get_content, " and is_intact(self._prefix + name, sealed)", ""),
     "snapshot includes later records": (Leader.write_snapshot, "self._batches.append(_Batch())", "pass"),
     "stale blob accepted": (Leader.check_blob, "index < self._submitted_blob_floor_index", "False"),
-    "blob above the floor deleted": (
+    "no blob floor": (
         Leader.collect_garbage,
+        "if any(",
+        "if False and any(",
         "parse_blob_index(name) < self._head.entry.blob_floor_index",
         "True",
+    ),
+    "blob floor not inherited": (
+        leader.create_successor,
+        "blob_changes={},",
+        "blob_changes={}, **({} if epoch == parent.entry.epoch else {'blob_floor_index': 0}),",
     ),
     "uncommitted removal deletes a blob": (
         Leader.collect_garbage,
@@ -98,11 +107,13 @@ MUTATIONS = {
 
 @contextlib.contextmanager
 def apply_mutation(name):
-    function, old_text, new_text = MUTATIONS[name]
+    function, *texts = MUTATIONS[name]
     source = textwrap.dedent(inspect.getsource(function))
-    assert old_text in source, f"the mutation {name!r} no longer matches the source"
+    for old_text, new_text in zip(texts[::2], texts[1::2], strict=True):
+        assert old_text in source, f"the mutation {name!r} no longer matches the source"
+        source = source.replace(old_text, new_text)
     namespace = dict(function.__globals__)
-    exec(source.replace(old_text, new_text), namespace)
+    exec(source, namespace)
     original_code, function.__code__ = function.__code__, namespace[function.__name__].__code__
     try:
         yield

@@ -5,7 +5,6 @@ import collections
 import errno
 import functools
 import random
-from pathlib import PurePosixPath
 from unittest import mock
 
 from splittune.commitlog import StoreSet
@@ -38,7 +37,6 @@ def run_on_virtual_clock(coroutine, seed=0):
     generator = random.Random(seed)
     with (
         mock.patch("secrets.token_hex", lambda count: generator.randbytes(count).hex()),
-        mock.patch("splittune.replica.member.sync_directory", lambda path: None),
         mock.patch("splittune.replica.member.TAIL_NAME_COUNT", 64),
         asyncio.Runner(loop_factory=VirtualTimeLoop) as runner,
     ):
@@ -86,8 +84,8 @@ class Disk:
         for name in names:
             self.files.pop(name, None)
 
-    def get_path(self, name):
-        return PurePosixPath(name)
+    def sync_names(self, names):
+        pass
 
 
 class InlineMember(Member):
@@ -130,6 +128,9 @@ class Replica:
         self.network.receivers[name].add(self)
 
     def get_object(self, name):
+        # A bucket, unlike a replica, returns a damaged object.
+        if self.network.generator.random() < 0.5:
+            return self.disk.files.get(name)
         return run_inline(self.member.get_object(name))
 
     def list_objects(self, prefix, start_after=""):

@@ -15,7 +15,13 @@ import msgspec
 
 from splittune.commitlog import LogFollower, StoreSet, copy_log, create_log, read_blob, write_blob
 from splittune.commitlog.format import format_entry_name
-from splittune.errors import LedgerRollbackError, NotLeaderError, StaleBlobError, StoreUnavailableError
+from splittune.errors import (
+    LedgerRollbackError,
+    LogNotFoundError,
+    NotLeaderError,
+    StaleBlobError,
+    StoreUnavailableError,
+)
 from splittune.objects.memory import MemoryStore
 from tests.commitlog.mutations import apply_mutation
 from tests.commitlog.network import PREFIX, Network, get_links, run_on_virtual_clock
@@ -69,6 +75,8 @@ class Simulation:
         """The longest history that any process has reported as committed."""
         self.published_position = None
         self.leaders = []
+        self.delayed_blobs = []
+        """Blobs that are submitted much later, perhaps to another leader."""
         self.deletion_indices = {}
         """For each deleted object, the highest index that a leader knew to be committed at that time."""
         self.counts = collections.Counter()
@@ -136,13 +144,20 @@ class Simulation:
                 await leader.close()
 
     async def run_client(self, leader, state):
+        is_read_only = self.draw(0.3)
         while not self.draw(0.01):
             await self.sleep_randomly(self.generator.choice([0.02, 0.1, 0.5]))
             added_blobs, removed_blobs = [], []
+            if is_read_only:
+                min_record_count, records = len(self.published_records), list(state.records)
+                self.publish(records, await leader.commit(), min_record_count)
+                continue
             if self.generator.random() < 0.3:
                 with contextlib.suppress(StoreUnavailableError):
-                    added_blobs.append(await write_blob(leader.stores, b"blob", leader.position.index))
-                await self.sleep_randomly(1.5 if self.draw(0.3) else 0)
+                    name = await write_blob(leader.stores, b"blob", leader.position.index)
+                    (self.delayed_blobs if self.draw(0.4) else added_blobs).append(name)
+            elif len(self.delayed_blobs) > 1 and self.generator.random() < 0.2:
+                added_blobs.append(self.delayed_blobs.pop(0))
             if self.generator.random() < 0.2 and (live_blobs := sorted(get_live_blobs(state.records))):
                 removed_blobs.append(self.generator.choice(live_blobs))
             min_record_count = len(self.published_records)
@@ -222,10 +237,13 @@ class Simulation:
                 and not any(o.disk.has_intact_object(name) for o in self.network.replicas if o is not replica)
             ):
                 files[name] = sealed
-        disk.files = files
         self.counts["disk faults"] += 1
         if generator.random() < 0.7:
+            disk.files = files
             replica.restart()
+        else:
+            # A running replica does not list files that appear on its disk, so those are no copies.
+            disk.files = {name: sealed for name, sealed in files.items() if name in disk.files}
 
     def repair_replica(self, replica, probability):
         for name in self.network.list_names():
@@ -322,8 +340,8 @@ class Simulation:
             await run_until_first_exit(self.inject_faults(), self.run_reader(), self.run_backups())
             self.has_faults, self.network.long_delay_probability = False, 0
             await self.check_recovery()
-        except LedgerRollbackError as error:
-            raise AssertionError(f"rollback: {error}") from None
+        except (LedgerRollbackError, LogNotFoundError, msgspec.DecodeError) as error:
+            raise AssertionError(f"false halt: {error}") from None
         return self.counts
 
 

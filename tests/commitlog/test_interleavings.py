@@ -214,6 +214,17 @@ async def damage_an_uncommitted_entry_and_restart_all(scenario):
         replica.restart()
 
 
+async def damage_entry_while_a_replica_lacks_the_claim(scenario):
+    scenario.links[B].is_cut = True
+    scenario.links[C].before_request = write_gate = Gate("put_object")
+    await scenario.submit(b"x")
+    scenario.replicas[A].damage_object(scenario.get_last_name(A))
+    scenario.rival_links[C].before_request = fail_writes
+    entry_gate = await scenario.start_takeover()
+    await write_gate.open()
+    await entry_gate.open()
+
+
 async def lose_the_first_copy_of_an_adopted_entry(scenario):
     scenario.links[B].is_cut = scenario.links[C].is_cut = True
     await scenario.submit(b"x")
@@ -230,7 +241,9 @@ async def move_entry_between_reads(scenario):
 
     def create_hook(index):
         async def move_copy_away(operation, read_name):
-            if (operation, read_name) == ("get_object", name) and scenario.replicas[index].get_object(name):
+            if (operation, read_name) == ("get_object", name) and scenario.replicas[
+                index
+            ].disk.has_intact_object(name):
                 scenario.network.repair_object(name, scenario.replicas[index - 1])
                 scenario.replicas[index].damage_object(name)
 
@@ -264,7 +277,9 @@ async def replace_an_adopted_entry(scenario):
     await write_first_entry_to(C, A)
     await write_first_entry_to(A, C)
     reader_state = RecordList()
-    await LogFollower(scenario.network.connect(), reader_state).catch_up()
+    reader = LogFollower(scenario.network.connect(), reader_state)
+    get_links(reader.stores)[C].is_cut = True
+    await reader.catch_up()
     scenario.acknowledged_records += reader_state.records
     scenario.replicas[A].is_up = False
 
@@ -280,6 +295,7 @@ SEQUENCES = {
     "unreadable tail skipped": damage_the_only_reachable_copy,
     "majority's tail skipped": damage_both_copies_until_a_restore,
     "abandoned tail never skipped": damage_an_uncommitted_entry_and_restart_all,
+    "tail skipped without the claim on all stores": damage_entry_while_a_replica_lacks_the_claim,
     "tail not copied": lose_the_first_copy_of_an_adopted_entry,
     "no listing after the reads": move_entry_between_reads,
     "successor of another epoch proves a commit": replace_an_adopted_entry,

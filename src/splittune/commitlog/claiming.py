@@ -14,10 +14,9 @@ async def claim_epoch(
 ) -> tuple[str, EncodedEntry | None]:
     """Fence all lower epochs. Return the new one, and a tail that includes all that those can commit."""
     epoch = create_epoch(highest_epoch)
-    view = await quorum.commit_object(
-        stores, format_claim_name(epoch), msgspec.msgpack.encode(claim), start_after
-    )
-    tail = await find_tail(stores, view, start_after)
+    name = format_claim_name(epoch)
+    view = await quorum.commit_object(stores, name, msgspec.msgpack.encode(claim), start_after)
+    tail = await find_tail(stores, view, start_after, claim_name=name)
     if tail and tail.entry.epoch > epoch:
         raise NotLeaderError(f"the epoch {tail.entry.epoch} has replaced this process's {epoch}")
     return epoch, tail

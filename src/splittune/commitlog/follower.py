@@ -128,7 +128,7 @@ class LogFollower(ChainReader):
         # A watermark that arrives after the listing has begun may be missing from it.
         watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
         view = await quorum.list_quorum(self.stores, start_after)
-        tail = await find_tail(self.stores, view, start_after, self._tail)
+        tail = await find_tail(self.stores, view, start_after, cached=self._tail)
         tail, epoch_starts = await self._trace_chain(tail, watermarks)
         self._tail, entry = tail, tail.entry
 

@@ -8,15 +8,31 @@ from splittune.errors import ObjectLostError
 
 
 async def find_tail(
-    stores: StoreSet, view: quorum.QuorumView, start_after: str, cached: EncodedEntry | None = None
+    stores: StoreSet,
+    view: quorum.QuorumView,
+    start_after: str,
+    *,
+    cached: EncodedEntry | None = None,
+    claim_name: str = "",
 ) -> EncodedEntry | None:
-    """Return an entry whose chain includes all that was committed before `view` was requested."""
-    try:
-        return await _read_highest_entry(stores, view, start_after, cached)
-    except ObjectLostError:
-        if view.is_stable_and_total:
-            raise
-    return await _read_highest_entry(stores, await quorum.list_all(stores, start_after), start_after, cached)
+    """Return an entry whose chain includes all that was committed before `view` was requested.
+
+    If `view` proves the claim `claim_name`, it also includes all that lower epochs will ever commit.
+    """
+    for name in reversed(view.list_names()):
+        if cached and cached.name == name:
+            return cached
+        if not name.endswith(ENTRY_SUFFIX):
+            continue
+        try:
+            return await read_entry(stores, name)
+        except ObjectLostError:
+            if not view.is_stable_and_total:
+                view = await quorum.list_all(stores, start_after)
+                return await find_tail(stores, view, start_after, cached=cached, claim_name=claim_name)
+            if not await _is_abandoned(stores, view, name, start_after, claim_name):
+                raise
+    return None
 
 
 async def trace_epochs(stores: StoreSet, tail: EncodedEntry, chain: Chain) -> EpochStarts:
@@ -29,29 +45,19 @@ async def trace_epochs(stores: StoreSet, tail: EncodedEntry, chain: Chain) -> Ep
     return [start for start in chain.epoch_starts if start[0] < starts[0][0]] + starts
 
 
-async def _read_highest_entry(
-    stores: StoreSet, view: quorum.QuorumView, start_after: str, cached: EncodedEntry | None
-) -> EncodedEntry | None:
-    for name in reversed(view.list_names()):
-        if cached and cached.name == name:
-            return cached
-        if name.endswith(ENTRY_SUFFIX):
-            try:
-                return await read_entry(stores, name)
-            except ObjectLostError:
-                if not await _is_abandoned(stores, view, name, start_after):
-                    raise
-    return None
-
-
-async def _is_abandoned(stores: StoreSet, view: quorum.QuorumView, name: str, start_after: str) -> bool:
+async def _is_abandoned(
+    stores: StoreSet, view: quorum.QuorumView, name: str, start_after: str, claim_name: str
+) -> bool:
     """Whether an entry without an intact copy is on a minority only, and so was never committed."""
 
     def describe_copies(listings: quorum.Listings) -> dict[Member, tuple[str, bool]]:
         return {member: (listing.boot_id, name in listing.names) for member, listing in listings.items()}
 
     holders = [member for member, listing in view.listings.items() if name in listing.names]
-    if not view.is_stable_and_total or stores.is_majority(holders):
+    if stores.is_majority(holders):
+        return False
+    # A store without the claim could still receive the entry, and complete its commit.
+    if claim_name and not all(claim_name in listing.names for listing in view.listings.values()):
         return False
     # The reads are not simultaneous, so they miss a copy that repair has moved between the stores.
     listings = await stores.gather_results(
