@@ -44,6 +44,7 @@
 #define READER_IGNORES_CLAIMS 9
 #define CONFIRMATION_WITHOUT_ENTRY 10
 #define CLAIM_ON_UNCONFIRMED_MAJORITY 11
+#define SKIP_WITHOUT_CLAIM_ON_ALL 12
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -71,6 +72,7 @@ short listed[5] = BIT(1);
 short intact[5] = BIT(1);
 byte confirmed = ALL;
 short confirming[5]; /* The entries of which an unconfirmed replica needs one, to be confirmed. */
+bool is_pruned;
 short candidates;
 byte delivered;
 short sent = BIT(1);
@@ -143,14 +145,20 @@ inline choose_listed_replica(set) {
     deliver_one_of(~ALL_CLAIMS)
 }
 
-/* A process that stops forgets its variables, which merges states. */
+/* A process that fails is like one that never takes its next step, which the search covers anyway. So the
+ * search ends here. The variables are cleared to merge such states. */
 inline stop_unless(condition) {
     if
     :: condition
     :: else ->
-        replica = 0; answered = 0; holders = 0; counted = 0; tail = 0; object = 0; names = 0; known = 0;
-        same_boot[_pid] = 0; older_boot[_pid] = 0; is_replaced = false;
-        goto stopped
+        d_step {
+            for (replica : 0 .. 3) {
+                listed[replica] = 0; intact[replica] = 0; confirming[replica] = 0;
+                same_boot[replica] = 0; older_boot[replica] = 0
+            }
+            confirmed = 0; sent = 0; committed = 0; protected = 0; once_extinct = 0;
+            answered = 0; holders = 0; counted = 0; names = 0; is_pruned = true
+        }
     fi
 }
 
@@ -204,12 +212,13 @@ inline commit_object() {
     repeat_listings(_pid)
 }
 
-/* One listing of every replica. `holders` gets those that list `tail`. */
-inline list_all(is_first) {
+/* One listing of every replica. Each must list `required`, and `holders` gets those that list `tail`. */
+inline list_all(is_first, required) {
     do
     :: atomic {
         choose_listed_replica(ALL & ~answered);
         stop_unless(is_first || HAS(same_boot[_pid], replica));
+        stop_unless((listed[replica] & (required)) == (required));
         same_boot[_pid] = same_boot[_pid] | BIT(replica);
         answered = answered | BIT(replica);
         holders = holders | (HAS(listed[replica], tail) << replica);
@@ -222,9 +231,9 @@ inline list_all(is_first) {
 
 /* tail.find_tail, for an entry that no replica could read. It skips one entry at most. */
 inline skip_abandoned_tail() {
-    list_all(true);
+    list_all(true, 0);
     atomic { names = 0; holders = 0 }
-    list_all(false);
+    list_all(false, (MUTATION != SKIP_WITHOUT_CLAIM_ON_ALL) << object);
     atomic { stop_unless(COUNT(holders) < MAJORITY); counted = holders; holders = 0; known = names }
     do
     :: atomic {
@@ -235,7 +244,7 @@ inline skip_abandoned_tail() {
     :: atomic { answered == ALL -> answered = 0; break }
     od;
     if
-    :: MUTATION != NO_LISTING_AFTER_READS -> list_all(false); stop_unless(holders == counted)
+    :: MUTATION != NO_LISTING_AFTER_READS -> list_all(false, 0); stop_unless(holders == counted)
     :: else
     fi;
     atomic {
@@ -244,7 +253,7 @@ inline skip_abandoned_tail() {
     }
 }
 
-active [EPOCHS] proctype leader() {
+active [EPOCHS] proctype leader() provided (!is_pruned) {
     byte replica, answered, holders, counted, tail, object = 1;
     short names, known;
     bool is_replaced;
@@ -295,17 +304,15 @@ active [EPOCHS] proctype leader() {
             :: skip
             fi
         }
-    od;
-stopped:
-    false
+    od
 }
 
 #if READERS
 /* follower.catch_up. It decides on one entry, chosen in advance, and checks that it missed no commit. */
-active proctype reader() {
+active proctype reader() provided (!is_pruned) {
     byte replica, answered, holders, counted, tail, object;
-    short names, known;
-    bool is_total, is_replaced;
+    short names;
+    bool is_total;
 
     atomic {
         object = HIGHEST_ENTRY(committed);
@@ -316,7 +323,7 @@ active proctype reader() {
         fi
     }
     if
-    :: is_total -> list_all(true); atomic { names = 0; holders = 0 } list_all(false)
+    :: is_total -> list_all(true, 0); atomic { names = 0; holders = 0 } list_all(false, 0)
     :: else ->
         do
         :: atomic {
@@ -341,16 +348,15 @@ active proctype reader() {
         stop_unless(HAS(protected, tail) || !HAS(once_extinct, tail));
         protected = protected | BIT(tail);
         record_commit(tail);
-        stop_unless(false)
+        answered = 0; holders = 0; counted = 0; tail = 0; object = 0; names = 0; is_total = false;
+        same_boot[_pid] = 0
     }
-stopped:
-    false
 }
 #endif
 
 #define RESET(sets, i) sets[i] = sets[i] & ~BIT(replica)
 
-active proctype environment() {
+active proctype environment() provided (!is_pruned) {
     byte replica, object, fault_count;
 
     do
@@ -358,8 +364,11 @@ active proctype environment() {
         fault_count < FAULTS -> fault_count++;
         /* The replicas are symmetric, so the first fault may as well hit the first one. */
         choose_replica((BIT(fault_count) - 1) & (BIT(FAULTY_REPLICAS) - 1));
-        /* An old, empty or damaged disk lacks any subset of the objects. */
-        for (object : 1 .. OBJECTS - 1) {
+        /* An old, empty or damaged disk lacks any objects. Below its highest intact entry, nobody can tell. */
+        object = OBJECTS - 1;
+        do
+        :: object == 0 || HIGHEST_ENTRY(intact[replica]) > object -> break
+        :: else ->
             if
             :: HAS(intact[replica], object) && (COUNT(COPIES(object)) > 1 || !HAS(protected, object)) ->
                 intact[replica] = intact[replica] & ~BIT(object);
@@ -375,8 +384,9 @@ active proctype environment() {
                 listed[replica] = listed[replica] | BIT(object);
                 once_extinct = once_extinct | ((READERS && COPIES(object) == 0) << object)
             :: skip
-            fi
-        }
+            fi;
+            object--
+        od;
         if
         :: skip ->
             /* The replica restarts, and lists what its disk has. */
