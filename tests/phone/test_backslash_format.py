@@ -70,6 +70,11 @@ def test_invalid_row_is_named(tmp_path, rows, message):
         read_table(tmp_path, "user\ttext\n" + rows, True)
 
 
+def test_quoted_csv_is_not_read_as_that_format(tmp_path):
+    with pytest.raises(DataError, match="line 1: the header is quoted"):
+        read_table(tmp_path, '"user"\t"text"\n"u"\t"hi"\n', True)
+
+
 def test_end_of_data_marker_is_skipped(tmp_path):
     assert read_table(tmp_path, "user\ttext\nu\thi\n\\.\n", True) == {"u": ["hi"]}
 

@@ -409,6 +409,8 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
 
     rows: Iterator[list[str]]
     if is_escaped:
+        if first_lines[header_index].startswith('"'):
+            raise _LineError(header_index + 1, "the header is quoted, as in CSV; omit --backslash-escapes")
         rows = backslash_format.parse_rows(iterate_lines(), delimiter, MAX_LINE_CHARACTERS)
         quoting_rule = f"put a backslash before each {delimiter!r}, line break and backslash in a text"
     else:
