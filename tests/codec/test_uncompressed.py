@@ -79,3 +79,18 @@ def test_adapter_sync_is_empty_only_for_an_unchanged_version():
     assert codec.decode_sync(empty_frame, new) == new
     with pytest.raises(FrameError):
         codec.decode_sync(empty_frame, None)
+
+
+def test_large_payload_rounds_every_value_as_float16_does():
+    values = np.arange(0x7800, dtype=np.uint16).view(np.float16).astype(np.float32)
+    midpoints = (values[1:] + values[:-1]) / 2
+    row = np.concatenate([values, midpoints, np.nextafter(midpoints, 0), np.nextafter(midpoints, 1e9)])
+    exponents, rows = np.int8([0, -60, 100]), np.stack([row, -row, row])
+    payload = encode_half_precision(np.ldexp(rows, exponents[:, None]))
+    expected = rows.astype(np.float16)
+    assert payload == exponents.tobytes() + expected.tobytes()
+    decoded = decode_half_precision(payload, *rows.shape)
+    assert decoded.tobytes() == np.ldexp(expected.astype(np.float32), exponents[:, None]).tobytes()
+    for value in (math.inf, math.nan):
+        with pytest.raises(FrameError, match="NaN or infinity"):
+            decode_half_precision(payload[:-2] + np.float16(value).tobytes(), *rows.shape)

@@ -9,7 +9,7 @@ import pytest
 from splittune import kernels
 
 KERNEL_SOURCE = (
-    "from kernels.compilation import compile_kernel\n{}\n@compile_kernel()\ndef {}():\n    return {}\n"
+    "from kernels.numba_compilation import compile_kernel\n{}\n@compile_kernel()\ndef {}():\n    return {}\n"
 )
 
 

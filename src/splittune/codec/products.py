@@ -8,8 +8,6 @@ from typing import Protocol
 
 import numpy as np
 
-_CHUNK_VALUE_COUNT = 1 << 17
-
 
 class RowProduct(Protocol):
     def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
@@ -47,11 +45,3 @@ class NumpyProducts:
 
 
 NUMPY_PRODUCTS: Products = NumpyProducts()
-
-
-def add_product(destination: np.ndarray, left: np.ndarray, right: np.ndarray) -> None:
-    """`destination += left @ right`, for a low rank, in chunks of rows whose product stays in the cache."""
-    chunk_row_count = max(_CHUNK_VALUE_COUNT // destination.shape[1], 1)
-    for start in range(0, len(destination), chunk_row_count):
-        rows = slice(start, start + chunk_row_count)
-        destination[rows] += left[rows] @ right

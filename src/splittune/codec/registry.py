@@ -1,6 +1,6 @@
 """Constructs the codec that a run's settings name.
 
-A codec's module is imported on first use, because numba takes time and memory that `none` does not need.
+A codec's module is imported on first use, because its kernels take time and memory to load.
 """
 
 from typing import TYPE_CHECKING

@@ -5,7 +5,11 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from splittune.codec.frames import AdapterKind, build_frame, open_frame
-from splittune.codec.half_precision import decode_half_precision, encode_half_precision
+from splittune.codec.half_precision import (
+    decode_half_precision,
+    encode_half_precision,
+    load_half_precision_kernels,
+)
 from splittune.codec.interface import AdapterCodec, CodecProvider, StepContext, TensorKind
 from splittune.codec.step_coder import FourTensorCoder
 from splittune.config.codec import CodecSettings
@@ -64,6 +68,7 @@ class UncompressedCodec:
     def __init__(self, hidden_size: int, adapters: AdapterCodec) -> None:
         self._hidden_size = hidden_size
         self.adapters = adapters
+        load_half_precision_kernels(hidden_size)
 
     def prepare_phone(self) -> None:
         pass

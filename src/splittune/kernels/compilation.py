@@ -1,60 +1,19 @@
-"""Compiles numba kernels, and caches their machine code on disk."""
+"""The decorators of kernels, which take the options of `numba.njit`. Every kernel releases the GIL.
 
-import contextlib
-import fcntl
-import os
-import zlib
-from collections.abc import Callable, Iterator
-from pathlib import Path
-from typing import Any
+`export_kernel` is for a kernel that a phone calls from Python, whose annotations must give exact types (see
+`signatures`). `compile_kernel` is for all others.
 
-import numba
-from numba.core.caching import FunctionCache
+The phone distribution holds the exported kernels in a library that was compiled ahead of time, and imports
+no numba. Elsewhere numba compiles each kernel on first use, for the processor at hand.
+"""
 
-_SOURCES = (path.read_bytes() for path in sorted(Path(__file__).parents[1].rglob("*.py")))
-_SOURCE_CHECKSUM = zlib.crc32(b"".join(source for source in _SOURCES if b"compile_kernel(" in source))
+from splittune.kernels.library import LIBRARY_DIRECTORY
 
+USES_LIBRARY = LIBRARY_DIRECTORY.is_dir()
 
-class _OptionalCache(FunctionCache):
-    """numba writes its files without fsync, and raises on a truncated file and on a full disk."""
+if USES_LIBRARY:
+    from splittune.kernels.library import compile_kernel, export_kernel
+else:
+    from splittune.kernels.numba_compilation import compile_kernel, export_kernel
 
-    def load_overload(self, sig: Any, target_context: Any) -> Any:
-        with self._clear_index_on_error():
-            return super().load_overload(sig, target_context)
-
-    def save_overload(self, sig: Any, data: Any) -> None:
-        with self._clear_index_on_error():
-            self._impl.locator.ensure_cache_path()
-            descriptor = os.open(self.cache_path, os.O_RDONLY)
-            try:
-                # Two processes would choose one file name for different signatures. Waiting for the
-                # lock would let a paused process stop the others, so the later one does not save.
-                with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    super().save_overload(sig, data)
-            finally:
-                os.close(descriptor)
-
-    @contextlib.contextmanager
-    def _clear_index_on_error(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception:  # Unpickling a corrupt file can raise any exception.
-            with contextlib.suppress(OSError):
-                self.flush()
-
-
-def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:
-    """Return a decorator that applies `numba.njit(**options)`. The kernel releases the GIL."""
-
-    def decorate(function: Callable) -> Callable:
-        # numba checks only a kernel's own file, and would keep the old code of a callee in another.
-        # The cache's file names include this name, so a change in any kernel's file now invalidates them all.
-        function.__qualname__ += f"_{_SOURCE_CHECKSUM:08x}"
-        kernel = numba.njit(nogil=True, error_model="numpy", **options)(function)
-        # numba raises RuntimeError if no cache directory is writable. Each process then compiles the kernel.
-        with contextlib.suppress(RuntimeError):
-            kernel._cache = _OptionalCache(function)
-        return kernel
-
-    return decorate
+__all__ = ["USES_LIBRARY", "compile_kernel", "export_kernel"]

@@ -1,160 +1,41 @@
-"""A vector of 16 float32 lanes for numba kernels. LLVM lowers it to the registers that the processor has.
+"""A vector of 16 float32 lanes for kernels. LLVM lowers it to the registers that the processor has.
 
 numba vectorizes plain loops, but it neither keeps an array in registers nor permutes lanes efficiently. The
 trellis search and the Hadamard transform need both (journal/codec-speed.md). No index is checked.
+
+The compiler may fuse the operator `*` with a following `+` or `-`, which changes the rounding. A decoder
+therefore uses `multiply_unfused` and `add_unfused`. `simd_intrinsics` defines each operation.
 """
 
-import functools
-import operator
-from collections.abc import Callable
+import importlib
 from typing import Any
 
-import numba
 import numpy as np
-from llvmlite import ir
-from numba import types
-from numba.core import cgutils
-from numba.extending import intrinsic, models, overload, register_model
 
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import USES_LIBRARY, compile_kernel
 
 LANE_COUNT = 16
-_LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
-_ARRAY = types.float32[::1]
 
 
-class _VectorType(types.Type):
-    pass
+def _import_intrinsic(name: str) -> Any:
+    """With a library, no kernel's source is run or compiled, and numba may be missing."""
+    return None if USES_LIBRARY else getattr(importlib.import_module(f"{__name__}_intrinsics"), name)
 
 
-_VECTOR = _VectorType("float32x16")
-register_model(_VectorType)(lambda manager, kind: models.PrimitiveModel(manager, kind, _LLVM_VECTOR))
-
-
-def _define_intrinsic(signature: Any) -> Callable[[Callable], Callable]:
-    """Turn `emit(builder, *llvm_values)` into a function that kernels call without `builder`."""
-
-    def decorate(emit: Callable) -> Callable:
-        result = signature, lambda context, builder, _, arguments: emit(builder, *arguments)
-        typers = (
-            lambda context, first: result,
-            lambda context, first, second: result,
-            lambda context, first, second, third: result,
-        )
-        return intrinsic(typers[len(signature.args) - 1])
-
-    return decorate
-
-
-def _get_vector_pointer(builder: Any, array: Any, index: Any) -> Any:
-    data = builder.extract_value(
-        array, numba.core.datamodel.default_manager[_ARRAY].get_field_position("data")
-    )
-    return builder.bitcast(builder.gep(data, [index]), _LLVM_VECTOR.as_pointer())
-
-
-def _select_lanes(builder: Any, left: Any, right: Any, lanes: list[int]) -> Any:
-    return builder.shuffle_vector(left, right, ir.VectorType(ir.IntType(32), LANE_COUNT)(lanes))
-
-
-def _reduce_lanes(builder: Any, vector: Any, combine: Callable) -> Any:
-    for distance in (8, 4, 2, 1):
-        lanes = [lane ^ distance for lane in range(LANE_COUNT)]
-        vector = combine(vector, _select_lanes(builder, vector, vector, lanes))
-    return builder.extract_element(vector, ir.IntType(32)(0))
-
-
-@_define_intrinsic(_VECTOR(_ARRAY, types.intp))
-def load_vector(builder: Any, array: Any, index: Any) -> Any:
-    return builder.load(_get_vector_pointer(builder, array, index), align=4)
-
-
-@_define_intrinsic(types.void(_ARRAY, types.intp, _VECTOR))
-def store_vector(builder: Any, array: Any, index: Any, vector: Any) -> None:
-    builder.store(vector, _get_vector_pointer(builder, array, index), align=4)
-
-
-@_define_intrinsic(types.void(_ARRAY, types.intp))
-def prefetch_vector(builder: Any, array: Any, index: Any) -> None:
-    """Start to load a vector into the cache. Any index is allowed."""
-    pointer = builder.bitcast(_get_vector_pointer(builder, array, index), cgutils.voidptr_t)
-    arguments = [pointer, *map(cgutils.int32_t, (0, 3, 1))]  # A read, with high locality, of data.
-    signature = ir.FunctionType(ir.VoidType(), [argument.type for argument in arguments])
-    builder.call(cgutils.get_or_insert_function(builder.module, signature, "llvm.prefetch.p0"), arguments)
-
-
-@_define_intrinsic(_VECTOR(types.float32))
-def broadcast_value(builder: Any, value: Any) -> Any:
-    vector = builder.insert_element(_LLVM_VECTOR(None), value, ir.IntType(32)(0))
-    return _select_lanes(builder, vector, vector, [0] * LANE_COUNT)
-
-
-@_define_intrinsic(types.UniTuple(_VECTOR, 2)(_VECTOR, _VECTOR))
-def interleave_vectors(builder: Any, left: Any, right: Any) -> Any:
-    """Return `left[0], right[0], left[1], right[1], ...` as two vectors."""
-    lanes = [index // 2 + LANE_COUNT * (index % 2) for index in range(2 * LANE_COUNT)]
-    halves = [_select_lanes(builder, left, right, half) for half in (lanes[:LANE_COUNT], lanes[LANE_COUNT:])]
-    return cgutils.pack_array(builder, halves)
-
-
-def _emit_maxima(builder: Any, left: Any, right: Any) -> Any:
-    return builder.select(builder.fcmp_ordered(">", left, right), left, right)
-
-
-select_maxima = _define_intrinsic(_VECTOR(_VECTOR, _VECTOR))(_emit_maxima)
-
-
-@_define_intrinsic(types.uint16(_VECTOR, _VECTOR))
-def compare_greater(builder: Any, left: Any, right: Any) -> Any:
-    """Return a mask whose bit `i` is set if `left[i] > right[i]`."""
-    return builder.bitcast(builder.fcmp_ordered(">", left, right), ir.IntType(LANE_COUNT))
-
-
-@_define_intrinsic(types.uint16(types.uint16))
-def count_trailing_zeros(builder: Any, mask: Any) -> Any:
-    return builder.cttz(mask, cgutils.true_bit)
-
-
-@_define_intrinsic(types.float32(_VECTOR))
-def sum_lanes(builder: Any, vector: Any) -> Any:
-    return _reduce_lanes(builder, vector, builder.fadd)
-
-
-@_define_intrinsic(types.float32(_VECTOR))
-def find_max_lane(builder: Any, vector: Any) -> Any:
-    return _reduce_lanes(builder, vector, functools.partial(_emit_maxima, builder))
-
-
-@_define_intrinsic(types.UniTuple(_VECTOR, 2)(_VECTOR))
-def split_exponents(builder: Any, biased_exponents: Any) -> Any:
-    """Return `2 ** (floor(x) - 127)` and `x - floor(x)`, for lanes `x` from 1 to 254."""
-    integer_type = ir.VectorType(ir.IntType(32), LANE_COUNT)
-    integers = builder.fptosi(biased_exponents, integer_type)
-    powers = builder.bitcast(builder.shl(integers, integer_type([23] * LANE_COUNT)), _LLVM_VECTOR)
-    fractions = builder.fsub(biased_exponents, builder.sitofp(integers, _LLVM_VECTOR))
-    return cgutils.pack_array(builder, [powers, fractions])
-
-
-@_define_intrinsic(_VECTOR(_VECTOR, types.uint16))
-def negate_lanes(builder: Any, vector: Any, mask: Any) -> Any:
-    """Negate lane `i` if bit `i` of `mask` is set."""
-    is_negated = builder.bitcast(mask, ir.VectorType(ir.IntType(1), LANE_COUNT))
-    return builder.select(is_negated, builder.fneg(vector), vector)
-
-
-def _define_operator(function: Callable, instruction: str) -> None:
-    @_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))
-    def apply_operator(builder: Any, left: Any, right: Any) -> Any:
-        return getattr(builder, instruction)(left, right, flags=["contract"])
-
-    overload(function)(
-        lambda left, right: (lambda left, right: apply_operator(left, right)) if left == _VECTOR else None
-    )
-
-
-_define_operator(operator.add, "fadd")
-_define_operator(operator.sub, "fsub")
-_define_operator(operator.mul, "fmul")
+add_unfused = _import_intrinsic("add_unfused")
+broadcast_value = _import_intrinsic("broadcast_value")
+compare_greater = _import_intrinsic("compare_greater")
+count_trailing_zeros = _import_intrinsic("count_trailing_zeros")
+find_max_lane = _import_intrinsic("find_max_lane")
+interleave_vectors = _import_intrinsic("interleave_vectors")
+load_vector = _import_intrinsic("load_vector")
+multiply_unfused = _import_intrinsic("multiply_unfused")
+negate_lanes = _import_intrinsic("negate_lanes")
+prefetch_vector = _import_intrinsic("prefetch_vector")
+select_maxima = _import_intrinsic("select_maxima")
+split_exponents = _import_intrinsic("split_exponents")
+store_vector = _import_intrinsic("store_vector")
+sum_lanes = _import_intrinsic("sum_lanes")
 
 
 @compile_kernel()

@@ -1,13 +1,16 @@
 """The model, codec and tokenizer of a run. Simulated phones share one copy."""
 
+import dataclasses
 import gc
 from collections.abc import Sequence
 from pathlib import Path
 
+from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.codec.weights.package import PackageWeights, read_model_spec, read_tokenizer
 from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
+from splittune.kernels.library import LIBRARY_DIRECTORY
 from splittune.model.backend import use_default_arithmetic
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import flag_boundary_tokens, load_tokenizer
@@ -49,6 +52,9 @@ class PhoneRuntime(TextRuntime):
     ) -> None:
         super().__init__(bundle, model_name)
         self.compute = compute or ComputeSettings()
+        if self.compute.precision == "int8" and LIBRARY_DIRECTORY.is_dir():
+            # The phone distribution lacks the shard's 8-bit kernels.
+            self.compute = dataclasses.replace(self.compute, precision="auto")
         weights = None
         if bundle.has_package:
             directory = Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
@@ -57,7 +63,8 @@ class PhoneRuntime(TextRuntime):
             )
         self.model = PhoneModel(self.spec, self.compute, weights, streams_large_head=not expands_weights)
         self.codec = bundle.create_codec(self.spec, None if self.compute.device == "cpu" else self.compute)
-        self.codec.prepare_phone()
+        with use_single_blas_thread():
+            self.codec.prepare_phone()
         self.ssl_context = create_client_context(bundle.authority_pem)
 
     def build_batches(self, messages: Sequence[str]) -> list[list[Sample]]:

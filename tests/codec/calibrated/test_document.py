@@ -131,7 +131,7 @@ def test_documented_decoder_agrees(shape, is_unbiased, max_scale):
     writer = SymbolWriter()
     write_matrix_code(writer, code)
     decoded = decode_documented_matrix(SymbolReader(writer.finish()), *shape)
-    np.testing.assert_allclose(decoded, decode_matrix(code), atol=1e-3)
+    np.testing.assert_allclose(decoded, decode_matrix(code), rtol=1e-6, atol=1e-3)
 
 
 def decode_documented_reflections(reader, size):

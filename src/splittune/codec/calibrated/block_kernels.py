@@ -9,13 +9,23 @@ from splittune.codec.calibrated.trellis import (
     search_lattice_point,
     search_signs,
 )
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import compile_kernel, export_kernel
 from splittune.kernels.hadamard import transform_hadamard
+from splittune.kernels.signatures import (
+    Float32Matrix,
+    Float64Matrix,
+    Float64Vector,
+    Int32Matrix,
+    Int64Vector,
+    Uint8Vector,
+    Uint16Matrix,
+)
 from splittune.kernels.simd import (
     LANE_COUNT,
     allocate_aligned,
     broadcast_value,
     load_vector,
+    multiply_unfused,
     negate_lanes,
     store_vector,
 )
@@ -26,7 +36,7 @@ def _apply_signs(source: np.ndarray, signs: np.ndarray, destination: np.ndarray)
     """Copy with `signs` and with the factor that makes one Hadamard transform orthonormal."""
     factor = broadcast_value(np.float32(1 / np.sqrt(len(source))))
     for index in range(len(signs)):
-        vector = factor * load_vector(source, LANE_COUNT * index)
+        vector = multiply_unfused(factor, load_vector(source, LANE_COUNT * index))
         store_vector(destination, LANE_COUNT * index, negate_lanes(vector, signs[index]))
 
 
@@ -38,15 +48,15 @@ def _compute_inner_product(left: np.ndarray, right: np.ndarray) -> float:
     return total
 
 
-@compile_kernel()
+@export_kernel()
 def search_blocks(
-    blocks: np.ndarray,
-    bit_counts: np.ndarray,
-    steps: np.ndarray,
-    signs: np.ndarray,
-    paths: np.ndarray,
-    magnitudes: np.ndarray,
-) -> np.ndarray:
+    blocks: Float32Matrix,
+    bit_counts: Int64Vector,
+    steps: Float64Vector,
+    signs: Uint16Matrix,
+    paths: Uint8Vector,
+    magnitudes: Int32Matrix,
+) -> Float64Matrix:
     """Fill `paths` for the blocks that have bits, and `magnitudes` for those that have a step.
 
     Return [2, block_count]: the means of `block * codeword` and of `codeword * codeword`.
@@ -74,14 +84,14 @@ def search_blocks(
     return moments
 
 
-@compile_kernel()
+@export_kernel()
 def expand_blocks(
-    bit_counts: np.ndarray,
-    gains: np.ndarray,
-    signs: np.ndarray,
-    paths: np.ndarray,
-    magnitudes: np.ndarray,
-    blocks: np.ndarray,
+    bit_counts: Int64Vector,
+    gains: Float64Vector,
+    signs: Uint16Matrix,
+    paths: Uint8Vector,
+    magnitudes: Int32Matrix,
+    blocks: Float32Matrix,
 ) -> None:
     """Fill `blocks`. A block that has a gain and no bits takes the next row of `magnitudes`."""
     values = allocate_aligned(blocks.shape[1])

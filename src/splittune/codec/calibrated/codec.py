@@ -12,10 +12,11 @@ from splittune.codec.calibrated.matrix_code import (
     write_matrix_code,
 )
 from splittune.codec.calibrated.profile import parse_profile
-from splittune.codec.calibrated.row_kernels import compute_row_energies, divide_rows
+from splittune.codec.calibrated.row_kernels import add_low_rank_matrix, compute_row_energies, divide_rows
 from splittune.codec.calibrated.shrinkage import apply_class_gains, fit_class_gains
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
+from splittune.codec.half_precision import load_half_precision_kernels
 from splittune.codec.interface import (
     AdapterCodec,
     CodecInputs,
@@ -42,6 +43,7 @@ class CalibratedCodec:
         self._epoch_count = inputs.epoch_count
         self.adapters = inputs.adapters
         _compile_kernels()
+        load_half_precision_kernels(inputs.spec.hidden_size)
         release_free_memory()
 
     def prepare_phone(self) -> None:
@@ -73,6 +75,7 @@ def _compile_kernels() -> None:
     for subtrahend in (None, matrix):
         compute_row_energies(matrix, subtrahend)
         divide_rows(matrix, subtrahend, np.arange(4), np.ones(4, np.float32), 1.0)
+    add_low_rank_matrix(matrix, np.zeros((4, 4), np.float32), matrix.copy())
     writer = SymbolWriter()
     code = encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True)
     apply_class_gains(matrix, code, fit_class_gains(matrix, matrix, code))

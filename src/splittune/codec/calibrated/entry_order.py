@@ -4,12 +4,19 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numba
 import numpy as np
 
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.calibrated.variance_classes import VarianceClasses
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import (
+    Float32Matrix,
+    Float32Vector,
+    Int32Matrix,
+    Int64Vector,
+    Uint8Vector,
+    Uint32Matrix,
+)
 from splittune.kernels.simd import (
     LANE_COUNT,
     allocate_aligned,
@@ -78,8 +85,8 @@ def _plan_order(classes: VarianceClasses) -> Iterator[_BandOrder]:
         yield _BandOrder(first_column, row_keys.argsort(kind="stable"), row_counts, starts)
 
 
-@compile_kernel()
-def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray, positions: np.ndarray) -> np.ndarray:
+@export_kernel()
+def _locate_runs(row_counts: Int64Vector, column_keys: Uint8Vector, positions: Int64Vector) -> Uint32Matrix:
     """A column's rows of one key are contiguous once sorted. Return their starts, [column, row key].
 
     `positions` holds the next free index for each sum of keys, and is advanced.
@@ -92,14 +99,14 @@ def _locate_runs(row_counts: np.ndarray, column_keys: np.ndarray, positions: np.
     return starts
 
 
-@compile_kernel()
+@export_kernel()
 def _scatter_rows(
-    matrix: np.ndarray,
+    matrix: Float32Matrix,
     first_column: int,
-    sorted_rows: np.ndarray,
-    row_counts: np.ndarray,
-    key_starts: np.ndarray,
-    values: np.ndarray,
+    sorted_rows: Int64Vector,
+    row_counts: Int64Vector,
+    key_starts: Uint32Matrix,
+    values: Float32Vector,
 ) -> None:
     entries, column_count = matrix.reshape(-1), matrix.shape[1]
     for key, row_count in enumerate(row_counts):
@@ -137,7 +144,7 @@ def _fill_tile(
             key_start += row_count
 
 
-@numba.njit(inline="always")
+@compile_kernel(inline="always")
 def _interleave_square(square: np.ndarray, destination: np.ndarray, start: int, stride: int) -> None:
     """Interleave the quarters of 16 vectors. Doing so twice transposes them."""
     for index in range(4):
@@ -151,17 +158,17 @@ def _interleave_square(square: np.ndarray, destination: np.ndarray, start: int, 
             store_vector(destination, start + (4 * index + 2 * half + 1) * stride, high)
 
 
-@compile_kernel(fastmath={"contract"})
+@export_kernel()
 def _add_tiles(
-    values: np.ndarray,
+    values: Float32Vector,
     first_column: int,
-    starts: np.ndarray,
-    row_counts: np.ndarray,
-    tile_rows: np.ndarray,
-    tile_rotations: np.ndarray,
-    scales: np.ndarray,
-    rows: np.ndarray,
-    destination: np.ndarray,
+    starts: Uint32Matrix,
+    row_counts: Int64Vector,
+    tile_rows: Int64Vector,
+    tile_rotations: Int32Matrix,
+    scales: Float32Vector,
+    rows: Int64Vector,
+    destination: Float32Matrix,
 ) -> None:
     entries, column_count = destination.reshape(-1)[first_column:], destination.shape[1]
     width = min(_TILE_COLUMN_COUNT, -(-len(starts) // LANE_COUNT) * LANE_COUNT)

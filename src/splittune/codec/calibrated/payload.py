@@ -14,12 +14,12 @@ from splittune.codec.calibrated.matrix_code import (
     write_matrix_code,
 )
 from splittune.codec.calibrated.reference_gains import ReferenceGains, read_gains, write_gains
+from splittune.codec.calibrated.row_kernels import add_low_rank_matrix
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.calibrated.shrinkage import CLASS_COUNT, MAX_GAIN_LEVEL
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.levels import LEVELS_PER_OCTAVE, expand_levels
-from splittune.codec.products import add_product
 from splittune.codec.svd.low_rank import LowRankFactors, read_factors, write_factors
 from splittune.errors import FrameError
 from splittune.model.batch_layout import BatchLayout
@@ -61,7 +61,10 @@ def count_segment_rows(layout: BatchLayout) -> np.ndarray:
 
 
 class LayerSum:
-    """The coefficients after a keyframe's layers and those of the residuals that follow it."""
+    """The coefficients after a keyframe's layers and those of the residuals that follow it.
+
+    They are identical on every processor: no BLAS product and no fused operation takes part.
+    """
 
     def __init__(self, segment_row_counts: np.ndarray, hidden_size: int) -> None:
         self._segment_row_counts = segment_row_counts
@@ -89,7 +92,7 @@ class LayerSum:
             rotate_rows(covered_left, rotations, True)
             left = np.zeros((len(self.coefficients), code.rank), np.float32)
             left[rows] = covered_left * scales[:, None]
-            add_product(self.coefficients, left, code.scale_right_factor())
+            add_low_rank_matrix(self.coefficients, left, code.scale_right_factor())
 
 
 def expand_row_scales(

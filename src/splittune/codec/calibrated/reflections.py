@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
-from splittune.codec.products import add_product
 
+_CHUNK_ROW_COUNT = 256
 GROUP_SIZE = 64
 """Normals are coded and applied in groups, which bounds the temporary memory."""
 
@@ -25,8 +25,10 @@ class Reflections:
             triangle = np.triu(normals @ normals.T)
             np.fill_diagonal(triangle, 0.5)
             right_factor = (-np.linalg.inv(triangle) @ normals).astype(rows.dtype)
-            columns = rows[:, -group.shape[1] :]
-            add_product(columns, columns @ normals.T.astype(rows.dtype), right_factor)
+            left_factor = normals.T.astype(rows.dtype)
+            for start in range(0, len(rows), _CHUNK_ROW_COUNT):
+                columns = rows[start : start + _CHUNK_ROW_COUNT, -group.shape[1] :]
+                columns += columns @ left_factor @ right_factor
 
 
 def write_reflections(writer: SymbolWriter, reflections: Reflections) -> None:

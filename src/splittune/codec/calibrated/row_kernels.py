@@ -1,15 +1,26 @@
 """Elementwise work on float32 matrices, each in one pass and with no temporary matrix."""
 
+from typing import Any
+
 import numpy as np
 
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import Float32Matrix, Float32Vector, Float64Vector, Int64Vector
+from splittune.kernels.simd import (
+    LANE_COUNT,
+    add_unfused,
+    broadcast_value,
+    load_vector,
+    multiply_unfused,
+    store_vector,
+)
 
 # `reassoc` lets a sum vectorize. Unlike `fastmath=True`, it keeps NaN and infinity, which callers check for.
-_compile_kernel = compile_kernel(fastmath={"reassoc", "contract"})
+_SUM_FLAGS = {"reassoc", "contract"}
 
 
-@_compile_kernel
-def compute_row_energies(matrix: np.ndarray, subtrahend: np.ndarray | None) -> np.ndarray:
+@export_kernel(fastmath=_SUM_FLAGS)
+def compute_row_energies(matrix: Float32Matrix, subtrahend: Float32Matrix | None) -> Float64Vector:
     """Return float64 [row_count]: the squared norms of the rows of `matrix - subtrahend`."""
     energies = np.empty(len(matrix))
     for row in range(len(matrix)):
@@ -23,8 +34,10 @@ def compute_row_energies(matrix: np.ndarray, subtrahend: np.ndarray | None) -> n
     return energies
 
 
-@_compile_kernel
-def compute_weighted_row_energies(matrix: np.ndarray, start: int, column_weights: np.ndarray) -> np.ndarray:
+@export_kernel(fastmath=_SUM_FLAGS)
+def compute_weighted_row_energies(
+    matrix: Float32Matrix, start: int, column_weights: Float32Vector
+) -> Float32Vector:
     """Return float32 `matrix[:, start : start + len(column_weights)] ** 2 @ column_weights`."""
     energies = np.empty(len(matrix), np.float32)
     for row in range(len(matrix)):
@@ -35,10 +48,10 @@ def compute_weighted_row_energies(matrix: np.ndarray, start: int, column_weights
     return energies
 
 
-@_compile_kernel
+@export_kernel(fastmath=_SUM_FLAGS)
 def compute_weighted_column_energies(
-    matrix: np.ndarray, start: int, end: int, row_weights: np.ndarray
-) -> np.ndarray:
+    matrix: Float32Matrix, start: int, end: int, row_weights: Float32Vector
+) -> Float32Vector:
     """Return float32 `row_weights @ matrix[:, start:end] ** 2`."""
     energies = np.zeros(end - start, np.float32)
     for row, weight in enumerate(row_weights):
@@ -54,10 +67,14 @@ def compute_column_variances(matrix: np.ndarray) -> np.ndarray:
     return compute_weighted_column_energies(matrix, 0, matrix.shape[1], row_weights)
 
 
-@_compile_kernel
+@export_kernel(fastmath=_SUM_FLAGS)
 def divide_rows(
-    matrix: np.ndarray, subtrahend: np.ndarray | None, rows: np.ndarray, divisors: np.ndarray, limit: float
-) -> tuple[np.ndarray, bool]:
+    matrix: Float32Matrix,
+    subtrahend: Float32Matrix | None,
+    rows: Int64Vector,
+    divisors: Float32Vector,
+    limit: float,
+) -> tuple[Float32Matrix, bool]:
     """Return `(matrix - subtrahend)[rows] / divisors[:, None]`, and whether it is within `limit`."""
     quotients, is_in_range = np.empty((len(rows), matrix.shape[1]), np.float32), True
     for index, row in enumerate(rows):
@@ -69,3 +86,31 @@ def divide_rows(
             quotients[index, column] = value * factor
             is_in_range &= abs(value * factor) < np.float32(limit)
     return quotients, is_in_range
+
+
+@compile_kernel(inline="always")
+def _add_scaled(total: Any, factor: Any, vector: Any) -> Any:
+    return add_unfused(total, multiply_unfused(factor, vector))
+
+
+@export_kernel()
+def add_low_rank_matrix(destination: Float32Matrix, left: Float32Matrix, right: Float32Matrix) -> None:
+    """`destination += left @ right`, term by term. Unlike a BLAS product, it rounds alike everywhere."""
+    width, right_entries = destination.shape[1], right.reshape(-1)
+    vector_width = width - width % (4 * LANE_COUNT)
+    for row in range(len(destination)):
+        entries = destination[row]
+        for column in range(0, vector_width, 4 * LANE_COUNT):
+            first, second = load_vector(entries, column), load_vector(entries, column + 16)
+            third, fourth = load_vector(entries, column + 32), load_vector(entries, column + 48)
+            for term in range(len(right)):
+                factor, offset = broadcast_value(left[row, term]), term * width + column
+                first = _add_scaled(first, factor, load_vector(right_entries, offset))
+                second = _add_scaled(second, factor, load_vector(right_entries, offset + 16))
+                third = _add_scaled(third, factor, load_vector(right_entries, offset + 32))
+                fourth = _add_scaled(fourth, factor, load_vector(right_entries, offset + 48))
+            for index, vector in enumerate((first, second, third, fourth)):
+                store_vector(entries, column + LANE_COUNT * index, vector)
+        for term in range(len(right)):
+            for column in range(vector_width, width):
+                entries[column] += left[row, term] * right[term, column]

@@ -12,8 +12,16 @@ import numpy as np
 from splittune.codec.calibrated.row_kernels import compute_column_variances
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.codec.products import NUMPY_PRODUCTS, Products
-from splittune.kernels.compilation import compile_kernel
-from splittune.kernels.simd import LANE_COUNT, broadcast_value, load_vector, store_vector
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import Float32Matrix, Float32Vector, Int32Matrix
+from splittune.kernels.simd import (
+    LANE_COUNT,
+    add_unfused,
+    broadcast_value,
+    load_vector,
+    multiply_unfused,
+    store_vector,
+)
 
 _ANGLE_COUNT = 32
 _ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
@@ -58,8 +66,8 @@ def read_rotations(reader: SymbolReader, row_count: int) -> np.ndarray:
     return np.column_stack([pairs, reader.read_uniform(count, _ANGLE_COUNT)])
 
 
-@compile_kernel()
-def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> None:
+@export_kernel()
+def rotate_rows(matrix: Float32Matrix, rotations: Int32Matrix, is_inverse: bool) -> None:
     """Apply `rotations` to float32 `matrix` in place, or undo them."""
     entries, width = matrix.reshape(-1), matrix.shape[1]
     vector_width = width - width % LANE_COUNT
@@ -71,11 +79,15 @@ def rotate_rows(matrix: np.ndarray, rotations: np.ndarray, is_inverse: bool) -> 
             rotations[index, 2],
         )
         cosine, sine = _COSINES[angle_code], -_SINES[angle_code] if is_inverse else _SINES[angle_code]
-        cosines, sines = broadcast_value(cosine), broadcast_value(sine)
+        cosines, sines, negated_sines = broadcast_value(cosine), broadcast_value(sine), broadcast_value(-sine)
         for column in range(0, vector_width, LANE_COUNT):
             lefts, rights = load_vector(entries, first + column), load_vector(entries, second + column)
-            store_vector(entries, first + column, cosines * lefts + sines * rights)
-            store_vector(entries, second + column, cosines * rights - sines * lefts)
+            new_lefts = add_unfused(multiply_unfused(cosines, lefts), multiply_unfused(sines, rights))
+            new_rights = add_unfused(
+                multiply_unfused(cosines, rights), multiply_unfused(negated_sines, lefts)
+            )
+            store_vector(entries, first + column, new_lefts)
+            store_vector(entries, second + column, new_rights)
         for column in range(vector_width, width):
             left, right = entries[first + column], entries[second + column]
             entries[first + column] = cosine * left + sine * right
@@ -101,10 +113,10 @@ def _find_partner(gram: np.ndarray, energies: np.ndarray, row: int, scratch: np.
     return partner, scratch[partner] / energies[row]
 
 
-@compile_kernel()
+@export_kernel()
 def _search_rotations(
-    gram: np.ndarray, energies: np.ndarray, min_correlation: float, max_count: int
-) -> np.ndarray:
+    gram: Float32Matrix, energies: Float32Vector, min_correlation: float, max_count: int
+) -> Int32Matrix:
     """`gram` has a zero diagonal and `energies` holds the diagonal. Both are overwritten."""
     row_count = len(energies)
     scratch, correlations = np.empty(row_count, np.float32), np.empty(row_count, np.float32)

@@ -9,7 +9,8 @@ import numpy as np
 from splittune.codec.calibrated.matrix_code import MatrixCode
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.levels import expand_levels, round_to_levels
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import Float32Matrix, Float32Vector, Float64Matrix, Int32Vector
 
 CLASS_COUNT = 48
 MAX_GAIN_LEVEL = 511
@@ -47,14 +48,14 @@ def _compute_class_index(row_class: int, column_class: int) -> int:
     return min(max(row_class + column_class + CLASS_COUNT // 2, 0), CLASS_COUNT - 1)
 
 
-@compile_kernel()
+@export_kernel()
 def _sum_class_products(
-    target: np.ndarray,
-    decoded: np.ndarray,
+    target: Float32Matrix,
+    decoded: Float32Matrix,
     first_column: int,
-    row_classes: np.ndarray,
-    column_classes: np.ndarray,
-) -> np.ndarray:
+    row_classes: Int32Vector,
+    column_classes: Int32Vector,
+) -> Float64Matrix:
     """Return each class's sums of `target * target` and of `target * decoded`."""
     sums = np.zeros((2, CLASS_COUNT))
     for row, row_class in enumerate(row_classes):
@@ -66,13 +67,13 @@ def _sum_class_products(
     return sums
 
 
-@compile_kernel()
+@export_kernel()
 def _multiply_classes(
-    matrix: np.ndarray,
-    gains: np.ndarray,
+    matrix: Float32Matrix,
+    gains: Float32Vector,
     first_column: int,
-    row_classes: np.ndarray,
-    column_classes: np.ndarray,
+    row_classes: Int32Vector,
+    column_classes: Int32Vector,
 ) -> None:
     for row, row_class in enumerate(row_classes):
         for column, column_class in enumerate(column_classes, first_column):

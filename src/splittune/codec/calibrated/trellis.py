@@ -10,7 +10,6 @@ integer's parity, and so the value's sign follows from its magnitude (journal/tr
 
 from typing import Any
 
-import numba
 import numpy as np
 
 from splittune.codec.dither import generate_dither
@@ -65,7 +64,7 @@ def align_labels() -> np.ndarray:
     return labels
 
 
-@numba.njit(inline="always")
+@compile_kernel(inline="always")
 def _advance_butterflies(low: Any, high: Any, products: Any, decisions: np.ndarray, index: int) -> Any:
     """Return the scores of the 32 states that follow 16 states and the 16 with the other top bit."""
     decisions[np.uint64(index)] = compare_greater(high - products, low + products)
@@ -75,7 +74,7 @@ def _advance_butterflies(low: Any, high: Any, products: Any, decisions: np.ndarr
     )
 
 
-@numba.njit(inline="always")
+@compile_kernel(inline="always")
 def _create_scores() -> Any:
     """Return the scores of 16 states each. A tuple stays in registers, and an array would not."""
     scores = np.full(2 * LANE_COUNT, -1e30, np.float32)
@@ -84,7 +83,7 @@ def _create_scores() -> Any:
     return load_vector(scores, 0), rest, rest, rest, rest, rest, rest, rest
 
 
-@numba.njit(inline="always")
+@compile_kernel(inline="always")
 def _find_best_state(vectors: Any) -> int:
     scores = np.empty(STATE_COUNT, np.float32)
     for index, vector in enumerate(vectors):
@@ -138,7 +137,7 @@ def search_signs(values: np.ndarray, labels: np.ndarray, paths: np.ndarray, star
         paths[np.uint64(index >> 3)] |= (window & 1) << (~index & 7)
 
 
-@numba.njit(inline="always")
+@compile_kernel(inline="always")
 def _round_to_residue(value: np.float32, residue: int) -> np.float32:
     """Return the nearest number that equals `residue + 1/2` modulo 4."""
     offset = np.float32(residue) + np.float32(0.5)

@@ -10,7 +10,17 @@ from typing import NamedTuple
 import numpy as np
 
 from splittune.errors import FrameError
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import (
+    Int32Matrix,
+    Int32Vector,
+    Int64Vector,
+    Uint8Matrix,
+    Uint8Vector,
+    Uint32Matrix,
+    Uint32Vector,
+    Uint64Vector,
+)
 
 TOTAL_FREQUENCY = 2**24
 _TOTAL_FREQUENCY = np.uint64(TOTAL_FREQUENCY)
@@ -83,10 +93,17 @@ class AnsStack:
     def push_blocks(self, blocks: np.ndarray, model_indexes: np.ndarray, models: BlockModels) -> None:
         """Push each row with its own model. With one call for each, threads would mostly exchange the GIL."""
         self._reserve_words(2 * blocks.size)
-        _push_blocks(self._registers, self._words, blocks, model_indexes.astype(np.int64), models)
+        _push_blocks(
+            self._registers,
+            self._words,
+            blocks,
+            model_indexes.astype(np.int64),
+            models.starts,
+            models.low_bit_counts,
+        )
 
     def pop_blocks(self, block_size: int, model_indexes: np.ndarray, models: BlockModels) -> np.ndarray:
-        return _pop_blocks(self._registers, self._words, block_size, model_indexes.astype(np.int64), models)
+        return _pop_blocks(self._registers, self._words, block_size, model_indexes.astype(np.int64), *models)
 
     def _reserve_words(self, value_count: int) -> None:
         """A value emits at most one word."""
@@ -119,8 +136,10 @@ def _pop_interval(
     return refilled_state if needs_word else state, word_count - int(needs_word)
 
 
-@compile_kernel()
-def _push_uniform(registers: np.ndarray, words: np.ndarray, values: np.ndarray, ranges: np.ndarray) -> None:
+@export_kernel()
+def _push_uniform(
+    registers: Uint64Vector, words: Uint32Vector, values: Int32Vector, ranges: Int32Vector
+) -> None:
     state = registers[0]
     word_count = int(np.int64(registers[1]))
     last_value = width = np.uint64(1)
@@ -140,8 +159,10 @@ def _push_uniform(registers: np.ndarray, words: np.ndarray, values: np.ndarray, 
     registers[1] = word_count
 
 
-@compile_kernel()
-def _pop_uniform(registers: np.ndarray, words: np.ndarray, count: int, ranges: np.ndarray) -> np.ndarray:
+@export_kernel()
+def _pop_uniform(
+    registers: Uint64Vector, words: Uint32Vector, count: int, ranges: Int32Vector
+) -> Int32Vector:
     state = registers[0]
     word_count = int(np.int64(registers[1]))
     values = np.empty(count, np.int32)
@@ -163,8 +184,10 @@ def _pop_uniform(registers: np.ndarray, words: np.ndarray, count: int, ranges: n
     return values
 
 
-@compile_kernel()
-def _push_tokens(registers: np.ndarray, words: np.ndarray, tokens: np.ndarray, starts: np.ndarray) -> None:
+@export_kernel()
+def _push_tokens(
+    registers: Uint64Vector, words: Uint32Vector, tokens: Int32Vector, starts: Uint32Vector
+) -> None:
     state = registers[0]
     word_count = int(np.int64(registers[1]))
     for token in tokens[::-1]:
@@ -175,10 +198,10 @@ def _push_tokens(registers: np.ndarray, words: np.ndarray, tokens: np.ndarray, s
     registers[1] = word_count
 
 
-@compile_kernel()
+@export_kernel()
 def _pop_tokens(
-    registers: np.ndarray, words: np.ndarray, count: int, starts: np.ndarray, bucket_tokens: np.ndarray
-) -> np.ndarray:
+    registers: Uint64Vector, words: Uint32Vector, count: int, starts: Uint32Vector, bucket_tokens: Uint8Vector
+) -> Int32Vector:
     state = registers[0]
     word_count = int(np.int64(registers[1]))
     tokens = np.empty(count, np.int32)
@@ -196,35 +219,42 @@ def _pop_tokens(
     return tokens
 
 
-@compile_kernel(boundscheck=True)
+@export_kernel(boundscheck=True)
 def _push_blocks(
-    registers: np.ndarray,
-    words: np.ndarray,
-    blocks: np.ndarray,
-    model_indexes: np.ndarray,
-    models: BlockModels,
+    registers: Uint64Vector,
+    words: Uint32Vector,
+    blocks: Int32Matrix,
+    model_indexes: Int64Vector,
+    starts: Uint32Matrix,
+    low_bit_counts: Int64Vector,
 ) -> None:
     tokens = np.empty(blocks.shape[1], np.uint8)
     low_bits = np.empty(blocks.shape[1], np.int32)
     for block_index in range(len(blocks) - 1, -1, -1):
-        shift = models.low_bit_counts[model_indexes[block_index]]
+        shift = low_bit_counts[model_indexes[block_index]]
         for index, value in enumerate(blocks[block_index]):
             tokens[index] = value >> shift
             low_bits[index] = value & ((1 << shift) - 1)
         if shift:
             _push_uniform(registers, words, low_bits, np.full(1, 1 << shift, np.int32))
-        _push_tokens(registers, words, tokens, models.starts[model_indexes[block_index]])
+        _push_tokens(registers, words, tokens, starts[model_indexes[block_index]])
 
 
-@compile_kernel(boundscheck=True)
+@export_kernel(boundscheck=True)
 def _pop_blocks(
-    registers: np.ndarray, words: np.ndarray, block_size: int, model_indexes: np.ndarray, models: BlockModels
-) -> np.ndarray:
+    registers: Uint64Vector,
+    words: Uint32Vector,
+    block_size: int,
+    model_indexes: Int64Vector,
+    starts: Uint32Matrix,
+    bucket_tokens: Uint8Matrix,
+    low_bit_counts: Int64Vector,
+) -> Int32Matrix:
     blocks = np.empty((len(model_indexes), block_size), np.int32)
     for block_index, model_index in enumerate(model_indexes):
-        shift = models.low_bit_counts[model_index]
-        starts, bucket_tokens = models.starts[model_index], models.bucket_tokens[model_index]
-        for index, token in enumerate(_pop_tokens(registers, words, block_size, starts, bucket_tokens)):
+        shift = low_bit_counts[model_index]
+        tokens = _pop_tokens(registers, words, block_size, starts[model_index], bucket_tokens[model_index])
+        for index, token in enumerate(tokens):
             blocks[block_index, index] = token << shift
         if shift:
             ranges = np.full(1, 1 << shift, np.int32)

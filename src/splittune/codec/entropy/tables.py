@@ -15,7 +15,8 @@ import functools
 import numpy as np
 
 from splittune.codec.entropy.ans import TOTAL_FREQUENCY, TokenModel, build_model
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import export_kernel
+from splittune.kernels.signatures import Float64Vector
 
 DIRECT_MAGNITUDE_COUNT = 16
 MAX_MAGNITUDE = 2**24 - 1
@@ -40,8 +41,8 @@ _POINTS = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + TOKEN_WIDTHS * _POI
 
 
 # No `fastmath` flag may be set here: each would let the compiler change the rounding.
-@compile_kernel()
-def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> np.ndarray:
+@export_kernel()
+def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> Float64Vector:
     """Return float64 [token_count], by the midpoint rule."""
     scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
     squaring_count = _SHAPE_SQUARING_COUNTS[shape_index]

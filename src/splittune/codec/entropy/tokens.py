@@ -14,17 +14,26 @@ from splittune.codec.entropy.tables import (
     TOKEN_SIGNS,
     TOKEN_WIDTHS,
 )
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import export_kernel
+from splittune.kernels.signatures import (
+    Float32Cube,
+    Float32Matrix,
+    Int8Vector,
+    Int32Vector,
+    Int64Matrix,
+    Uint8Vector,
+    Uint32Vector,
+)
 
 _CONTEXT_COUNT = 256
 _DIRECT_TOKEN_COUNT = 2 * DIRECT_MAGNITUDE_COUNT - 1
 _TOKEN_MAGNITUDES = CLASS_STARTS[TOKEN_CLASSES]
 
 
-@compile_kernel()
+@export_kernel()
 def partition_symbols(
-    symbol_count: int, contexts: np.ndarray, dither: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
+    symbol_count: int, contexts: Uint8Vector, dither: Int8Vector
+) -> tuple[Uint32Vector, Int64Matrix]:
     """Sort the symbols into runs that share a context and an offset index, and so a model.
 
     Return `positions`, and for each run: its context's rank among those that occur, offset index, start, end.
@@ -53,10 +62,10 @@ def partition_symbols(
     return positions, runs[:run_count]
 
 
-@compile_kernel()
+@export_kernel()
 def tokenize_symbols(
-    symbols: np.ndarray, dither: np.ndarray, positions: np.ndarray
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    symbols: Int32Vector, dither: Int8Vector, positions: Uint32Vector
+) -> tuple[Int32Vector, Int32Vector, Int32Vector]:
     """Return the tokens in coding order, and the low bits and their ranges for the symbols that have any."""
     tokens, low_bits, widths = np.empty_like(symbols), np.empty_like(symbols), np.empty_like(symbols)
     large_count = 0
@@ -74,8 +83,8 @@ def tokenize_symbols(
     return tokens, low_bits[:large_count], widths[:large_count]
 
 
-@compile_kernel()
-def sum_table_costs(tokens: np.ndarray, runs: np.ndarray, token_costs: np.ndarray) -> np.ndarray:
+@export_kernel()
+def sum_table_costs(tokens: Int32Vector, runs: Int64Matrix, token_costs: Float32Cube) -> Float32Matrix:
     """Return the bits of each context's tokens under each table, [context rank, table]."""
     costs = np.zeros((runs[-1, 0] + 1, token_costs.shape[2]), np.float32)
     for run in range(len(runs)):
@@ -90,8 +99,8 @@ def sum_table_costs(tokens: np.ndarray, runs: np.ndarray, token_costs: np.ndarra
     return costs
 
 
-@compile_kernel()
-def list_low_bit_ranges(tokens: np.ndarray, positions: np.ndarray) -> np.ndarray:
+@export_kernel()
+def list_low_bit_ranges(tokens: Int32Vector, positions: Uint32Vector) -> Int32Vector:
     """Return the ranges that `tokenize_symbols` returned with `tokens`."""
     widths, large_count = np.empty_like(tokens), 0
     for position in positions:
@@ -101,10 +110,10 @@ def list_low_bit_ranges(tokens: np.ndarray, positions: np.ndarray) -> np.ndarray
     return widths[:large_count]
 
 
-@compile_kernel()
+@export_kernel()
 def restore_symbols(
-    tokens: np.ndarray, low_bits: np.ndarray, dither: np.ndarray, positions: np.ndarray
-) -> np.ndarray:
+    tokens: Int32Vector, low_bits: Int32Vector, dither: Int8Vector, positions: Uint32Vector
+) -> Int32Vector:
     """Invert `tokenize_symbols`."""
     symbols, large_count = np.empty_like(tokens), 0
     for index, position in enumerate(positions):

@@ -13,6 +13,7 @@ from splittune.codec.half_precision import (
     count_half_precision_bytes,
     decode_half_precision,
     encode_half_precision,
+    load_half_precision_kernels,
 )
 from splittune.codec.interface import AdapterCodec, CodecProvider, StepContext, TensorKind
 from splittune.codec.svd.residual import apply_residual, fit_residual, read_residual, write_residual
@@ -99,6 +100,7 @@ class SvdCodec:
         self._hidden_size = hidden_size
         self._lora_rank = lora_rank
         self.adapters = adapters
+        load_half_precision_kernels(hidden_size)
 
     def prepare_phone(self) -> None:
         pass

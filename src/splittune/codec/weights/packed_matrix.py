@@ -15,7 +15,15 @@ import safetensors.numpy
 
 from splittune.codec.weights.matrix_format import decode_matrix
 from splittune.errors import PhoneStorageError
-from splittune.kernels.compilation import compile_kernel
+from splittune.kernels.compilation import export_kernel
+from splittune.kernels.signatures import (
+    Float32Matrix,
+    Float32Vector,
+    Int8Vector,
+    Int32Vector,
+    Int64Vector,
+    Uint8Vector,
+)
 
 _OUTLIER_BYTES = 8
 _MAX_PLANE_COUNT = 16
@@ -156,8 +164,8 @@ def _read_index(file: BinaryIO) -> bytes | None:
     return file.read()
 
 
-@compile_kernel()
-def _pack_row(symbols: np.ndarray, plane_bytes: int) -> tuple[int, np.ndarray]:
+@export_kernel()
+def _pack_row(symbols: Int32Vector, plane_bytes: int) -> tuple[int, Uint8Vector]:
     """Return the plane count that gives the smallest record, and that record."""
     record_sizes = np.full(_MAX_PLANE_COUNT + 1, _OUTLIER_BYTES * len(symbols))
     for candidate in range(len(record_sizes)):
@@ -188,17 +196,17 @@ def _pack_row(symbols: np.ndarray, plane_bytes: int) -> tuple[int, np.ndarray]:
     return plane_count, record
 
 
-@compile_kernel()
+@export_kernel()
 def _expand_rows(
-    records: np.ndarray,
-    record_ends: np.ndarray,
-    record_sizes: np.ndarray,
-    plane_counts: np.ndarray,
+    records: Uint8Vector,
+    record_ends: Int64Vector,
+    record_sizes: Int64Vector,
+    plane_counts: Int8Vector,
     plane_bytes: int,
-    row_steps: np.ndarray,
-    column_steps: np.ndarray,
-    mean_row: np.ndarray,
-    rows: np.ndarray,
+    row_steps: Float32Vector,
+    column_steps: Float32Vector,
+    mean_row: Float32Vector,
+    rows: Float32Matrix,
 ) -> None:
     segments = np.empty((8, plane_bytes), np.int32)
     symbols = segments.reshape(-1)

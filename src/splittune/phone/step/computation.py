@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import numpy as np
 import torch
 
+from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.codec.half_precision import encode_half_precision
 from splittune.codec.interface import StepContext, TensorKind
 from splittune.errors import FrameError
@@ -91,6 +92,7 @@ class PhoneComputation:
 
     def _call_codec(self, function: Callable[..., Result], *arguments: Any) -> Result:
         start_seconds = time.thread_time()
-        result = function(*arguments)
+        with use_single_blas_thread():
+            result = function(*arguments)
         self.codec_seconds += time.thread_time() - start_seconds
         return result
