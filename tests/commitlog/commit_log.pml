@@ -7,7 +7,7 @@
  * covers late requests and repair. A leader confirms replicas at the earliest permitted moment. A failed
  * attempt is a listing that comes late or never.
  *
- * Run: spin -DFAULTS=2 -a commit_log.pml && gcc -O2 -DSAFETY -DCOLLAPSE -o pan pan.c && ./pan -E -m100000
+ * Run: spin -DFAULTS=2 -a commit_log.pml && gcc -O2 -DSAFETY -DNOREDUCE -DCOLLAPSE -o pan pan.c && ./pan -E -m100000
  */
 
 #ifndef REPLICAS
@@ -213,13 +213,12 @@ inline commit_object() {
 }
 
 /* One listing of every replica. Each must list `required`, and `holders` gets those that list `tail`. */
-inline list_all(is_first, required) {
+inline list_all(required) {
     do
     :: atomic {
         choose_listed_replica(ALL & ~answered);
-        stop_unless(is_first || HAS(same_boot[_pid], replica));
+        stop_unless(HAS(same_boot[_pid], replica));
         stop_unless((listed[replica] & (required)) == (required));
-        same_boot[_pid] = same_boot[_pid] | BIT(replica);
         answered = answered | BIT(replica);
         holders = holders | (HAS(listed[replica], tail) << replica);
         names = names | listed[replica];
@@ -231,9 +230,8 @@ inline list_all(is_first, required) {
 
 /* tail.find_tail, for an entry that no replica could read. It skips one entry at most. */
 inline skip_abandoned_tail() {
-    list_all(true, 0);
-    atomic { names = 0; holders = 0 }
-    list_all(false, (MUTATION != SKIP_WITHOUT_CLAIM_ON_ALL) << object);
+    same_boot[_pid] = ALL; /* The first listings only read the boots. */
+    list_all((MUTATION != SKIP_WITHOUT_CLAIM_ON_ALL) << object);
     atomic { stop_unless(COUNT(holders) < MAJORITY); counted = holders; holders = 0; known = names }
     do
     :: atomic {
@@ -244,7 +242,7 @@ inline skip_abandoned_tail() {
     :: atomic { answered == ALL -> answered = 0; break }
     od;
     if
-    :: MUTATION != NO_LISTING_AFTER_READS -> list_all(false, 0); stop_unless(holders == counted)
+    :: MUTATION != NO_LISTING_AFTER_READS -> list_all(0); stop_unless(holders == counted)
     :: else
     fi;
     atomic {
@@ -308,49 +306,50 @@ active [EPOCHS] proctype leader() provided (!is_pruned) {
 }
 
 #if READERS
-/* follower.catch_up. It decides on one entry, chosen in advance, and checks that it missed no commit. */
+/* follower.catch_up. Each search checks one of its two promises, with one of the two kinds of quorum. */
 active proctype reader() provided (!is_pruned) {
-    byte replica, answered, holders, counted, tail, object;
+    byte replica, answered, holders, counted, tail;
     short names;
-    bool is_total;
+    bool is_total, is_deciding;
 
     atomic {
-        object = HIGHEST_ENTRY(committed);
-        choose_object(tail, (BIT(OBJECTS) - 1) & ~ALL_CLAIMS);
         if
-        :: is_total = true
+        :: tail = HIGHEST_ENTRY(committed)
+        :: is_deciding = true; choose_object(tail, (BIT(OBJECTS) - 1) & ~ALL_CLAIMS)
+        fi;
+        if
+        :: is_total = true; same_boot[_pid] = ALL /* The first listings only read the boots. */
         :: skip
         fi
     }
-    if
-    :: is_total -> list_all(true, 0); atomic { names = 0; holders = 0 } list_all(false, 0)
-    :: else ->
-        do
-        :: atomic {
-            choose_listed_replica(ALL & ~answered);
-            answered = answered | BIT(replica);
-            counted = counted | (confirmed & BIT(replica));
-            names = names | listed[replica];
-            if
-            :: HAS_HIGHER_EPOCH(listed[replica], EPOCH(tail)) && MUTATION != READER_IGNORES_CLAIMS
-            :: else -> holders = holders | (HAS(listed[replica], tail) << replica)
-            fi;
-            replica = 0
-        }
-        :: IS_CONFIRMED_QUORUM(answered, counted) -> break
-        od
-    fi;
-    atomic {
-        assert(HIGHEST_ENTRY(names) >= object);
-        stop_unless(!is_total || (COUNT(holders) >= MAJORITY && !HAS_HIGHER_EPOCH(names, EPOCH(tail))));
-        stop_unless(is_total || IS_CONFIRMED_QUORUM(holders, counted));
-        /* The reader's decision may come late, so the assumption must have held since its listings. */
-        stop_unless(HAS(protected, tail) || !HAS(once_extinct, tail));
-        protected = protected | BIT(tail);
-        record_commit(tail);
-        answered = 0; holders = 0; counted = 0; tail = 0; object = 0; names = 0; is_total = false;
-        same_boot[_pid] = 0
+    do
+    :: atomic {
+        choose_listed_replica(ALL & ~answered);
+        stop_unless(!is_total || HAS(same_boot[_pid], replica));
+        if
+        :: is_deciding ->
+            stop_unless(is_total || HAS(listed[replica], tail));
+            stop_unless(MUTATION == READER_IGNORES_CLAIMS || !HAS_HIGHER_EPOCH(listed[replica], EPOCH(tail)))
+        :: else -> stop_unless(HIGHEST_ENTRY(listed[replica]) < tail)
+        fi;
+        answered = answered | BIT(replica);
+        holders = holders | (HAS(listed[replica], tail) << replica);
+        counted = counted | (is_total -> 0 : confirmed & BIT(replica));
+        same_boot[_pid] = same_boot[_pid] & ~BIT(replica); replica = 0;
+        if
+        :: (is_total -> answered == ALL : IS_CONFIRMED_QUORUM(answered, counted)) ->
+            /* Completeness: no quorum lacks an entry that was committed before the reader began. */
+            assert(is_deciding);
+            /* The assumption must have held since a majority listed the entry. */
+            stop_unless(COUNT(holders) >= MAJORITY && (HAS(protected, tail) || !HAS(once_extinct, tail)));
+            protected = protected | BIT(tail);
+            record_commit(tail);
+            answered = 0; holders = 0; counted = 0; tail = 0; is_total = false; is_deciding = false;
+            break
+        :: else
+        fi
     }
+    od
 }
 #endif
 

@@ -8,7 +8,7 @@ import contextlib
 
 import pytest
 
-from splittune.commitlog import LogFollower, create_log
+from splittune.commitlog import LogFollower, create_log, write_blob
 from splittune.errors import ObjectLostError, StoreUnavailableError
 from tests.commitlog.mutations import apply_mutation
 from tests.commitlog.network import PREFIX, Network, get_links, run_on_virtual_clock
@@ -284,7 +284,21 @@ async def replace_an_adopted_entry(scenario):
     scenario.replicas[A].is_up = False
 
 
+async def remove_blob_without_commit(scenario):
+    leader = scenario.leader
+    name, _ = [await write_blob(leader.stores, b"v", leader.position.index) for _ in range(2)]
+    leader.submit(b"add", [name])
+    await leader.collect_garbage(immediately=True)
+    for link in scenario.links:
+        link.before_request = fail_writes
+    leader.submit(b"remove", [], [name])
+    await asyncio.sleep(60)
+    await scenario.stop_leader()
+    assert PREFIX + name in scenario.network.list_names()
+
+
 SEQUENCES = {
+    "uncommitted removal deletes a blob": remove_blob_without_commit,
     "fence checked before the write": write_after_takeover,
     "claim listed once": forget_claim_before_second_replica_has_it,
     "boots not compared": forget_claim_before_second_replica_has_it,

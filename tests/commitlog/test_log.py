@@ -439,3 +439,36 @@ async def test_copy_extends_an_earlier_copy_and_refuses_a_diverged_one():
     await LogFollower(backup).claim()
     with pytest.raises(LogExistsError):
         await copy_log(network.connect(), backup)
+
+
+@on_virtual_clock
+async def test_foreign_files_are_ignored_and_kept():
+    network = Network(1)
+    leader = await start_leader(network)
+    names = [f"{PREFIX}{directory}/notes.txt" for directory in ("log", "blobs", "snapshots")]
+    names.append(network.list_names("log/")[-1] + ".tmp")
+    for name in names:
+        network.replicas[0].put_object(name, b"text")
+    await commit_records(leader, 1)
+    await leader.collect_garbage(immediately=True)
+    assert len(await read_records(network.connect())) == 1
+    assert set(names) <= set(network.list_names())
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@on_virtual_clock
+async def test_round_trips_of_a_commit_a_read_and_a_takeover(replica_count):
+    network = Network(replica_count, round_trip_seconds=0.06)
+    leader = await start_leader(network)
+
+    async def count_round_trips(coroutine):
+        start_time = asyncio.get_running_loop().time()
+        await coroutine
+        return round((asyncio.get_running_loop().time() - start_time) / network.round_trip_seconds)
+
+    await leader.commit()
+    assert await count_round_trips(commit_records(leader, 1)) == 2
+    assert await count_round_trips(leader.commit()) == 1
+    follower = LogFollower(network.connect())
+    await follower.catch_up()
+    assert await count_round_trips(follower.claim()) <= 10

@@ -10,6 +10,7 @@ Names under `log/` sort by epoch and then by index, so one LIST shows both later
 """
 
 import hashlib
+import re
 import secrets
 from typing import TypeVar
 
@@ -23,6 +24,11 @@ SNAPSHOT_PREFIX = "snapshots/"
 BLOB_PREFIX = "blobs/"
 ENTRY_SUFFIX = ".entry"
 MANIFEST_SUFFIX = ".manifest"
+NAME_PATTERN = re.compile(
+    r"log/\d{10}-\w{16}-\d{12}\.(claim|entry)"
+    r"|snapshots/\d{10}-\w{16}-\d{12}-\w{16}\.(\d{6}|manifest)"
+    r"|blobs/\d{12}-\w{24}"
+)
 
 
 class LogPosition(msgspec.Struct, frozen=True):

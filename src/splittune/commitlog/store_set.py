@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from splittune.commitlog.format import NAME_PATTERN
 from splittune.errors import NotLeaderError, ObjectLostError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
 from splittune.objects.interface import Listing, ObjectStore, get_content, is_intact, seal_object
@@ -38,8 +39,9 @@ class Member:
         listing = await self.store.list_objects(
             self._prefix + prefix, start_after and self._prefix + start_after
         )
-        names = [name.removeprefix(self._prefix) for name in listing.names]
-        return msgspec.structs.replace(listing, names=names)
+        names = (name.removeprefix(self._prefix) for name in listing.names)
+        # Other programs leave files, such as the partial ones of a copy, which must not pass for claims.
+        return msgspec.structs.replace(listing, names=list(filter(NAME_PATTERN.fullmatch, names)))
 
     async def delete_objects(self, names: Collection[str]) -> None:
         await self.store.delete_objects([self._prefix + name for name in sorted(names)])
