@@ -40,6 +40,8 @@ So the average gains up to 10% without steering, and costs up to 1.5% with it, o
 chosen between the two. Counting a round's tokens by a higher power of its mean update weight gained 0.1 to 0.5% unsteered and cost
 nothing steered, so they count by its square. Counting them by the remaining fraction too cost 0 to 1.6% steered, for no gain.
 
+[export-average.md](export-average.md) has the present powers.
+
 ## When phones replace each other
 
 **Wrong guess:** that one power would do for both. With it, real unsteered runs on the held-out files ended 3.4 to 5.1% (chat), 3.6 to 4.3%

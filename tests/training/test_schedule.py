@@ -153,7 +153,7 @@ def test_final_rounds_of_few_phones_hardly_enter_the_average():
         rounds = run_schedule([200] * 200, get_weight=lambda index: 1 if index < 160 else weight)
         return 1 - math.prod(1 - schedule.average_weight for schedule in rounds[160:])
 
-    assert compute_final_share(0.1) < 0.05 < 0.95 < compute_final_share(1)
+    assert compute_final_share(0.1) < 0.1 < 0.99 < compute_final_share(1)
 
 
 @pytest.mark.parametrize(

@@ -23,10 +23,10 @@ MAX_UNDAMPED_STALENESS = 3.0
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
 MAX_DECAY_EPOCH_FRACTION = 0.03
 """A round counts as at most this part of an epoch, or a tiny data set would forget its earlier rounds."""
-AVERAGE_EXPONENT = 16
+AVERAGE_EXPONENT = 32
 """A version's weight in the average grows with this power of the tokens before it, in a fully mixed run."""
 MIN_AVERAGE_EXPONENT = 2
-SHORT_RUN_TOKEN_COUNT = 200_000
+SHORT_RUN_TOKEN_COUNT = 300_000
 """The exponent is at least this over the averaged tokens, since early versions still improve quickly."""
 FULL_OVERLAP_FRACTION = 2 / 3
 """The peak of the remaining tokens over the reported ones, from which a run counts as fully mixed."""
@@ -144,7 +144,7 @@ def _compute_average_exponent(state: ScheduleState) -> float:
     """
     overlap = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
     return max(
-        AVERAGE_EXPONENT * min(overlap / FULL_OVERLAP_FRACTION, 1.0) ** 2,
+        AVERAGE_EXPONENT * min(overlap / FULL_OVERLAP_FRACTION, 1.0) ** 3,
         SHORT_RUN_TOKEN_COUNT / max(state.averaged_token_count, 1),
         MIN_AVERAGE_EXPONENT,
     )
