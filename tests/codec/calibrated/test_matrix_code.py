@@ -12,6 +12,7 @@ from splittune.codec.calibrated.matrix_code import (
     read_matrix_code,
     write_matrix_code,
 )
+from splittune.codec.calibrated.row_kernels import add_low_rank_matrix
 from splittune.codec.calibrated.row_rotations import rotate_rows, select_rotations
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 from splittune.codec.levels import expand_levels, round_to_levels
@@ -138,3 +139,15 @@ def test_only_the_unbiased_mode_has_errors_of_mean_zero(scale, pattern):
         if is_unbiased:
             gains = np.einsum("dij,ij->d", errors, matrix) / np.square(matrix).sum()
             assert scipy.stats.ttest_1samp(gains, 0).pvalue > 1e-3
+
+
+@pytest.mark.parametrize(("row_count", "rank", "width"), [(1, 1, 5), (3, 0, 64), (19, 7, 200)])
+def test_low_rank_sum_rounds_each_product_and_each_addition(row_count, rank, width):
+    random_generator = np.random.default_rng(0)
+    matrix, left, right = (
+        random_generator.standard_normal(shape, np.float32)
+        for shape in ((row_count, width), (row_count, rank), (rank, width))
+    )
+    expected = sum(map(np.outer, left.T, right), matrix.copy())
+    add_low_rank_matrix(matrix, left, right)
+    assert matrix.tobytes() == expected.tobytes()

@@ -9,6 +9,7 @@ from splittune.kernels.signatures import Float32Matrix, Float32Vector, Float64Ve
 from splittune.kernels.simd import (
     LANE_COUNT,
     add_unfused,
+    allocate_aligned,
     broadcast_value,
     load_vector,
     multiply_unfused,
@@ -17,6 +18,8 @@ from splittune.kernels.simd import (
 
 # `reassoc` lets a sum vectorize. Unlike `fastmath=True`, it keeps NaN and infinity, which callers check for.
 _SUM_FLAGS = {"reassoc", "contract"}
+_PANEL_WIDTH = 4 * LANE_COUNT
+_GROUP_ROW_COUNT = 8
 
 
 @export_kernel(fastmath=_SUM_FLAGS)
@@ -96,21 +99,31 @@ def _add_scaled(total: Any, factor: Any, vector: Any) -> Any:
 @export_kernel()
 def add_low_rank_matrix(destination: Float32Matrix, left: Float32Matrix, right: Float32Matrix) -> None:
     """`destination += left @ right`, term by term. Unlike a BLAS product, it rounds alike everywhere."""
-    width, right_entries = destination.shape[1], right.reshape(-1)
-    vector_width = width - width % (4 * LANE_COUNT)
-    for row in range(len(destination)):
-        entries = destination[row]
-        for column in range(0, vector_width, 4 * LANE_COUNT):
-            first, second = load_vector(entries, column), load_vector(entries, column + 16)
-            third, fourth = load_vector(entries, column + 32), load_vector(entries, column + 48)
-            for term in range(len(right)):
-                factor, offset = broadcast_value(left[row, term]), term * width + column
-                first = _add_scaled(first, factor, load_vector(right_entries, offset))
-                second = _add_scaled(second, factor, load_vector(right_entries, offset + 16))
-                third = _add_scaled(third, factor, load_vector(right_entries, offset + 32))
-                fourth = _add_scaled(fourth, factor, load_vector(right_entries, offset + 48))
-            for index, vector in enumerate((first, second, third, fourth)):
-                store_vector(entries, column + LANE_COUNT * index, vector)
-        for term in range(len(right)):
+    row_count, width = destination.shape
+    rank, vector_width, entries = len(right), width - width % _PANEL_WIDTH, destination.reshape(-1)
+    # Each panel of `right` is contiguous, and stays in the first cache for a group of rows.
+    panels = allocate_aligned(rank * vector_width)
+    for term in range(rank):
+        for column in range(0, vector_width, LANE_COUNT):
+            lane = column % _PANEL_WIDTH
+            store_vector(
+                panels, (column - lane) * rank + term * _PANEL_WIDTH + lane, load_vector(right[term], column)
+            )
+    for first_row in range(0, row_count, _GROUP_ROW_COUNT):
+        for column in range(0, vector_width, _PANEL_WIDTH):
+            for row in range(first_row, min(first_row + _GROUP_ROW_COUNT, row_count)):
+                start = row * width + column
+                first, second = load_vector(entries, start), load_vector(entries, start + 16)
+                third, fourth = load_vector(entries, start + 32), load_vector(entries, start + 48)
+                for term in range(rank):
+                    factor, offset = broadcast_value(left[row, term]), column * rank + term * _PANEL_WIDTH
+                    first = _add_scaled(first, factor, load_vector(panels, offset))
+                    second = _add_scaled(second, factor, load_vector(panels, offset + 16))
+                    third = _add_scaled(third, factor, load_vector(panels, offset + 32))
+                    fourth = _add_scaled(fourth, factor, load_vector(panels, offset + 48))
+                for index, vector in enumerate((first, second, third, fourth)):
+                    store_vector(entries, start + LANE_COUNT * index, vector)
+    for row in range(row_count):
+        for term in range(rank):
             for column in range(vector_width, width):
-                entries[column] += left[row, term] * right[term, column]
+                destination[row, column] += left[row, term] * right[term, column]
