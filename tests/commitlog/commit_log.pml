@@ -88,7 +88,7 @@ short protected = BIT(1); /* Seen on a majority. The assumption is that one inta
 short once_extinct; /* Had no intact copy at some time. */
 
 inline record_commit(entry) {
-    committed = committed | CHAIN(entry);
+    committed = committed | BIT(entry);
     /* Agreement: the committed entries form one chain, and each higher epoch continues it. */
     assert(CONTINUES(1, entry) && CONTINUES(2, entry))
 }
