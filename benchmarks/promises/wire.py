@@ -147,7 +147,7 @@ def record_connections(write_row: Callable[[Row], None], contains_text: Callable
             return result
 
         def _record_request(self, head: str, body: bytes) -> None:
-            name, _, attempt_id = head.split()[1].removeprefix("/v3/").partition("/")
+            name, _, attempt_id = head.split()[1].removeprefix("/v4/").partition("/")
             if name.startswith("ping"):
                 return
             self._request = {

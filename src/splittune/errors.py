@@ -77,12 +77,6 @@ class CertificateError(ShardUnreachableError):
     """Whether this device's time precedes the certificate's validity period."""
 
 
-class OutdatedShardError(SplittuneError):
-    """A shard lacks a part of the protocol that this phone needs. Apps retry until it is upgraded."""
-
-    is_retryable = True
-
-
 class NoMessagesError(DataError):
     """A data file is valid, but has no message."""
 

@@ -63,13 +63,14 @@ class RecordedRun:
         with self.get_history_path(phone_index).open("ab") as file:
             file.write(msgspec.json.encode(event) + b"\n")
 
-    def build_join(self, phone_index, saved_step_count):
+    def build_join(self, phone_index, saved_step_count, attempt_key=None):
         return history.JoinEvent(
             phone_id=PHONE_IDS[phone_index].hex(),
             batch_count=BATCH_COUNT,
             sample_count=BATCH_COUNT * SAMPLE_COUNT,
             saved_step_count=saved_step_count,
             saved_steps=[(index, bytes([phone_index, index]).hex()) for index in range(saved_step_count)],
+            attempt_key=attempt_key and attempt_key.hex(),
         )
 
     def run_steps(self, step_count):

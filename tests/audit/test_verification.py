@@ -12,12 +12,13 @@ from splittune.audit.findings import MAX_EXAMPLE_COUNT, Check
 from splittune.audit.verification import verify_run
 from splittune.errors import ConfigurationError
 from splittune.phone import history
+from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.report.records import group_record_copies
 from splittune.store import schema
 from splittune.store.records import Stream
 from tests.audit import recorded_run
 from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
-from tests.ledger_fixtures import PHONE_IDS, build_update, execute_statement
+from tests.ledger_fixtures import PHONE_IDS, build_phone_update, build_update, execute_statement
 
 CHECKS = set(Check) - {Check.PARTICIPATION_LIMITED}
 """Those of a run without differential privacy."""
@@ -344,10 +345,19 @@ def test_report_lists_a_bounded_number_of_examples(run):
     assert "and 13 more" in findings.format_report()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history that lost its end looks the same")
-def test_update_after_the_last_step_that_a_phone_sent_is_caught(open_run):
-    open_run.ledger.commit_group("shard", [build_update(0, 3, b"never sent", batch_id=b"\1", epoch_index=1)])
-    assert open_run.verify().violation_counts == {Check.SAVED_WAS_SENT: 1}
+@pytest.mark.parametrize("forged_name", [None, "step", "token count", "phone update"])
+def test_update_after_the_end_of_a_history_is_caught_unless_the_phone_offered_it(open_run, forged_name):
+    def create_id(name, *fields):
+        return create_attempt_id(b"other key" if name == forged_name else b"key", *fields)
+
+    open_run.append_event(0, open_run.build_join(0, 3, attempt_key=b"key"))
+    step = build_update(0, 3, b"", batch_id=b"\1", epoch_index=1)
+    token_count = step.token_count + (forged_name == "token count")
+    step_id = create_id("step", 3, 1, b"\1", step.sample_count, token_count)
+    open_run.ledger.commit_group("shard", [build_update(0, 3, step_id, batch_id=b"\1", epoch_index=1)])
+    update_id = create_id("phone update", 3, step.token_count, 0)
+    open_run.ledger.commit_group("shard", [build_phone_update(0, [3], update_id, version_number=0)])
+    assert open_run.verify().violation_counts == ({Check.SAVED_WAS_SENT: 1} if forged_name else {})
 
 
 def test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone(run):

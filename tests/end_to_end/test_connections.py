@@ -29,7 +29,7 @@ def harness(tmp_path, request):
 def test_malformed_request_is_not_quoted_in_the_log(harness):
     host, port = parse_shard_url(harness.shard_urls[0])[:2]
     secret = harness.run.bundle.enrolment_secret
-    request = f"POST /v3/join HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {secret}\n\r\n\r\n"
+    request = f"POST /v4/join HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {secret}\n\r\n\r\n"
     with harness.runtime.ssl_context.wrap_socket(
         socket.create_connection((host, port)), server_hostname=host
     ) as connection:

@@ -92,7 +92,7 @@ def test_unsigned_claims_cannot_halt_the_run(phone, harness):
 def test_phone_does_not_trust_another_authority(harness):
     connection = Connection(harness.shard_urls[0], create_client_context(create_authority()[0]), Link(), 30)
     with pytest.raises(ShardUnreachableError, match="unable to get local issuer certificate"):
-        connection.post("/v3/ping", b"", authorization="", timeout_seconds=30, max_reply_bytes=100)
+        connection.post("/v4/ping", b"", authorization="", timeout_seconds=30, max_reply_bytes=100)
 
 
 @pytest.mark.parametrize(

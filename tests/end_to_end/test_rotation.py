@@ -12,7 +12,6 @@ from splittune.cli.admin_client import send_admin_request
 from splittune.errors import DownloadError, RefusalCode, RefusalError
 from splittune.phone.history import RefusalEvent
 from splittune.phone.hooks import PhoneHooks
-from splittune.phone.state.directory import PROGRESS_FILE_NAME
 from splittune.protocol.messages import AdminRequest, StepStage
 from splittune.run.credentials import Signer
 from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
@@ -42,7 +41,7 @@ def test_active_and_absent_phones_finish_although_every_secret_is_rotated(tmp_pa
         absent_phone, damaged_phone, *active_phones = (HarnessPhone(harness) for _ in range(5))
         for phone in (absent_phone, damaged_phone, *active_phones):
             phone.train(MESSAGES, max_epochs=1)
-        (damaged_phone.directory / PROGRESS_FILE_NAME).unlink()
+        damaged_phone.delete_progress()
         require_tokens(harness.run)
         rotate_secret(harness.run, SecretKind.ENROLMENT_SECRET)
 
@@ -76,7 +75,7 @@ def test_phone_continues_on_the_adapters_that_a_retired_key_has_stamped(tmp_path
         phone.train(["see you soon"], max_epochs=1)
         rotate_secret(harness.run, SecretKind.SIGNING_KEY)
         if loses_progress:
-            (phone.directory / PROGRESS_FILE_NAME).unlink()
+            phone.delete_progress()
         assert_finishes(phone)
 
 

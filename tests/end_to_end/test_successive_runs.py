@@ -13,6 +13,7 @@ import pytest
 import splittune
 from examples.keyboard_app import KeyboardApp, Message
 from splittune.config.phone import PhoneSettings
+from splittune.phone import app
 from splittune.phone.history import AnyEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.report.version_selection import select_version
@@ -57,20 +58,14 @@ class Fleet:
         """By user and by whether the phone evaluated on them."""
         self.sample_runs = defaultdict(set)
         self.roles = {}
-        download = splittune.download_phone_package
+        download = app.fetch_package
         train = splittune.train_phone
 
-        def record_download(source, directory, **options):
-            result = download(source, directory, **options)
-            self.downloaded_bytes[directory.parent.name] += result.downloaded_bytes
-            return result
+        def record_download(downloader, directory, **options):
+            download(downloader, directory=directory, **options)
+            self.downloaded_bytes[directory.parent.name] += downloader.downloaded_bytes
 
-        def record_session(runtime, messages, directory, **options):
-            if "stop_event" in options and options["stop_event"].is_set():
-                # After an error, the app reads the local progress with a stopped session.
-                result = train(runtime, messages, directory, **options)
-                assert result.uplink_bytes == 0
-                return result
+        def record_session(runtime, messages, directory, app_settings, **options):
             user = directory.parent.name
             samples = []
             settings = PhoneSettings(role=self.roles.get(user, "auto"))
@@ -84,8 +79,8 @@ class Fleet:
                 self.sample_runs[tuple(sample)].add(runtime.bundle.manifest_digest)
             return result
 
-        monkeypatch.setattr(splittune, "download_phone_package", record_download)
-        monkeypatch.setattr(splittune, "train_phone", record_session)
+        monkeypatch.setattr(app, "fetch_package", record_download)
+        monkeypatch.setattr(app, "train_phone", record_session)
 
     def create_app(self, user):
         token_id = hashlib.sha256(user.removesuffix("-reinstalled").encode()).digest()[:16]

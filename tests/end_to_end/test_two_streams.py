@@ -98,7 +98,7 @@ def test_step_is_covered_by_one_phone_update_whichever_request_carries_it(phone,
     assert phone.send_update(phone.build_update(0, 1)).receipt == receipt
     assert phone.send_update(phone.build_update(1, 2)).refusal.code is RefusalCode.STEP_CONFLICT
     saved_steps = phone.join(last_update_receipt=receipt).saved_steps
-    assert [step.has_phone_update for step in saved_steps] == [True, True, False]
+    assert [step.receipt.step_index for step in saved_steps] == [0, 1, 2]
     records = [item for item in harness.ledger.iterate_phone_updates() if item.phone_id == phone.phone_id]
     assert [record.token_count for record in records] == [2 * TOKEN_COUNT]
 

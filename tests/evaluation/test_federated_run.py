@@ -20,8 +20,8 @@ from splittune.model.export import load_adapter
 from splittune.phone.client.transport import Connection, Link
 from splittune.phone.runtime import load_phone_runtime
 from splittune.phone.session import evaluation
-from splittune.phone.state.directory import PhoneState
-from splittune.phone.state.records import Snapshot
+from splittune.phone.state.phone_state import open_database_state
+from splittune.phone.state.records import Identity
 from splittune.protocol.evaluation import (
     EvaluationFrame,
     EvaluationGrant,
@@ -157,17 +157,17 @@ def test_evaluating_phone_keeps_its_role_and_finishes_after_the_run(harness):
 
 
 def test_start_that_release_0_3_0_scored_with_other_words_is_scored_again(harness, monkeypatch):
-    derive_key, score_batch = Snapshot.derive_key, evaluation.score_batch
+    derive_key, score_batch = Identity.derive_key, evaluation.score_batch
 
-    def derive_old_key(snapshot, label):
-        return derive_key(snapshot, b"evaluation" if label.startswith(b"evaluation") else label)
+    def derive_old_key(identity, label):
+        return derive_key(identity, b"evaluation" if label.startswith(b"evaluation") else label)
 
     def score_other_words(*arguments):
         sums = score_batch(*arguments)
         return msgspec.structs.replace(sums, word_count=sums.word_count + 1)
 
     with monkeypatch.context() as patch:
-        patch.setattr(Snapshot, "derive_key", derive_old_key)
+        patch.setattr(Identity, "derive_key", derive_old_key)
         patch.setattr(evaluation, "score_batch", score_other_words)
         for index in (1, 2):
             evaluate_phone(harness, index)
@@ -266,9 +266,8 @@ def test_resumed_simulation_completes_the_final_evaluation(tmp_path, monkeypatch
 
 def send_request(harness, index, name, message, reply_type=Message):
     """Return the reply, or the code of the refusal."""
-    credential = PhoneState(
-        harness.phones_directory / str(index), harness.runtime
-    ).progress.enrolment.credential
+    with open_database_state(harness.phones_directory / str(index)) as state:
+        credential = state.run.progress.enrolment.credential
     connection = Connection(harness.shard_urls[0], harness.runtime.ssl_context, Link(), 60)
     try:
         status, body = connection.post(

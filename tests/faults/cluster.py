@@ -9,7 +9,18 @@ from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.verification import verify_run
 from splittune.config.loading import build_settings
 from splittune.errors import StoreUnavailableError
-from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, ReceiptEvent, StepEndEvent, read_history
+from splittune.phone.history import (
+    HISTORY_FILE_NAME,
+    AnyEvent,
+    CommitEvent,
+    ExitEvent,
+    GrantEvent,
+    JoinEvent,
+    ReceiptEvent,
+    StartEvent,
+    StepEndEvent,
+    read_history,
+)
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LOOPBACK_HOST
 from splittune.store.ledger import Ledger
@@ -238,10 +249,8 @@ class FaultCluster(contextlib.ExitStack):
         assert findings.covered_phone_count == len(self.phones)
         sample_count = len(self.phones) * MESSAGE_COUNT * self.settings.training.epochs
         assert self.ledger.read_status().sample_count == sample_count
-        # Steps need no phone update once the schedule of the phone's adapters is complete.
-        step_ends = [event for index in self.phones for event in self.read_events(index, StepEndEvent)]
-        if all(event.cut_gradient_bytes for event in step_ends):
-            assert not self.list_steps_without_phone_update()
+        for index in self.phones:
+            self._check_phone_updates(index)
         assert self.check_decoded_tensors() > 0, "no residual frame was decoded"
         recording.check_final_weights(
             self._recording_directory,
@@ -252,6 +261,24 @@ class FaultCluster(contextlib.ExitStack):
         )
         for path in self._log_directory.iterdir():
             assert "Traceback" not in path.read_text(), path.read_text()[-3000:]
+
+    def _check_phone_updates(self, index):
+        """A session that is not killed delivers the gradient of every step that it has completed."""
+        uncovered = {
+            (step.phone_id.hex(), step.step_index) for step in self.list_steps_without_phone_update()
+        }
+        step_indexes, completed = {}, set()
+        for event in self.read_events(index, AnyEvent):
+            if isinstance(event, StartEvent):
+                completed.clear()
+            elif isinstance(event, JoinEvent):
+                phone_id = event.phone_id
+            elif isinstance(event, CommitEvent):
+                step_indexes[event.attempt_id] = event.step_index
+            elif isinstance(event, StepEndEvent) and event.cut_gradient_bytes:
+                completed.add((phone_id, step_indexes[event.attempt_id]))
+            elif isinstance(event, ExitEvent):
+                assert not completed & uncovered
 
     def _open_proxy(self, target_port):
         return self.enter_context(contextlib.closing(TcpProxy(target_port)))

@@ -122,7 +122,7 @@ def test_phone_killed_at_every_stage(tmp_path):
         cluster.finish_and_check()
 
 
-def test_phone_killed_between_the_two_updates_of_a_step_saves_each_once(tmp_path):
+def test_phone_killed_between_the_two_updates_of_a_step_loses_only_its_summed_gradient(tmp_path):
     with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
         phone = cluster.start_phone(0, breakpoint_at=(StepStage.COMMITTED, LATER_EPOCH_STEP_INDEX))
         cluster.wait_until(phone.is_held)
@@ -133,9 +133,9 @@ def test_phone_killed_between_the_two_updates_of_a_step_saves_each_once(tmp_path
 
         saved_indexes = [step.step_index for step in cluster.ledger.iterate_updates()]
         commit_indexes = [commit.step_index for commit in cluster.read_events(0, CommitEvent)]
-        assert sorted(commit_indexes) == sorted(saved_indexes + uncovered_indexes)
+        assert commit_indexes == saved_indexes
         assert list(dict.fromkeys(commit_indexes)) == list(range(len(saved_indexes)))
-        assert not cluster.list_steps_without_phone_update()
+        assert [step.step_index for step in cluster.list_steps_without_phone_update()] == uncovered_indexes
 
 
 @pytest.mark.parametrize("stage", [StepStage.BEFORE_PHONE_UPDATE, StepStage.PHONE_UPDATE_COMMITTED])

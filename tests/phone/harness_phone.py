@@ -1,14 +1,20 @@
 """One phone of a test's run, with access to what it has stored and what the ledger has of it."""
 
+import contextlib
 import dataclasses
 import math
 import secrets
 
 import msgspec
+import numpy as np
 
+from splittune.phone.data.batches import build_samples
+from splittune.phone.data.dataset import join_copy_counts
+from splittune.phone.data.repetition import build_marked_batch
 from splittune.phone.history import JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session.trainer import train_phone
+from splittune.phone.state.phone_state import open_database_state
 from tests.cluster_harness import list_files, read_events, run_command
 
 EPOCH_COUNT = 3
@@ -35,6 +41,24 @@ def assert_run_verifies(harness):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+def read_batch_texts(directory):
+    with open_database_state(directory) as state:
+        batches = state.run.batches if state.run else {}
+        return [state.run.read_text(batch_id) for batch_id, batch in batches.items() if batch.has_text]
+
+
+def read_marked_batches(directory, runtime):
+    settings = runtime.settings.samples
+    return [
+        build_marked_batch(
+            build_samples((segment.token_ids for segment in text.segments), runtime.spec, settings),
+            np.frombuffer(join_copy_counts(text.segments), np.uint8),
+            settings.max_phrase_repetitions,
+        )
+        for text in read_batch_texts(directory)
+    ]
+
+
 class HarnessPhone:
     def __init__(self, harness):
         self.harness = harness
@@ -45,6 +69,28 @@ class HarnessPhone:
         values = {"max_wait_seconds": math.inf} | (settings or {})
         phone_settings = dataclasses.replace(self.harness.settings.phone, **values)
         return train_phone(self.harness.runtime, messages, self.directory, phone_settings, **options)
+
+    def list_trained_texts(self, messages, **options):
+        """Run a session, and return the messages that it has attempted."""
+        samples = []
+        self.train(messages, hooks=PhoneHooks(observe_samples=samples.extend), **options)
+        return {self.harness.runtime.tokenizer.decode(sample[1:]) for sample in samples}
+
+    @contextlib.contextmanager
+    def edit_state(self):
+        """Yield the phone's state, and commit the changes of its run."""
+        with open_database_state(self.directory) as state:
+            yield state
+            if state.run is not None:
+                state.run.try_commit()
+
+    def delete_progress(self):
+        with open_database_state(self.directory) as state:
+            state.database.stage_record("progress", state.run.run_id, None)
+            state.database.commit()
+
+    def read_marked_batches(self):
+        return read_marked_batches(self.directory, self.harness.runtime)
 
     def read_events(self, event_type):
         return read_events(self.directory, event_type)

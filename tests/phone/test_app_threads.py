@@ -4,29 +4,22 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from examples.keyboard_app import KeyboardApp
 from splittune.phone.storage import lock_phone_directory
 
 UNJOINED_THREAD_SCRIPT = """
-import asyncio, threading
-from splittune.phone.session.lifecycle import run_event_loop
+import sys, threading
+import splittune
 
 def run_session():
     threading.main_thread().join()
-    print(run_event_loop(lambda stop_request: asyncio.sleep(0, "finished")))
+    result = splittune.run_phone_session(sys.argv[1], [splittune.Message(1, "hello")], sys.argv[2])
+    print(result.training.is_finished)
 
 threading.Thread(target=run_session).start()
 """
 
 
-def lock_app_directory(directory):
-    return KeyboardApp(directory=directory, first_enrolment_path=directory)._lock_directory()
-
-
-@pytest.mark.parametrize("lock_directory", [lock_phone_directory, lock_app_directory])
-def test_lock_is_released_although_a_child_process_has_its_descriptor(tmp_path, monkeypatch, lock_directory):
+def test_lock_is_released_although_a_child_process_has_its_descriptor(tmp_path, monkeypatch):
     descriptors = []
     open_file = os.open
 
@@ -35,13 +28,15 @@ def test_lock_is_released_although_a_child_process_has_its_descriptor(tmp_path, 
         return descriptors[-1]
 
     monkeypatch.setattr(os, "open", record_descriptor)
-    with lock_directory(tmp_path):
+    with lock_phone_directory(tmp_path):
         child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=descriptors[:1])
-    with child, lock_directory(tmp_path):
+    with child, lock_phone_directory(tmp_path):
         assert child.poll() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="executors refuse jobs after the main thread")
-def test_session_runs_after_the_main_thread_has_returned():
-    result = subprocess.run([sys.executable, "-c", UNJOINED_THREAD_SCRIPT], capture_output=True, text=True)
-    assert result.stdout == "finished\n", result.stderr
+def test_session_runs_after_the_main_thread_has_returned(harness, tmp_path):
+    command = [sys.executable, "-c", UNJOINED_THREAD_SCRIPT, harness.run.enrolment_path, tmp_path]
+    result = subprocess.run(
+        command, capture_output=True, text=True, check=False, env=os.environ | {"OMP_NUM_THREADS": "2"}
+    )
+    assert result.stdout == "True\n", result.stderr

@@ -10,12 +10,10 @@ from splittune.config.data import SampleSettings
 from splittune.errors import ConfigurationError
 from splittune.phone.data.batches import (
     MAX_CHUNK_CHARACTERS,
-    encode_messages,
     group_samples,
     tokenize_messages,
     unpack_samples,
 )
-from splittune.phone.data.dataset import apply_messages
 
 BOS, EOS, A, B = range(4)
 SPEC = SimpleNamespace(bos_token_id=BOS, eos_token_id=EOS, max_position_count=128)
@@ -30,7 +28,7 @@ def test_long_message_is_divided_into_samples():
     assert samples == [
         [BOS, A, EOS],
         [BOS, A, B, A, EOS],
-        [BOS, A, B, A, B],
+        [BOS, A, B, A],
         [BOS, B, EOS],
         [BOS, A, B, A, B],
         [BOS, A, EOS],
@@ -92,19 +90,6 @@ def test_long_message_is_tokenized_in_chunks_that_split_no_word(is_packed):
 def test_long_message_without_spaces_loses_no_token():
     samples = tokenize_messages(["ab" * 20_000], TOKENIZER, SPEC, SampleSettings(pack=True))
     assert [token for sample in samples for token in sample[1:]] == [A, B] * 20_000 + [EOS]
-
-
-@pytest.mark.parametrize("text", ["abab", "ababa", "abbaabbbaab"])
-def test_truncated_stored_message_keeps_its_batch_and_gains_its_remainder(text):
-    sample_settings = SampleSettings(max_sample_tokens=4)
-    stored = apply_messages([], [TOKENIZER.encode(text).ids[:4]], SPEC, sample_settings).batches
-    parts = encode_messages([text], TOKENIZER, SPEC, sample_settings)
-    change = apply_messages(stored, parts, SPEC, sample_settings)
-    old_batch, new_batch = change.batches
-    assert ([old_batch], new_batch.segments, change.deleted_message_count) == (stored, parts[1:], 0)
-    assert apply_messages(change.batches, parts, SPEC, sample_settings).batches == change.batches
-    deletion = apply_messages(change.batches, [], SPEC, sample_settings)
-    assert (deletion.batches, deletion.deleted_message_count) == ([], 1)
 
 
 @pytest.mark.parametrize("max_sample_tokens", [4, 7, 128])

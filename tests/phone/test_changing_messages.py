@@ -1,20 +1,15 @@
 """Sessions between which a user adds and deletes messages."""
 
 import contextlib
-import copy
-import dataclasses
 import random
 from collections import Counter
 
-import msgspec
 import pytest
 
 from splittune import train_phone
 from splittune.errors import DataError
-from splittune.phone.data.batches import build_samples, group_samples
 from splittune.phone.history import CommitEvent, DatasetEvent, GrantEvent
 from splittune.phone.hooks import PhoneHooks
-from splittune.phone.state.records import Snapshot, decode_record
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages
 from tests.phone.harness_phone import (
@@ -102,13 +97,10 @@ def test_no_sample_is_saved_twice_in_an_epoch_through_crashes_and_deletions(phon
         hooks = create_crash_hooks(
             stage, random_source.randint(1, 4), observe_samples=attempted_samples.append
         )
-        progress_path = phone.directory / "progress.msgpack"
-        stale_progress = progress_path.read_bytes() if progress_path.exists() else b""
         with contextlib.suppress(SimulatedCrashError):
             phone.train(messages, hooks=hooks)
         if random_source.random() < 0.5:
-            # The file is not synced, so a power loss can undo its writes.
-            progress_path.write_bytes(stale_progress)
+            phone.delete_progress()
         current = list(map(phone.encode_text, messages))
         assert all(sample[1:-1] in current for batch in attempted_samples[start_index:] for sample in batch)
         assert not any(map(phone.has_text_on_disk, deleted))
@@ -124,35 +116,6 @@ def test_no_sample_is_saved_twice_in_an_epoch_through_crashes_and_deletions(phon
     assert {visit_counts[batch_id] for batch_id in event.batch_sizes} == {EPOCH_COUNT}
     assert len(phone.read_events(GrantEvent)) > len(saved_steps)
     assert_run_verifies(phone.harness)
-
-
-@pytest.mark.parametrize("is_packed", [False, True])
-@pytest.mark.parametrize(
-    "text", ["line one\r\nline two", "one\r\r\ntwo " * 50, " \t ", "soon" * 5001], ids=len
-)
-def test_message_of_format_1_matches_although_it_is_now_encoded_differently(
-    harness, tmp_path, text, is_packed
-):
-    runtime = copy.copy(harness.runtime)
-    samples = dataclasses.replace(runtime.settings.samples, pack=is_packed)
-    runtime.settings = dataclasses.replace(runtime.settings, samples=samples)
-    messages = [text, "see you soon"]
-    encodings = [runtime.tokenizer.encode(message, add_special_tokens=False).ids for message in messages]
-    max_token_count = None if is_packed else samples.max_sample_tokens
-    encoded = [[*token_ids, runtime.spec.eos_token_id][:max_token_count] for token_ids in encodings]
-    batches = group_samples(build_samples(encoded, runtime.spec, samples), samples)
-    snapshot = {"format_version": 1, "run_id": runtime.bundle.run_id, "secret": bytes(32), "batches": batches}
-    (tmp_path / "snapshot.msgpack").write_bytes(msgspec.msgpack.encode(snapshot))
-    results = [train_phone(runtime, texts, tmp_path, max_bytes=0) for texts in (None, messages)]
-    stored = decode_record((tmp_path / "snapshot.msgpack").read_bytes(), Snapshot, b"")
-    remainder = [*encodings[0], runtime.spec.eos_token_id][len(encoded[0]) :]
-    stored_ids = [token_id for batch in stored.batches for segment in batch.segments for token_id in segment]
-    assert stored_ids == [*encoded[0], *encoded[1], *remainder]
-    results.append(train_phone(runtime, messages[1:], tmp_path, max_bytes=0))
-    assert [result.deleted_message_count for result in results] == [0, 0, 1]
-    # The tokens that format 1 truncated are added, and no others.
-    added_step_count = -(-len(remainder) // samples.batch_token_count) * runtime.settings.training.epochs
-    assert results[1].planned_step_count == results[0].planned_step_count + added_step_count
 
 
 def test_unchanged_long_message_with_a_late_crlf_is_kept(harness, tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -36,15 +37,15 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
     async def record_wait(seconds):
         waits.append(seconds)
 
-    progress = Progress(shards=SHARDS, enrolment=Enrolment(bytes(16), "credential"))
-    context = SimpleNamespace(
-        state=SimpleNamespace(progress=progress),
+    progress = Progress(shards=SHARDS, enrolment=Enrolment(bytes(16), "credential"), is_membership_ended=True)
+    context = mock.Mock(
+        run=mock.Mock(progress=progress),
         runtime=SimpleNamespace(bundle=SimpleNamespace(shard_urls=(), manifest_digest=bytes(32))),
-        client=SimpleNamespace(send_request=answer_join, close_connections=lambda kept_url: None),
+        client=mock.Mock(send_request=answer_join),
     )
     monkeypatch.setattr(asyncio, "sleep", record_wait)
-    asyncio.run(MembershipClient(context).join_run(planned_token_count=1))
-    assert progress.shards == [SHARDS[refusal_count]]
+    asyncio.run(MembershipClient(context).join_run())
+    assert context.run.record_join_reply.call_args.args[0].shards == [SHARDS[refusal_count]]
     assert waits == [HINT_SECONDS] * expected_wait_count
 
 
@@ -71,7 +72,7 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
 
         def post(self, path, body, **options):
             paths.append(path)
-            (may_answer_probe if path == "/v3/ping" else may_answer_requests).wait(60)
+            (may_answer_probe if path == "/v4/ping" else may_answer_requests).wait(60)
             if not answers_probe:
                 raise ShardUnreachableError(f"no reply to {path}")
             return 200, encode_message(Message())
@@ -93,13 +94,13 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
     monkeypatch.setattr(shard_client, "Connection", SilentConnection)
     monkeypatch.setattr(shard_client, "LIVENESS_INTERVAL_SECONDS", 3600.0)
     outcomes = run_with_client(send_requests)
-    assert paths.count("/v3/ping") == 1
-    expected = Message() if answers_probe else ShardUnreachableError("no reply to /v3/ping")
+    assert paths.count("/v4/ping") == 1
+    expected = Message() if answers_probe else ShardUnreachableError("no reply to /v4/ping")
     assert list(map(repr, outcomes)) == [repr(expected)] * PENDING_REQUEST_COUNT
 
 
 @pytest.mark.parametrize("path", ["check", "join", "leave"])
-@pytest.mark.parametrize(("max_bytes", "message"), [(30_000, "/v3/ping"), (8_000, "no bytes for a probe")])
+@pytest.mark.parametrize(("max_bytes", "message"), [(30_000, "/v4/ping"), (8_000, "no bytes for a probe")])
 def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path, max_bytes, message):
     is_finished = threading.Event()
 
@@ -107,7 +108,7 @@ def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path,
         silent_seconds = 7200.0
 
         def post(self, path, body, **options):
-            if path != "/v3/ping":
+            if path != "/v4/ping":
                 is_finished.wait(60)
             raise ShardUnreachableError(f"no reply to {path}")
 

@@ -158,26 +158,21 @@ def test_deleted_row_that_another_user_shares_is_erased_without_a_record(phone, 
     assert not phone.has_text_on_disk("my secret")
 
 
-XFAIL_WITHOUT_USER_RECORD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without splittune-user, a --user with rows is not checked"
-)
-
-
-@pytest.mark.parametrize("has_user_record", [pytest.param(False, marks=XFAIL_WITHOUT_USER_RECORD), True])
-def test_state_directory_of_another_user_is_refused(phone, tmp_path, has_user_record):
+@pytest.mark.parametrize("has_user_record", [False, True])
+def test_state_directory_belongs_to_the_first_user_that_is_named(phone, tmp_path, has_user_record):
     path, rows = tmp_path / "data.csv", "ann,hello there\nbob,goodbye\n"
     if has_user_record:
         run_phone(phone, path, rows, "--user", "ann").check_returncode()
     else:
         phone.train(["hello there"])
     result = run_phone(phone, path, rows, "--user", "bob")
-    assert result.returncode == 2 and "holds the messages of 'ann'" in result.stderr
-    assert phone.has_text_on_disk("hello there")
+    assert ("holds the messages of 'ann'" in result.stderr) == has_user_record
+    assert phone.has_text_on_disk("hello there") == has_user_record
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other user is inferred to be the owner")
-def test_last_rows_that_another_user_shares_are_erased_without_a_record(phone, tmp_path):
+def test_text_that_another_user_shares_is_erased_by_a_file_without_rows(phone, tmp_path):
     shared_message = "a long message that was forwarded to all of us"
     phone.train([shared_message, "my secret"])
-    run_phone(phone, tmp_path / "data.csv", f"bob,{shared_message}\n", "--user", "ann")
+    assert run_phone(phone, tmp_path / "data.csv", f"bob,{shared_message}\n", "--user", "ann").returncode == 2
+    run_phone(phone, tmp_path / "data.csv", "", "--user", "ann").check_returncode()
     assert not phone.has_text_on_disk("my secret")

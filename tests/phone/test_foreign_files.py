@@ -29,8 +29,6 @@ def read_files(directory):
         "former-histories/notes.txt",
         "history.jsonl",
         "snapshot.msgpack",
-        "progress.msgpack",
-        "adapters.msgpack",
     ],
 )
 def test_state_directory_with_a_conflicting_name_is_refused(phone, name):
@@ -43,12 +41,13 @@ def test_state_directory_with_a_conflicting_name_is_refused(phone, name):
 
 
 def test_sessions_and_withdrawal_keep_files_that_the_app_adds(phone):
-    expected = create_files(phone.directory, "lock", "notes.txt")
+    expected = create_files(phone.directory, "lock", "notes.txt", "progress.msgpack", "adapters.msgpack")
     phone.train(["hello"], max_epochs=1)
     expected |= create_files(phone.directory, "references/notes.txt", "former-histories/a/history.jsonl")
     phone.train(["goodbye"], max_epochs=1)
     assert withdraw_phone(phone.harness.runtime, phone.directory)
-    assert read_files(phone.directory) == expected
+    files = read_files(phone.directory)
+    assert {path: files[path] for path in files if not path.name.startswith("splittune-")} == expected
 
 
 @pytest.mark.parametrize("name", ["manifest.json", "authority.pem", "enrolment.secret", "shards.txt"])

@@ -1,36 +1,12 @@
-"""Work that a crash, full storage or a byte limit interrupts must be completed later."""
+"""Work that a byte limit or a withdrawal interrupts must be completed later."""
 
-import contextlib
-import errno
+import shutil
 
 import pytest
 
 from splittune import withdraw_phone
-from splittune.errors import ByteLimitError, PhoneStorageError, SplittuneError
+from splittune.errors import ByteLimitError, SplittuneError
 from splittune.phone.client.shard_client import ShardClient
-from splittune.phone.hooks import PhoneHooks
-from splittune.protocol.messages import StepStage
-from tests.phone.harness_phone import SimulatedCrashError, create_crash_hooks
-
-
-def test_step_acknowledged_before_a_crash_gets_its_phone_update(phone):
-    with pytest.raises(SimulatedCrashError):
-        phone.train(["hello"], hooks=create_crash_hooks(StepStage.REFERENCE_STORED))
-    phone.train(None)
-    assert 0 in phone.list_covered_step_indexes()
-
-
-def test_message_deleted_on_full_storage_is_never_trained_on(phone, monkeypatch):
-    def fail_write(*arguments, **options):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    phone.train(["delete this"], max_epochs=1)
-    with monkeypatch.context() as patch, contextlib.suppress(PhoneStorageError):
-        patch.setattr("splittune.phone.state.directory.replace_file", fail_write)
-        phone.train([])
-    samples = []
-    phone.train(None, hooks=PhoneHooks(observe_samples=samples.extend))
-    assert not samples
 
 
 @pytest.mark.parametrize(("overrun_count", "skipped_count"), [(1, 0), (2, 4)])
@@ -54,11 +30,10 @@ def test_overruns_of_max_bytes_do_not_block_later_sessions(phone, monkeypatch, o
     assert sum(result.is_byte_limit_too_low for result in results) == skipped_count
 
 
-def test_withdrawal_before_enrolment_in_a_run_revokes_the_phone(phone):
+def test_withdrawal_before_enrolment_in_a_run_revokes_the_phone(phone, tmp_path):
     phone.train(["hello"], max_bytes=0)
-    path = phone.directory / "snapshot.msgpack"
-    backup = path.read_bytes()
+    shutil.copytree(phone.directory, tmp_path / "backup")
     assert withdraw_phone(phone.harness.runtime, phone.directory)
-    path.write_bytes(backup)
+    phone.directory = tmp_path / "backup"
     with pytest.raises(SplittuneError, match="the phone is revoked"):
         phone.train(None)

@@ -104,10 +104,10 @@ def test_handshake_that_fails_behind_an_upload_is_repeated(monkeypatch):
 
         def post(self, path, body, **options):
             paths.append(path)
-            if path == "/v3/admit" and paths.count(path) == 1:
+            if path == "/v4/admit" and paths.count(path) == 1:
                 raise HandshakeError("timed out")
             deadline = time.monotonic() + 10
-            while paths.count("/v3/admit") < 2 and time.monotonic() < deadline:
+            while paths.count("/v4/admit") < 2 and time.monotonic() < deadline:
                 time.sleep(0.01)
             return 200, encode_message(Message())
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError, S
 from splittune.phone.session.membership import MembershipClient
 from splittune.phone.state.records import Progress
 from splittune.protocol.messages import Enrolment, JoinReply, ShardAddress
+from splittune.protocol.replies import decode_reply
 
 URLS = {name: f"https://{name[0]}.test:{name[1]}" for name in ("a1", "a2", "b1", "b2", "c1")}
 
@@ -19,7 +21,7 @@ def create_unreachable_error(is_timeout):
     return error
 
 
-def list_joins(error, silent_names, **reply_fields):
+def list_joins(error, silent_names):
     """Return the asked and the preferred shard of each `join` that follows `error` on shard a1."""
     joins = []
 
@@ -28,20 +30,23 @@ def list_joins(error, silent_names, **reply_fields):
         joins.append((name, request.preferred_shard_id))
         if name in silent_names:
             raise create_unreachable_error(is_timeout=True)
-        return JoinReply([ShardAddress(name, url)], None, **reply_fields)
+        return JoinReply([ShardAddress(name, url)], None)
 
     progress = Progress(
-        shards=[ShardAddress(*item) for item in URLS.items()], enrolment=Enrolment(bytes(16), "credential")
+        shards=[ShardAddress(*item) for item in URLS.items()],
+        enrolment=Enrolment(bytes(16), "credential"),
+        is_membership_ended=True,
     )
-    context = SimpleNamespace(
-        state=SimpleNamespace(progress=progress),
+    context = mock.Mock(
+        run=mock.Mock(progress=progress, first_listed_index=0),
+        plan=SimpleNamespace(planned_token_count=1),
         runtime=SimpleNamespace(bundle=SimpleNamespace(shard_urls=(), manifest_digest=bytes(32))),
-        client=SimpleNamespace(send_request=answer_join, close_connections=lambda kept_url=None: None),
+        client=mock.Mock(send_request=answer_join),
     )
     membership = MembershipClient(context)
     membership.is_joined = True
     membership.record_failure(error)
-    asyncio.run(membership.join_run(planned_token_count=1))
+    asyncio.run(membership.join_run())
     return joins
 
 
@@ -67,7 +72,7 @@ def test_rebalanced_phone_keeps_its_shard_if_the_target_is_silent(silent_names, 
     assert list_joins(refusal, silent_names) == expected_joins
 
 
-def test_shard_of_release_0_3_0_is_refused():
-    with pytest.raises(SplittuneError, match="upgrade the servers") as caught:
-        list_joins(create_unreachable_error(is_timeout=False), [], phrase_key=bytes(16))
+def test_shard_of_an_earlier_release_is_named_as_the_cause():
+    with pytest.raises(SplittuneError, match="without wire protocol 4 must be upgraded") as caught:
+        decode_reply(404, b"404: Not Found", JoinReply)
     assert caught.value.is_retryable

@@ -1,24 +1,34 @@
-"""A packed message that spans batches, of which a session sent only some."""
+"""A message that spans batches, of which a session sent only some."""
 
 import pytest
 
+from splittune import Message, withdraw_phone
+from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages, start_harness
-from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
+from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an app tracks only whole messages")
-def test_no_token_of_a_partly_trained_message_is_trained_again_with_new_state(tmp_path):
-    message = " ".join(create_messages(60))
-    with start_harness(
-        tmp_path, {"codec.name": "none", "training.epochs": 1, "samples.pack": True}
-    ) as harness:
-        phone, new_phone = HarnessPhone(harness), HarnessPhone(harness)
-        with pytest.raises(SimulatedCrashError):
-            phone.train(
-                [message], {"pipeline_depth": 1}, hooks=create_crash_hooks(StepStage.REFERENCE_STORED)
-            )
-        untrained_indexes = phone.train([message], max_bytes=0).untrained_message_indexes
-        new_phone.train([message for _ in untrained_indexes])
-        steps = phone.list_saved_steps() + new_phone.list_saved_steps()
-        assert sum(step.token_count for step in steps) == len(phone.encode_text(message)) + 1
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_each_token_of_a_partly_trained_message_is_trained_once_over_two_withdrawals(tmp_path, is_packed):
+    text = " ".join(create_messages(60))
+    values = {"codec.name": "none", "training.epochs": 1, "samples.pack": is_packed}
+    samples, attempts = [], []
+
+    def crash_after_commit(stage):
+        if stage is StepStage.COMMITTED:
+            samples.extend(attempts[0])
+            raise SimulatedCrashError
+
+    with start_harness(tmp_path, values) as harness:
+        phone = HarnessPhone(harness)
+        for _ in range(2):
+            attempts.clear()
+            hooks = PhoneHooks(observe_stage=crash_after_commit, observe_samples=attempts.append)
+            with pytest.raises(SimulatedCrashError):
+                phone.train([Message(1, text)], {"pipeline_depth": 1}, hooks=hooks)
+            assert withdraw_phone(harness.runtime, phone.directory)
+        assert phone.train([Message(1, text)], hooks=PhoneHooks(observe_samples=samples.extend)).is_finished
+        expected = [*phone.encode_text(text), harness.runtime.spec.eos_token_id]
+        assert sum(step.token_count for step in harness.ledger.iterate_updates()) == len(expected)
+    assert sorted(token_id for sample in samples for token_id in sample[1:]) == sorted(expected)

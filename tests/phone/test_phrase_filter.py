@@ -5,7 +5,6 @@ import functools
 import itertools
 from random import Random
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -26,7 +25,7 @@ from splittune.store.records import RunState
 from tests.cluster_harness import list_files, run_command, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
-from tests.phone.test_phrase_marking import SECRET, get_copy_count, read_state
+from tests.phone.test_phrase_marking import SECRET, get_copy_count
 from tests.phone.test_repetition import TOKENIZER, encode_samples
 from tests.polling import wait_until
 
@@ -41,30 +40,27 @@ def create_filter(samples):
     """Return the filter after a first run on `samples`."""
     content = create_filter_content(0)
     counter = create_counter(PhraseFilter(KEY, content), has_earlier_runs=False)
-    counter.count_copies(samples)
-    return PhraseFilter(KEY, add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)]))
+    hashes = encode_filter_hashes(counter.hash_filter_phrases(samples))
+    return PhraseFilter(KEY, add_filter_hashes(content, [hashes]))
 
 
 def list_marks(phone):
-    (batch,) = read_state(phone).snapshot.batches
-    return batch.omitted_label_indices, batch.repetitions
+    (batch,) = phone.read_marked_batches()
+    return batch.omitted_label_indices, batch.layout.repetitions
 
 
-@pytest.mark.parametrize("case", ["kept", "deleted", "upgraded"])
+def read_filter(phone):
+    with phone.edit_state() as state:
+        return state.read_filter()
+
+
+@pytest.mark.parametrize("case", ["kept", "deleted"])
 def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
     with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         phone = HarnessPhone(harness)
         phone.train([SECRET], max_epochs=1)
         assert get_copy_count(phone) == 0
-        if case == "upgraded":
-            state = read_state(phone)
-            state.snapshot = msgspec.structs.replace(
-                state.snapshot,
-                phrase_filter=b"",
-                batches=[msgspec.structs.replace(state.snapshot.batches[0], filter_hashes=b"")],
-            )
-            state.write_snapshot()
         assert phone.train([SECRET]).is_finished
         if case == "deleted":
             phone.train([], max_bytes=0)
@@ -73,17 +69,20 @@ def test_secret_of_an_earlier_run_is_marked_until_withdrawal(tmp_path, case):
             harness.seal_run()
             start_next_run(harness, name)
             harness.runtime = PhoneRuntime(harness.run.bundle)
-            assert not read_state(phone).snapshot.phrase_counts and not phone.has_text_on_disk(SECRET)
+            phone.train(None, max_bytes=0)
+            with phone.edit_state() as state:
+                assert not state.run.read_count_tables() and not phone.has_text_on_disk(SECRET)
         assert phone.train([SECRET]).is_finished
         assert list_marks(phone) == ((), tuple((row, EARLIER_RUN_COPY_COUNT) for row in rows))
 
         key = Keyring(harness.run.server_configuration, harness.run.bundle.run_id).derive_filter_key(
             phone.phone_id
         )
-        content = read_state(phone).snapshot.phrase_filter
+        content = read_filter(phone)
+        assert any(content[:64] in path.read_bytes() for path in list_files(phone.directory))
         assert not any(key in path.read_bytes() for path in list_files(phone.directory))
         assert withdraw_phone(harness.runtime, phone.directory)
-        assert not any(content[:1024] in path.read_bytes() for path in list_files(phone.directory))
+        assert not any(content[:64] in path.read_bytes() for path in list_files(phone.directory))
 
 
 @pytest.mark.parametrize("kind", SECRET_GENERATORS)
@@ -109,8 +108,8 @@ def test_new_phrase_of_a_later_run_keeps_its_allowed_copies():
 def test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences():
     def list_entries(templates, code):
         counter = create_counter(PhraseFilter(KEY, bytes(1 << 18)))
-        counter.count_copies(encode_samples([template.format(code) for template in templates]))
-        return set(counter.filter_hashes.tolist())
+        samples = encode_samples([template.format(code) for template in templates])
+        return set(counter.hash_filter_phrases(samples).tolist())
 
     templates = ["my pin is {} now", "try {} and wait", "the gate needs {}?", "just enter {} twice"]
     (expected, actual) = (
@@ -124,8 +123,8 @@ def count_later_run_copies(earlier_text, text):
     """Return the copy counts of `text`, under a filter without noise that has `earlier_text`."""
     content = bytes(1 << 18)
     counter = create_counter(PhraseFilter(KEY, content))
-    counter.count_copies(encode_samples([earlier_text]))
-    content = add_filter_hashes(content, [encode_filter_hashes(counter.filter_hashes)])
+    hashes = counter.hash_filter_phrases(encode_samples([earlier_text]))
+    content = add_filter_hashes(content, [encode_filter_hashes(hashes)])
     return create_counter(PhraseFilter(KEY, content)).count_copies(encode_samples([text]))
 
 
@@ -156,23 +155,16 @@ def test_filter_and_its_key_do_not_confirm_a_guess():
 
 
 @pytest.mark.parametrize("case", ["unchanged", "deletion", "deletion and training"])
-def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path, case):
+def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path, monkeypatch, case):
+    # Without the filter's noise, no label is marked by chance.
+    monkeypatch.setattr("splittune.phone.step.marking.create_filter_content", lambda _: bytes(1 << 18))
     messages = [SECRET] if case == "unchanged" else ["delete that one", SECRET]
     with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         harness.ledger.set_run_state(RunState.PAUSED)
         phone = HarnessPhone(harness)
-
-        def is_marked_after_session():
-            result = phone.train(messages, {"max_wait_seconds": 0})
-            assert result.untrained_message_indexes == tuple(range(len(messages)))
-            return list_marks(phone) == ((), ())
-
-        wait_until(is_marked_after_session, timeout_seconds=60)
-        state = read_state(phone)
-        # Without the filter's noise, no label is marked by chance.
-        state.snapshot.phrase_filter = bytes(len(state.snapshot.phrase_filter))
-        state.write_snapshot()
+        result = phone.train(messages, {"max_wait_seconds": 0})
+        assert result.untrained_message_indexes == tuple(range(len(messages)))
         phone.train([SECRET], max_bytes=0)
         is_trained = case == "deletion and training"
         expected_marks = ((), ())
@@ -184,7 +176,8 @@ def test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run(tmp_path
         harness.seal_run()
         start_next_run(harness, "second")
         harness.runtime = PhoneRuntime(harness.run.bundle)
-        assert any(read_state(phone).snapshot.phrase_filter) == is_trained
+        phone.train(None, max_bytes=0)
+        assert any(read_filter(phone)) == is_trained
         assert phone.train([SECRET]).is_finished and list_marks(phone) == expected_marks
 
 

@@ -1,24 +1,36 @@
-from splittune.phone.data.dataset import StoredBatch
-from splittune.phone.state.records import Progress, UncoveredStep
-from splittune.phone.step.plan import PlannedBatch, StepPlan
+from unittest import mock
+
+from splittune.config.data import SampleSettings
+from splittune.phone.state.records import BatchRecord, RunRecord
+from splittune.phone.state.run import PhoneRun
+from splittune.phone.step.plan import StepPlan
+from splittune.protocol.messages import ListedStep, Receipt
 
 BATCH_TOKEN_COUNT = 2
 
 
-def create_plan(cohort_indexes, progress=None, seed=0):
-    batches = [
-        PlannedBatch(
-            stored=StoredBatch(batch_id=bytes([index]), reference_key=b"", cohort_index=cohort, segments=[]),
-            samples=[[0, 2, 1]],
-        )
+def create_run(cohort_indexes):
+    batches = {
+        bytes([index]): BatchRecord(cohort_index=cohort, token_count=BATCH_TOKEN_COUNT)
         for index, cohort in enumerate(cohort_indexes)
-    ]
-    return StepPlan(batches, progress or Progress(), epoch_count=3, seed=seed)
+    }
+    record = RunRecord(samples=SampleSettings(), epoch_count=3, tokenizer_id="", batches=batches)
+    return PhoneRun(mock.Mock(find_record=lambda *arguments: None), b"run", record)
+
+
+def create_plan(run, seed=0):
+    plan = StepPlan(run, seed)
+    plan.rebuild_queue()
+    return plan
+
+
+def record_step(plan, step_index, batch_id, epoch_index):
+    plan.record_saved_step(ListedStep(Receipt(step_index, bytes(8), bytes(16)), batch_id, epoch_index))
 
 
 def save_step(plan, step):
-    plan.record_saved_step(step.index, step.batch_id, step.epoch_index)
-    plan.release_step(step)
+    record_step(plan, step.step_index, step.batch_id, step.epoch_index)
+    plan.release_batch(step.batch_id)
 
 
 def save_all_steps(plan):
@@ -30,72 +42,65 @@ def save_all_steps(plan):
 
 
 def test_each_epoch_visits_every_batch_in_its_own_seeded_order():
-    plan = create_plan([0] * 8)
+    plan = create_plan(create_run([0] * 8))
     visits = save_all_steps(plan)
     assert [epoch for epoch, _ in visits] == [0] * 8 + [1] * 8 + [2] * 8
     orders = {tuple(batch for epoch, batch in visits if epoch == index) for index in range(3)}
     assert [sorted(order) for order in orders] == [list(range(8))] * 3
-    assert visits == save_all_steps(create_plan([0] * 8)) != save_all_steps(create_plan([0] * 8, seed=1))
-    assert (plan.remaining_step_count, plan.fraction_done) == (0, 1)
+    assert (
+        visits
+        == save_all_steps(create_plan(create_run([0] * 8)))
+        != save_all_steps(create_plan(create_run([0] * 8), seed=1))
+    )
+    assert plan.remaining_token_count == 0
     assert plan.planned_token_count == 24 * BATCH_TOKEN_COUNT
 
 
 def test_batch_is_handed_out_once_at_a_time():
-    plan = create_plan([0, 0])
+    plan = create_plan(create_run([0, 0]))
     first, second = plan.take_steps(8)
     assert plan.take_steps(8) == []
     save_step(plan, second)
-    assert [(step.batch_id, step.epoch_index, step.index) for step in plan.take_steps(8)] == [
+    assert [(step.batch_id, step.epoch_index, step.step_index) for step in plan.take_steps(8)] == [
         (second.batch_id, 1, 2)
     ]
-    plan.release_step(first)
+    plan.release_batch(first.batch_id)
     assert plan.take_steps(8) == [first]
 
 
 def test_steps_stay_unconfirmed_until_all_lower_indexes_are_saved():
-    progress = Progress()
-    plan = create_plan([0] * 3, progress)
+    run = create_run([0] * 3)
+    plan = create_plan(run)
     steps = plan.take_steps(3)
     for index, expected in ((2, 0), (0, 1), (1, 3)):
         save_step(plan, steps[index])
-        assert progress.first_unconfirmed_index == expected
+        assert run.progress.first_unconfirmed_index == expected
 
 
 def test_index_that_another_batch_was_saved_under_is_replaced():
-    plan = create_plan([0])
+    run = create_run([0])
+    run.batches[b"deleted batch"] = BatchRecord()
+    plan = create_plan(run)
     (step,) = plan.take_steps(1)
-    plan.record_saved_step(step.index, b"deleted batch", 0)
+    record_step(plan, step.step_index, b"deleted batch", 0)
     plan.rebuild_queue()
-    assert [(retry.index, retry.epoch_index) for retry in plan.take_steps(1)] == [(step.index + 1, 0)]
+    assert [(retry.step_index, retry.epoch_index) for retry in plan.take_steps(1)] == [
+        (step.step_index + 1, 0)
+    ]
 
 
 def test_recording_a_step_twice_counts_it_once():
-    progress = Progress()
-    plan = create_plan([0], progress)
+    run = create_run([0])
+    plan = create_plan(run)
     for step_index in (0, 1, 0, 1):
-        plan.record_saved_step(step_index, b"\0", step_index)
-    assert (progress.saved_step_count, plan.remaining_token_count) == (2, BATCH_TOKEN_COUNT)
+        record_step(plan, step_index, b"\0", step_index)
+    assert (run.saved_step_count, plan.remaining_token_count) == (2, BATCH_TOKEN_COUNT)
 
 
 def test_max_epochs_completes_the_current_epoch_of_each_cohort():
-    plan = create_plan([0, 0, 1], Progress(saved_epoch_counts={b"\0": 2, b"\1": 1}))
+    run = create_run([0, 0, 1])
+    run.batches[b"\0"].saved_epoch_count, run.batches[b"\1"].saved_epoch_count = 2, 1
+    plan = create_plan(run)
     plan.limit_epochs(1)
     plan.rebuild_queue()
     assert save_all_steps(plan) == [(0, 2), (1, 1)]
-
-
-def test_last_epoch_replay_that_exceeded_the_byte_limit_follows_the_unsaved_steps():
-    progress = Progress(
-        saved_epoch_counts={b"\0": 3, b"\1": 2, b"\2": 2},
-        next_step_index=7,
-        uncovered_steps={6: UncoveredStep(batch_id=b"\0", epoch_index=2, token_count=BATCH_TOKEN_COUNT)},
-    )
-    assert create_plan([0] * 3, progress).take_steps(1)[0].is_replay
-    progress.exceeded_budget = (1000, 1)
-    for _ in range(2):
-        plan = create_plan([0] * 3, progress)
-        (step,) = plan.take_steps(1)
-        assert not step.is_replay
-        save_step(plan, step)
-        progress.exceeded_budget = None
-    assert [(step.index, step.epoch_index, step.is_replay) for step in plan.take_steps(8)] == [(6, 2, True)]

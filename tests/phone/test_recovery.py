@@ -20,7 +20,7 @@ from splittune.phone.history import (
     RefusalEvent,
 )
 from splittune.phone.session.trainer import train_phone
-from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, PhoneState
+from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
 from splittune.protocol.messages import StepReply, StepStage
 from splittune.report.records import find_record_files
 from splittune.run.certificates import create_authority
@@ -61,16 +61,16 @@ def test_tiny_phone_uses_one_connection_and_one_phone_update(only_phone, monkeyp
     assert (len(only_phone.list_phone_updates()), only_phone.list_covered_step_indexes()) == (1, [0, 1, 2])
 
 
-def test_crash_between_the_two_updates_saves_each_once(phone):
+def test_crash_between_the_two_updates_saves_the_shard_update_once(phone):
     with pytest.raises(SimulatedCrashError):
         phone.train(["hello"], hooks=create_crash_hooks(StepStage.COMMITTED))
     assert (len(phone.list_saved_steps()), phone.list_phone_updates()) == (1, [])
     assert phone.train(None).acknowledged_step_count == EPOCH_COUNT
-    assert [event.epoch_index for event in phone.read_events(CommitEvent)] == [0, 0, 1, 2]
-    assert phone.list_covered_step_indexes() == [0, 1, 2]
+    assert [event.epoch_index for event in phone.read_events(CommitEvent)] == [0, 1, 2]
+    assert phone.list_covered_step_indexes() == [1, 2]
 
 
-def test_lost_receipts_of_concurrent_steps_are_recovered_with_one_replay_each(phone, monkeypatch):
+def test_lost_receipts_of_concurrent_steps_are_recovered_without_another_upload(phone, monkeypatch):
     send_request = ShardClient.send_request
     all_saved = asyncio.Barrier(LOST_RECEIPT_COUNT)
     lost_indexes = set(range(LOST_RECEIPT_COUNT))
@@ -89,8 +89,8 @@ def test_lost_receipts_of_concurrent_steps_are_recovered_with_one_replay_each(ph
     assert len(saved) == result.planned_step_count
     assert sorted((event.step_index, event.attempt_id) for event in phone.read_events(ReceiptEvent)) == saved
     commit_indexes = [event.step_index for event in phone.read_events(CommitEvent)]
-    assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == 2 * LOST_RECEIPT_COUNT
-    assert len(phone.list_covered_step_indexes()) == len(saved)
+    assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == LOST_RECEIPT_COUNT
+    assert_run_verifies(phone.harness)
 
 
 def test_phone_reports_an_interrupted_step_until_it_has_another_grant(phone, monkeypatch):
@@ -131,9 +131,10 @@ def test_step_that_join_did_not_list_is_found_after_its_conflict(phone):
     with pytest.raises(SimulatedCrashError):
         phone.train(["hello"], hooks=create_crash_hooks(StepStage.COMMITTED))
     # As if the shard had committed step 0 only after the phone's next session.
-    state = PhoneState(phone.directory, phone.harness.runtime)
-    state.progress.next_step_index = state.progress.first_unconfirmed_index = 1
-    state.write_progress()
+    with phone.edit_state() as state:
+        state.run.progress.next_step_index = state.run.progress.first_unconfirmed_index = 1
+        for batch in state.run.batches.values():
+            batch.sent_step_index = 1
     assert phone.train(None).acknowledged_step_count == len(phone.list_saved_steps()) == EPOCH_COUNT
     assert "step_conflict" in {event.code for event in phone.read_events(RefusalEvent)}
 
@@ -141,24 +142,26 @@ def test_step_that_join_did_not_list_is_found_after_its_conflict(phone):
 @pytest.mark.parametrize("has_valid_checksum", [False, True])
 def test_flipped_bit_in_the_stored_receipt_costs_no_step(phone, has_valid_checksum):
     phone.train(["hello"], max_epochs=1)
-    state = PhoneState(phone.directory, phone.harness.runtime)
-    signature = state.progress.last_receipt.signature
-    corrupt_signature = bytes([signature[0] ^ 1]) + signature[1:]
-    if has_valid_checksum:
-        # As after the migration of a damaged file of format 1.
-        receipt = msgspec.structs.replace(state.progress.last_receipt, signature=corrupt_signature)
-        state.progress.last_receipt = receipt
-        state.write_progress()
-    else:
-        path = phone.directory / PROGRESS_FILE_NAME
-        path.write_bytes(path.read_bytes().replace(signature, corrupt_signature))
+    with phone.edit_state() as state:
+        progress = state.run.progress
+        signature = progress.last_receipt.signature
+        corrupt_signature = bytes([signature[0] ^ 1]) + signature[1:]
+        if has_valid_checksum:
+            # As after the import of a damaged file of format 1.
+            progress.last_receipt = msgspec.structs.replace(
+                progress.last_receipt, signature=corrupt_signature
+            )
+    path = phone.directory / DATABASE_FILE_NAME
+    assert (signature in path.read_bytes()) != has_valid_checksum
+    path.write_bytes(path.read_bytes().replace(signature, corrupt_signature))
     assert phone.train(None).is_finished
     assert len(phone.read_events(CommitEvent)) == len(phone.list_saved_steps()) == EPOCH_COUNT
 
 
-def test_phone_that_lost_its_snapshot_starts_as_a_new_phone(phone):
+def test_phone_that_lost_both_copies_of_its_identity_starts_as_a_new_phone(phone):
     phone.train(["hello"], max_epochs=2)
-    (phone.directory / SNAPSHOT_FILE_NAME).unlink()
+    for name in (DATABASE_FILE_NAME, MARKER_FILE_NAME):
+        (phone.directory / name).unlink()
     assert phone.train(["other", "messages"]).is_finished
     assert len({event.phone_id for event in phone.read_events(JoinEvent)}) == 2
     assert [step.sample_count for step in phone.list_saved_steps()] == [2] * EPOCH_COUNT

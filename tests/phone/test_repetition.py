@@ -56,20 +56,20 @@ def test_stored_counts_recognize_a_phrase_only_under_their_key():
 
     counts = PhraseCounts(b"a" * 16)
     assert find_repetitions(counts) == ()
-    content = counts.encode_table()
+    content = list(counts.tables)
     assert find_repetitions(PhraseCounts(b"a" * 16, content)) == find_repetitions(counts) != ()
     assert find_repetitions(PhraseCounts(b"b" * 16, content)) == ()
 
 
 @given(st.lists(st.lists(st.tuples(st.integers(0, 5), st.integers(0, 2)))))
 def test_counts_equal_those_of_an_exact_counter(additions):
-    content = b""
+    content = []
     earlier = []
     for phrases in additions:
         counts = PhraseCounts(bytes(16), content)
         expected = [(earlier + phrases[:index]).count(phrase) for index, phrase in enumerate(phrases)]
         assert counts.add_phrases(np.array(phrases, np.uint64).reshape(-1, 2)).tolist() == expected
-        content = counts.encode_table()
+        content = counts.tables
         earlier += phrases
 
 

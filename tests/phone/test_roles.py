@@ -1,13 +1,11 @@
 """A phone's role and progress at the end of a run and in the next one."""
 
 import contextlib
-import shutil
 
 import pytest
 
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.state.directory import PROGRESS_FILE_NAME, PhoneState
 from tests.cluster_harness import create_messages, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
@@ -24,38 +22,26 @@ def harness(tmp_path):
         yield harness
 
 
-def test_roles_survive_a_missed_run_and_a_lost_progress_file(harness):
+def test_roles_survive_a_missed_run_and_a_lost_progress_record(harness):
     phones = {name: HarnessPhone(harness) for name in ("new", "training", "evaluating", "damaged")}
     phones["training"].train(MESSAGES)
     for name in ("evaluating", "damaged"):
         assert phones[name].train(MESSAGES, EVALUATING_SETTINGS).is_evaluating
     for name in ("training", "damaged"):
-        for path in phones[name].directory.glob("*.*"):
-            if path.name != "snapshot.msgpack":
-                path.write_bytes(b"")
+        phones[name].delete_progress()
+        (phones[name].directory / "history.jsonl").write_bytes(b"")
     for run_name in ("second", "third"):
         harness.seal_run()
         start_next_run(harness, run_name)
         for phone in phones.values():
             assert phone.train(MESSAGES, {"max_wait_seconds": 60}).is_run_closed
         harness.runtime = PhoneRuntime(harness.run.bundle)
-    roles = [PhoneState(phone.directory, harness.runtime).snapshot.former_role for phone in phones.values()]
+    roles = []
+    for phone in phones.values():
+        with phone.edit_state() as state:
+            roles.append(state.identity.former_role)
     assert roles == ["auto", "train", "evaluate", "evaluate"]
     assert phones["damaged"].train(MESSAGES, {"max_wait_seconds": 60}).is_evaluating
-
-
-def test_previous_runs_progress_file_is_ignored(harness, phone, tmp_path):
-    phone.train(MESSAGES)
-    harness.seal_run()
-    assert phone.train(None).is_run_closed
-    shutil.copy(phone.directory / PROGRESS_FILE_NAME, tmp_path)
-    start_next_run(harness, "second")
-    harness.runtime = PhoneRuntime(harness.run.bundle)
-    phone.train(MESSAGES, max_bytes=0)
-    shutil.copy(tmp_path / PROGRESS_FILE_NAME, phone.directory)
-    result = phone.train(None)
-    assert not result.is_run_closed
-    assert result.acknowledged_step_count == len(phone.list_saved_steps()) > 0
 
 
 def test_evaluating_phone_erases_its_text_if_the_run_is_sealed_during_its_session(harness, phone):

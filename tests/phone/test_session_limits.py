@@ -40,7 +40,7 @@ def test_stop_does_not_wait_for_a_computation(phone):
 def test_stop_does_not_wait_for_tokenization_after_the_change_is_applied(phone, monkeypatch):
     stop_event = threading.Event()
     stop_event.set()
-    encode_text = batches._encode_text
+    encode_text = batches._split_text
     messages = ["call me when free on my way home", *create_messages(29)]
     snapshot_states = []
 
@@ -48,7 +48,7 @@ def test_stop_does_not_wait_for_tokenization_after_the_change_is_applied(phone, 
         snapshot_states.append(phone.has_text_on_disk(messages[0]))
         return encode_text(*arguments)
 
-    monkeypatch.setattr(batches, "_encode_text", record_snapshot_state)
+    monkeypatch.setattr(batches, "_split_text", record_snapshot_state)
     result = phone.train(messages, stop_event=stop_event)
     assert phone.has_text_on_disk(messages[0])
     assert result.untrained_message_indexes == tuple(range(30))

@@ -61,7 +61,7 @@ def test_phone_that_sleeps_on_a_long_hint_wakes_early(tmp_path, monkeypatch, eve
         if event == "end_of_run":
             harness.seal_run()
         else:
-            harness.cluster.processes[context.state.progress.shards[0].shard_id].kill()
+            harness.cluster.processes[context.run.progress.shards[0].shard_id].kill()
         raise RefusalError(RefusalCode.AHEAD_OF_RUN, retry_after_seconds=3600)
 
     monkeypatch.setattr(SessionContext, "call_shard", refuse_first_admission)
@@ -98,9 +98,9 @@ def test_shard_that_was_silent_for_an_update_gets_no_further_request(phone, monk
 
     async def pause_shard_after_first_step(context, path, *arguments, **options):
         nonlocal silent_process
-        if path != "admit" or silent_process or not context.state.progress.saved_step_count:
+        if path != "admit" or silent_process or not context.run.saved_step_count:
             return await call_shard(context, path, *arguments, **options)
-        silent_process = phone.harness.cluster.processes[context.state.progress.shards[0].shard_id]
+        silent_process = phone.harness.cluster.processes[context.run.progress.shards[0].shard_id]
         with hold_write_lock(phone.harness.run):
             pause_process(silent_process.pid)
         raise RefusalError(RefusalCode.AHEAD_OF_RUN, retry_after_seconds=6)
@@ -120,7 +120,12 @@ def test_withdrawal_erases_the_state_and_the_references(phone):
     wait_until(lambda: phone.list_shard_references(shard_index))
     (phone.directory / "unrelated.txt").touch()
     assert withdraw_phone(phone.harness.runtime, phone.directory)
-    assert [path.name for path in list_files(phone.directory)] == ["unrelated.txt"]
+    assert {path.name for path in list_files(phone.directory)} == {
+        "unrelated.txt",
+        "splittune-phone.db",
+        "splittune-phone.db-journal",
+        "splittune-withdrawn",
+    }
     assert not phone.list_shard_references(shard_index, phone_id)
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
     assert withdraw_phone(phone.harness.runtime, phone.directory)

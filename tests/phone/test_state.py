@@ -1,216 +1,144 @@
-import errno
-import os
-import resource
-from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
+"""A state directory that is damaged, restored from a backup, or from another run or release."""
+
+import contextlib
+import copy
+import dataclasses
+import json
+import random
+import shutil
+import sqlite3
 
 import msgspec
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
-from splittune.config.run import RunSettings
-from splittune.errors import ConfigurationError, DataError
-from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.session.trainer import train_phone
-from splittune.phone.state.directory import PROGRESS_FILE_NAME, SNAPSHOT_FILE_NAME, PhoneState
-from splittune.phone.state.ownership import REDO_FILE_NAME, SENT_BATCHES_FILE_NAME
-from splittune.phone.state.records import PENDING_CHECKSUM, Progress, decode_record, encode_record
-from splittune.phone.state.withdrawals import prepare_withdrawal
-from splittune.protocol.messages import Enrolment, Receipt
-
-RUN_ID = bytes(16)
-ENROLMENT = Enrolment(bytes(16), "credential")
-RECEIPT = Receipt(2, bytes(8), bytes(16))
-# As splittune 0.1.0 wrote them, with the batch IDs that it derived.
-FORMAT_1_SNAPSHOT = {
-    "format_version": 1,
-    "run_id": RUN_ID,
-    "secret": bytes(range(32)),
-    "batches": [[[0, 2, 1], [0, 3, 2, 1]], [[0, 3, 1]]],
-}
-FORMAT_1_PROGRESS = {
-    "format_version": 1,
-    "enrolment": [bytes(16), "credential"],
-    "shards": [["shard-0", "https://127.0.0.1:1"]],
-    "last_receipt": [2, bytes(8), bytes(16)],
-    "highest_version": [7, b"digest", bytes(16)],
-    "held_version_number": 7,
-    "held_canonical": b"canonical",
-}
-FORMAT_1_BATCH_IDS = ["b675b23d495a2812d5bbfb8cdb1f2de5", "75ffa6ce2f7a7450948870a92be69dd6"]
+from splittune import Message, read_phone_run_id, train_phone
+from splittune.errors import ConfigurationError, PhoneStorageError
+from splittune.phone.hooks import PhoneHooks
+from splittune.phone.state.database import Database
+from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
+from tests.cluster_harness import create_messages, list_files
+from tests.phone.harness_phone import EPOCH_COUNT, assert_run_verifies, read_batch_texts
 
 
-def create_runtime(run_id=RUN_ID):
-    runtime = mock.NonCallableMock(PhoneRuntime)
-    runtime.configure_mock(
-        bundle=SimpleNamespace(run_id=run_id, manifest=SimpleNamespace(previous_runs={})),
-        spec=SimpleNamespace(eos_token_id=1, vocabulary_size=4),
-        settings=RunSettings(),
-    )
-    return runtime
+def test_no_file_keeps_a_deleted_record_although_sqlite_moves_cells(tmp_path):
+    random_source = random.Random(0)
+    records, deleted = {}, []
+    with contextlib.closing(Database(tmp_path)) as database:
+        for _ in range(40):
+            for _ in range(30):
+                key = random_source.randbytes(2)
+                deleted += [records[key]] if key in records else []
+                records[key] = random_source.randbytes(random_source.randrange(16, 300))
+                database.stage_record("text", key, records[key])
+            database.commit()
+            for key in random_source.sample(list(records), 20):
+                deleted.append(records.pop(key))
+                database.stage_record("text", key, None)
+            database.commit(is_erasure=True)
+        assert all(database.read_record("text", key, bytes) == records[key] for key in records)
+    content = b"".join(path.read_bytes() for path in list_files(tmp_path))
+    assert not [record for record in deleted if record[:16] in content]
 
 
-def open_state(directory, run_id=RUN_ID):
-    return PhoneState(directory, create_runtime(run_id))
+def test_every_flipped_byte_of_a_record_is_detected(tmp_path):
+    record = random.Random(0).randbytes(100)
+    with contextlib.closing(Database(tmp_path)) as database:
+        database.stage_record("text", b"key", record)
+        database.commit()
+    path = tmp_path / DATABASE_FILE_NAME
+    content = path.read_bytes()
+    for index in range(content.index(record) - 2, content.index(record) + len(record)):
+        path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+        with contextlib.closing(Database(tmp_path)) as database:
+            assert database.find_record("text", b"key", bytes) is None
 
 
-def test_empty_placeholder_of_a_0_1_0_program_erases_no_text_of_format_1(tmp_path):
-    data = msgspec.msgpack.encode(FORMAT_1_SNAPSHOT)
-    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(data)
-    with pytest.raises(DataError, match="Pass None to keep the text"):
-        train_phone(create_runtime(), (), tmp_path)
-    assert (tmp_path / SNAPSHOT_FILE_NAME).read_bytes() == data
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_damaged_database_gives_a_retryable_error_and_no_message_is_trained_twice(phone, tmp_path, has_ids):
+    def list_messages(*texts):
+        return [Message(text, text) if has_ids else text for text in texts]
+
+    phone.train(list_messages("hello there"))
+    shutil.copytree(phone.directory, tmp_path / "original")
+    path = phone.directory / DATABASE_FILE_NAME
+    content = path.read_bytes()
+    offsets = [0, 4096, 8192, *(content.index(name) // 4096 * 4096 for name in (b"former_role", b"segments"))]
+    damaged_contents = [content[:offset] + bytes(4096) + content[offset + 4096 :] for offset in offsets]
+    schema_damages = [
+        content.replace(b"CREATE TABLE", b"CREATE \xffABLE"),
+        content.replace(b"checksum, content", b"checksun, content"),
+    ]
+    for damaged in [*damaged_contents, *schema_damages, content[: len(content) // 2], b""]:
+        shutil.rmtree(phone.directory)
+        shutil.copytree(tmp_path / "original", phone.directory)
+        path.write_bytes(damaged)
+        with contextlib.suppress(PhoneStorageError):
+            assert not phone.list_trained_texts(list_messages("hello there"))
+        assert not phone.list_trained_texts(list_messages("hello there"))
+    assert phone.list_trained_texts(list_messages("hello there", "a new one")) == {"a new one"}
+    assert len(phone.list_saved_steps()) == 2 * EPOCH_COUNT
 
 
-def test_every_flipped_bit_of_a_record_is_detected():
-    progress = Progress(enrolment=ENROLMENT, last_receipt=RECEIPT)
-    data = encode_record(progress, b"key")
-    assert decode_record(data, Progress, b"key") == progress
-    for bit_index in range(8 * len(data)):
-        corrupt = (int.from_bytes(data) ^ (1 << bit_index)).to_bytes(len(data))
-        assert decode_record(corrupt, Progress, b"key") is None
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_restored_backup_trains_no_newer_message_twice(phone, tmp_path, caplog, has_ids):
+    def list_messages(count):
+        return [Message(index, f"number {index}") if has_ids else f"number {index}" for index in range(count)]
+
+    phone.train(list_messages(2), max_epochs=1)
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    expected_count = phone.train(list_messages(4), max_epochs=1).acknowledged_step_count
+    shutil.rmtree(phone.directory)
+    shutil.move(tmp_path / "backup", phone.directory)
+    assert phone.list_trained_texts(list_messages(4)) == {"number 0", "number 1"}
+    assert "older than its saved steps" in caplog.text
+    assert len(phone.list_saved_steps()) == expected_count + 1
+    assert phone.list_trained_texts(list_messages(5)) == {"number 4"}
+    assert_run_verifies(phone.harness)
 
 
-def test_only_the_snapshot_file_may_have_a_pending_checksum(tmp_path):
-    def replace_checksum(data):
-        return data.replace(msgspec.msgpack.decode(data)["checksum"], PENDING_CHECKSUM)
-
-    assert decode_record(replace_checksum(encode_record(Progress(), b"key")), Progress, b"key") is None
-    expected = open_state(tmp_path).snapshot
-    other_data = encode_record(msgspec.structs.replace(expected, secret=bytes(32)), b"")
-    (tmp_path / REDO_FILE_NAME).write_bytes(replace_checksum(other_data))
-    path = tmp_path / SNAPSHOT_FILE_NAME
-    path.write_bytes(replace_checksum(path.read_bytes()))
-    assert prepare_withdrawal(tmp_path).enrolment_key == expected.enrolment_key
-    assert open_state(tmp_path).snapshot == expected
+def test_current_copy_of_a_directory_skips_no_message(phone, tmp_path):
+    phone.train([Message(1, "first")], max_epochs=1)
+    phone.directory = shutil.copytree(phone.directory, tmp_path / "copy")
+    assert phone.list_trained_texts([Message(1, "first"), Message(2, "second")]) == {"first", "second"}
 
 
-def test_damaged_record_of_sent_batches_counts_every_batch_as_sent(tmp_path):
-    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
-    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
-    open_state(tmp_path).sent_batches.add_batch(batch_ids[0])
-    assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, False]
-    (tmp_path / SENT_BATCHES_FILE_NAME).write_bytes(b"")
-    assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, True]
+def test_id_is_trained_once_although_it_is_edited_or_listed_again(phone):
+    phone.train([Message("sent", "earliest"), Message("deleted", "middle")], max_epochs=1)
+    phone.train([Message("sent", "earliest"), Message("unsent", "third")], max_bytes=0)
+    messages = [Message("sent", "1st"), Message("deleted", "middle"), Message("unsent", "3rd")]
+    assert phone.list_trained_texts(messages) == {"3rd"}
+    assert not any(map(phone.has_text_on_disk, ["earliest", "middle", "third"]))
 
 
-def test_sent_batches_are_read_again_after_an_error(tmp_path):
-    read_bytes = Path.read_bytes
-    errors = [OSError(errno.EIO, "Input/output error")]
-
-    def fail_first_read(path):
-        if path.name == SENT_BATCHES_FILE_NAME and errors:
-            raise errors.pop()
-        return read_bytes(path)
-
-    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
-    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
-    open_state(tmp_path).sent_batches.add_batch(batch_ids[0])
-    with mock.patch.object(Path, "read_bytes", fail_first_read):
-        assert list(map(open_state(tmp_path).may_be_trained, batch_ids)) == [True, False]
-    assert not errors
-
-
-def add_batch_without_space(directory):
-    """Return whether each of two batches counts as sent after the first was added on full storage."""
-    (directory / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
-    batch_ids = list(map(bytes.fromhex, FORMAT_1_BATCH_IDS))
-    state = open_state(directory)
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-    try:
-        state.sent_batches.add_batch(batch_ids[0])
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-    return list(map(open_state(directory).may_be_trained, batch_ids))
-
-
-def test_record_that_does_not_fit_covers_the_sent_batch(tmp_path):
-    assert add_batch_without_space(tmp_path)[0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged record covers all stored batches")
-def test_record_that_does_not_fit_covers_no_unsent_batch(tmp_path):
-    assert not add_batch_without_space(tmp_path)[1]
-
-
-@pytest.mark.parametrize(
-    "is_full_since_upgrade",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a missing record covers no batch"
-            ),
-        ),
-    ],
-)
-def test_record_that_cannot_be_created_covers_the_sent_batch(tmp_path, is_full_since_upgrade):
-    open_descriptor = os.open
-
-    def open_existing_file(path, *arguments, **options):
-        if not Path(path).exists():
-            raise OSError(errno.ENOSPC, "No space left on device")
-        return open_descriptor(path, *arguments, **options)
-
-    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
-    batch_id = bytes.fromhex(FORMAT_1_BATCH_IDS[0])
-    state = open_state(tmp_path)
-    if is_full_since_upgrade:
-        (tmp_path / SENT_BATCHES_FILE_NAME).unlink(missing_ok=True)
-    with mock.patch("os.open", open_existing_file):
-        state.sent_batches.add_batch(batch_id)
-    assert open_state(tmp_path).may_be_trained(batch_id)
-
-
-@given(st.binary())
-def test_arbitrary_bytes_are_no_record(data):
-    assert decode_record(data, Progress, b"key") is None
-
-
-def test_corrupt_snapshot_and_another_run_are_refused(tmp_path):
-    open_state(tmp_path)
+def test_directory_of_an_unrelated_run_is_refused_before_any_erasure(phone):
+    phone.train(["hello there"], max_bytes=0)
+    runtime = copy.copy(phone.harness.runtime)
+    manifest = json.loads(runtime.bundle.manifest_json) | {"run_id": "ab" * 16}
+    runtime.bundle = dataclasses.replace(runtime.bundle, manifest_json=json.dumps(manifest).encode())
     with pytest.raises(ConfigurationError, match="belongs to another run"):
-        open_state(tmp_path, run_id=b"other")
-    path = tmp_path / SNAPSHOT_FILE_NAME
-    path.write_bytes(path.read_bytes()[:-1] + b"\x01")
-    with pytest.raises(ConfigurationError, match="is corrupt"):
-        open_state(tmp_path)
+        train_phone(runtime, [], phone.directory)
+    assert len(read_batch_texts(phone.directory)) == 1
+    assert read_phone_run_id(phone.directory) == phone.harness.run.bundle.manifest.run_id
 
 
-def test_copy_from_an_interrupted_write_is_deleted(tmp_path):
-    open_state(tmp_path)
-    (tmp_path / f"{SNAPSHOT_FILE_NAME}.partial").write_bytes(b"a deleted message")
-    open_state(tmp_path)
-    assert {path.name for path in tmp_path.iterdir()} == {
-        SNAPSHOT_FILE_NAME,
-        REDO_FILE_NAME,
-        SENT_BATCHES_FILE_NAME,
-    }
-    assert not any((tmp_path / REDO_FILE_NAME).read_bytes())
+def test_directory_of_a_later_release_is_refused(phone):
+    phone.train(["hello there"], max_bytes=0)
+    (phone.directory / MARKER_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 4}))
+    with pytest.raises(ConfigurationError, match="upgrade splittune"):
+        phone.train([])
+    assert phone.has_text_on_disk("hello there")
 
 
-@pytest.mark.parametrize("is_interrupted", [False, True])
-def test_format_1_keeps_its_identity_batch_ids_and_receipt(tmp_path, is_interrupted):
-    (tmp_path / PROGRESS_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_PROGRESS))
-    for _ in range(1 + is_interrupted):
-        (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(msgspec.msgpack.encode(FORMAT_1_SNAPSHOT))
-        open_state(tmp_path)
-    state = open_state(tmp_path)
-    assert state.snapshot.secret == FORMAT_1_SNAPSHOT["secret"]
-    assert [batch.batch_id.hex() for batch in state.snapshot.batches] == FORMAT_1_BATCH_IDS
-    assert [batch.segments for batch in state.snapshot.batches] == [[[2, 1], [3, 2, 1]], [[3, 1]]]
-    assert (state.progress.enrolment, state.progress.last_receipt) == (ENROLMENT, RECEIPT)
-    assert state.progress.highest_phone_version.number == 7
+def test_session_holds_no_lock_of_the_database_between_its_writes(phone):
+    stages = []
 
+    def lock_database(stage):
+        with contextlib.closing(
+            sqlite3.connect(phone.directory / DATABASE_FILE_NAME, timeout=0)
+        ) as connection:
+            connection.execute("PRAGMA journal_mode=PERSIST")
+            connection.execute("BEGIN EXCLUSIVE")
+        stages.append(stage)
 
-@pytest.mark.parametrize("sample", [[], [0, -1, 1], [0, 4, 1], [0, 2**40, 1]])
-def test_damaged_sample_of_format_1_is_reported_as_corruption(tmp_path, sample):
-    (tmp_path / SNAPSHOT_FILE_NAME).write_bytes(
-        msgspec.msgpack.encode(FORMAT_1_SNAPSHOT | {"batches": [[sample]]})
-    )
-    with pytest.raises(ConfigurationError, match="is corrupt"):
-        open_state(tmp_path)
+    assert phone.train(create_messages(30), hooks=PhoneHooks(observe_stage=lock_database)).is_finished
+    assert len(set(stages)) > 5

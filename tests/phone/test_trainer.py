@@ -38,7 +38,7 @@ def test_history_lists_a_batch_once_and_survives_lost_events(phone):
     assert {path.read_text().count(batch_id) for batch_id in batch_ids} == {1}
 
 
-@pytest.mark.parametrize("name", ["progress.msgpack", "adapters.msgpack", "history.jsonl"])
+@pytest.mark.parametrize("name", ["snapshot.msgpack", "splittune-phone.db-journal", "history.jsonl"])
 @pytest.mark.parametrize(
     "content",
     [b"", b"\x81\xa1a" * 50_000, b'{"event":"dataset","a":' + b"[" * 50_000, b'{"event":"dataset"}'],

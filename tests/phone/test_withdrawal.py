@@ -1,14 +1,13 @@
-import errno
 import os
 
 import pytest
 
 from splittune import withdraw_phone
 from splittune.errors import ConfigurationError, ShardUnreachableError
-from splittune.files import replace_file
 from splittune.phone.client.transport import Connection
-from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
 from tests.cluster_harness import list_files, start_harness
+from tests.phone.harness_phone import read_batch_texts
 
 
 def call_withdrawal(phone):
@@ -43,17 +42,18 @@ def test_lost_requests_and_replies_are_retried(phone, phone_id, monkeypatch, is_
 
 
 def test_offline_withdrawal_erases_text_and_keys_and_stays_unconfirmed(phone, phone_id, monkeypatch):
-    snapshot = PhoneState(phone.directory, phone.harness.runtime).snapshot
+    with phone.edit_state() as state:
+        keys = [state.identity.secret, state.read_filter()[:64]]
+    keys.append(read_batch_texts(phone.directory)[0].reference_key)
     with monkeypatch.context() as patch:
         patch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.2)
         raise_in_requests(patch, ShardUnreachableError(), 1000)
         assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
-    (path,) = list_files(phone.directory)
     assert not phone.has_text_on_disk("hello there")
-    assert not any(key in path.read_bytes() for key in (snapshot.secret, snapshot.batches[0].reference_key))
+    assert not any(key in path.read_bytes() for key in keys for path in list_files(phone.directory))
     assert call_withdrawal(phone)
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
-    assert not list_files(phone.directory)
+    assert not list(phone.directory.glob("*.pending"))
 
 
 def test_killed_withdrawal_is_completed_with_that_of_a_later_identity(phone, phone_id, monkeypatch):
@@ -66,59 +66,31 @@ def test_killed_withdrawal_is_completed_with_that_of_a_later_identity(phone, pho
     assert [phone.harness.ledger.read_phone(item).is_revoked for item in phone_ids] == [True, True]
 
 
-@pytest.mark.parametrize("blocking_name", ["progress.msgpack", "snapshot.msgpack"])
-def test_withdrawal_on_full_storage_survives_a_kill(phone, phone_id, monkeypatch, blocking_name):
-    def replace_unless_full(path, content):
-        if (phone.directory / blocking_name).exists():
-            raise OSError(errno.ENOSPC, "No space left on device")
-        replace_file(path, content)
-
-    monkeypatch.setattr("splittune.phone.state.withdrawals.replace_file", replace_unless_full)
-    raise_in_requests(monkeypatch, SystemError(), 1)
-    with pytest.raises(SystemError):
-        call_withdrawal(phone)
+@pytest.mark.parametrize("name", [DATABASE_FILE_NAME, MARKER_FILE_NAME])
+@pytest.mark.parametrize("damage", ["flipped secret", "zeros", "deleted"])
+def test_phone_with_one_intact_copy_of_its_identity_is_revoked(phone, phone_id, name, damage):
+    path = phone.directory / name
+    if damage == "flipped secret":
+        flip_secret_bit(phone, [name])
+    elif damage == "zeros":
+        path.write_bytes(bytes(path.stat().st_size))
+    else:
+        path.unlink()
     assert call_withdrawal(phone)
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
-
-
-@pytest.mark.parametrize("has_earlier_withdrawal", [False, True])
-def test_offline_withdrawal_keeps_its_key_if_no_space_is_ever_freed(
-    phone, monkeypatch, has_earlier_withdrawal
-):
-    def fail_write(path, content):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    if has_earlier_withdrawal:
-        phone.train(["first opt-in"], max_epochs=1)
-        assert call_withdrawal(phone)
-    phone.train(["hello there"], max_epochs=1)
-    phone_id = phone.phone_id
-    with monkeypatch.context() as patch:
-        patch.setattr("splittune.phone.state.withdrawals.replace_file", fail_write)
-        patch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.2)
-        raise_in_requests(patch, ShardUnreachableError(), 1000)
-        assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
     assert not phone.has_text_on_disk("hello there")
-    assert [call_withdrawal(phone), call_withdrawal(phone)] == [True, True]
-    assert phone.harness.ledger.read_phone(phone_id).is_revoked
-    assert not list_files(phone.directory)
 
 
-def flip_snapshot_bit(phone, field_name, offset):
-    path = phone.directory / "snapshot.msgpack"
-    content = bytearray(path.read_bytes())
-    content[content.index(field_name) + len(field_name) + offset] ^= 1
-    path.write_bytes(content)
-
-
-def test_phone_with_corrupt_text_is_revoked(phone, phone_id):
-    flip_snapshot_bit(phone, b"segments", 3)
-    assert call_withdrawal(phone)
-    assert phone.harness.ledger.read_phone(phone_id).is_revoked
+def flip_secret_bit(phone, names):
+    with phone.edit_state() as state:
+        secret = state.identity.secret
+    for path in (phone.directory / name for name in names):
+        assert secret in path.read_bytes()
+        path.write_bytes(path.read_bytes().replace(secret, bytes([secret[0] ^ 1]) + secret[1:]))
 
 
 def test_corrupt_key_is_never_confirmed_and_does_not_block_a_later_phone(phone, phone_id):
-    flip_snapshot_bit(phone, b"secret", 10)
+    flip_secret_bit(phone, [DATABASE_FILE_NAME, MARKER_FILE_NAME])
     assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
     phone.train(["opted in again"], max_epochs=1)
     phone_id = phone.phone_id
@@ -134,10 +106,11 @@ def test_withdrawal_erases_without_a_package_and_confirms_with_an_enrolment_file
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
 
 
-def test_phone_without_its_snapshot_never_claims_a_confirmation(phone, phone_id):
-    (phone.directory / "snapshot.msgpack").unlink()
+def test_phone_without_its_identity_never_claims_a_confirmation(phone, phone_id):
+    for name in (DATABASE_FILE_NAME, MARKER_FILE_NAME):
+        (phone.directory / name).unlink()
     assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
-    assert [path.suffix for path in list_files(phone.directory)] == [".pending"]
+    assert not phone.has_text_on_disk("hello there") and not phone.list_own_references()
 
 
 def test_server_of_an_unrelated_run_cannot_confirm(phone, phone_id, tmp_path):
@@ -169,4 +142,6 @@ def test_power_loss_after_a_withdrawal_cannot_restore_the_state(phone, phone_id,
 
     monkeypatch.setattr(os, "fsync", record_entries)
     assert call_withdrawal(phone)
-    assert durable_entries[-1] == {"splittune-withdrawals"}
+    assert [name.endswith(".pending") for name in durable_entries[-1] if DATABASE_FILE_NAME not in name] == [
+        True
+    ]

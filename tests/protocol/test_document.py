@@ -76,9 +76,7 @@ def test_minimal_client_gets_steps_acknowledged(tmp_path):
 
         assert (client.phone_version[0], client.shard_version[0]) == (1, 2)
         assert loss_sum < first_loss_sum
-        assert [step[2:] for step in client.join_run(planned_token_count)] == [
-            [epoch_index, True, planned_token_count // 3] for epoch_index in range(3)
-        ]
+        assert [step[2:] for step in client.join_run(planned_token_count)] == [[0], [1], [2]]
         assert harness.ledger.find_saved_step(client.phone_id, 2).attempt_id == client.last_receipt[1]
         assert (
             harness.ledger.find_phone_update(client.phone_id, 2).attempt_id == client.last_update_receipt[1]

@@ -11,12 +11,12 @@ from splittune.errors import ConfigurationError
 from splittune.phone.history import JoinEvent
 from splittune.phone.runtime import load_phone_runtime
 from splittune.phone.session.trainer import train_phone
-from splittune.phone.state.directory import read_stored_batches
 from splittune.simulation import assignment
 from splittune.simulation.population import Population
 from splittune.simulation.simulated_phone import PhoneKey, SessionEnd, SimulatedPhone
 from tests.cluster_harness import create_messages, read_events, run_command, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
+from tests.phone.harness_phone import read_batch_texts
 from tests.polling import wait_until
 
 
@@ -110,9 +110,11 @@ def run_evaluating_fleet(harness, users, evaluating_users):
 
 
 def read_stored_text(harness, directory_name):
-    batches = read_stored_batches(harness.phones_directory / directory_name, harness.runtime)
+    batches = read_batch_texts(harness.phones_directory / directory_name)
     decode_tokens = harness.runtime.tokenizer.decode
-    return "".join(decode_tokens(segment[:-1]) for batch in batches for segment in batch.segments).strip()
+    return "".join(
+        decode_tokens(segment.token_ids[:-1]) for batch in batches for segment in batch.segments
+    ).strip()
 
 
 def test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone(fleet_harness):

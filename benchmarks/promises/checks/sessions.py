@@ -109,7 +109,7 @@ def overlaps_period(periods: list[tuple[float, float]], start_time: float, end_t
 
 
 def check_message_saved_once(record: Record) -> Comparisons:
-    """A message is saved once in an epoch, unless the phone's disk was replaced and lacks its batch."""
+    """A message is saved once in an epoch, unless the phone lost its identity or withdrew in between."""
     restore_periods = list_restore_periods(record)
     for phone, attempts in group_saved_attempts(record).items():
         visits: dict[tuple[int, int], Attempt] = {}
@@ -120,9 +120,23 @@ def check_message_saved_once(record: Record) -> Comparisons:
                 if previous := visits.get(visit):
                     times = (previous.admission["time"], attempt.admission["time"])
                     holds = overlaps_period(restore_periods[phone], *times)
-                    holds &= previous.offer["batch_id"] != attempt.offer["batch_id"]
+                    holds &= previous.phone_id != attempt.phone_id
                 visits[visit] = attempt
                 yield holds, (phone, visit)
+
+
+def list_skippable_messages(record: Record, phone: str, end_time: float) -> set[int]:
+    """Return the messages that a phone had at its first `join` after a restore of its directory."""
+    joins = [row for row, _ in record.list_replies("shards") if row["session"]["phone"] == phone]
+    skippable: set[int] = set()
+    for _, restore_time in list_restore_periods(record)[phone]:
+        if restore_time < end_time:
+            join_time = min(
+                (row["reply_time"] for row in joins if row["time"] > restore_time), default=end_time
+            )
+            sessions = (row for row in record.sessions if row["phone"] == phone and row["time"] < join_time)
+            skippable.update(*(row["row_counts"] for row in sessions))
+    return skippable
 
 
 def check_finished_phones(record: Record) -> Comparisons:
@@ -150,8 +164,11 @@ def check_finished_phones(record: Record) -> Comparisons:
                 if attempt.admission["time"] < result["time"]
                 for row_count in attempt.offer["row_counts"]
             }
+            skippable = list_skippable_messages(record, session["phone"], result["time"])
             expected = {
-                (row_count, epoch) for row_count in session["row_counts"] for epoch in range(EPOCH_COUNT)
+                (row_count, epoch)
+                for row_count in set(session["row_counts"]) - skippable
+                for epoch in range(EPOCH_COUNT)
             }
             yield expected <= saved, (session["phone"], session["session_index"], sorted(expected - saved))
 
@@ -177,35 +194,22 @@ def group_complete_sessions(record: Record) -> dict[str, list[Row]]:
 
 
 def check_gradients_delivered(record: Record) -> Comparisons:
-    """A saved step has a phone update if its own session, or a later one, ran until its work was done.
+    """A step has a phone update if its cut gradient reached a session that ran until its work was done.
 
-    The phone cannot replay a batch whose messages are all deleted, or that its old directory lacks. With the
-    default `data_rich_phone_fraction` of 1, every acknowledged step has a cut gradient.
+    With the default `data_rich_phone_fraction` of 1, every acknowledged step has a cut gradient.
     """
     updates = record.index_updates("shard")
     complete_sessions = group_complete_sessions(record)
-    restore_periods = list_restore_periods(record)
-    batch_ids = collections.defaultdict(set)
-    for exchange in record.exchanges:
-        for offer in exchange["request"].get("admission", {}).get("offers", []):
-            for row_count in offer["row_counts"]:
-                batch_ids[exchange["phone_id"], row_count].add(offer["batch_id"])
     for attempt in record.list_saved_attempts():
-        offer, time = attempt.offer, attempt.admission["time"]
-        phone = attempt.admission["session"]["phone"]
+        offer, session = attempt.offer, attempt.admission["session"]
         if attempt.has_receipt:
-            yield bool(attempt.exchanges[-1]["reply"].get("frame")), (phone, "no cut gradient", offer)
-        session = next(
-            (row for row in complete_sessions[attempt.phone_id] if row["result"]["time"] > time), None
-        )
-        if session is None or set(offer["row_counts"]).isdisjoint(session["row_counts"]):
-            continue
-        has_new_batch = any(len(batch_ids[attempt.phone_id, count]) > 1 for count in offer["row_counts"])
-        if not (has_new_batch and overlaps_period(restore_periods[phone], time, session["result"]["time"])):
             yield (
-                updates[attempt.phone_id, offer["step_index"]]["phone_update_index"] is not None,
-                (phone, offer),
+                bool(attempt.exchanges[-1]["reply"].get("frame")),
+                (session["phone"], "no cut gradient", offer),
             )
+            if any(row is session for row in complete_sessions[attempt.phone_id]):
+                update_index = updates[attempt.phone_id, offer["step_index"]]["phone_update_index"]
+                yield update_index is not None, (session["phone"], offer)
 
 
 def check_byte_limit(record: Record) -> Comparisons:

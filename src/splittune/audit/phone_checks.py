@@ -12,6 +12,7 @@ from splittune.audit.step_checks import PhoneRows
 from splittune.config.run import RunSettings
 from splittune.errors import RefusalCode
 from splittune.phone import history
+from splittune.protocol.attempt_ids import is_valid_attempt_id
 from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.store.reader import LedgerReader
 from splittune.store.records import SavedStep, Stream
@@ -231,6 +232,8 @@ class PhoneChecker:
             attempt_id = step.attempt_id.hex()
             if (commit := self._commits.get(attempt_id)) is None:
                 is_contradicted = acknowledged_ids.get(step.step_index, attempt_id) != attempt_id
+                fields = (step.epoch_index, step.batch_id, step.sample_count, step.token_count)
+                is_contradicted |= self._lacks_proof(step.attempt_id, step.step_index, *fields)
                 self._record_missing_update(is_contradicted, f"attempt {attempt_id} of {name}")
                 unrecorded_batch_ids.add(step.batch_id.hex())
                 continue
@@ -257,6 +260,13 @@ class PhoneChecker:
                 )
             built_references.add((commit.batch_id, commit.reference_version + 1))
 
+    def _lacks_proof(self, attempt_id: bytes, step_index: int, *fields: int | bytes) -> bool:
+        """Return whether the phone cannot have offered an update that its history does not have."""
+        join = self._join
+        if join is None or join.attempt_key is None or step_index < join.first_proven_step_index:
+            return False
+        return not is_valid_attempt_id(attempt_id, bytes.fromhex(join.attempt_key), step_index, *fields)
+
     def _record_missing_update(self, is_contradicted: bool, name: str) -> None:
         if is_contradicted:
             self._record_result(Check.SAVED_WAS_SENT, False, f"it never sent {name}")
@@ -281,7 +291,11 @@ class PhoneChecker:
                     attempt.grant.version_number,
                 )
             else:
-                self._record_missing_update(update.step_index in covered_indexes, f"phone update {update_id}")
+                fields = (update.step_index, update.token_count, update.version_number)
+                is_contradicted = update.step_index in covered_indexes or self._lacks_proof(
+                    update.attempt_id, *fields
+                )
+                self._record_missing_update(is_contradicted, f"phone update {update_id}")
                 continue
             step_index, token_count, version_number = sent_fields
             self._compare_fields(

@@ -18,7 +18,6 @@ from splittune.processes import configure_allocator
 
 if TYPE_CHECKING:
     from splittune.phone.client.transport import Link
-    from splittune.phone.runtime import TextRuntime
 
 PACKAGE_DIRECTORY_NAME = "package"
 _SOURCE_DESCRIPTION = "the `phone` directory written by `init`, or its `enrolment.json`"
@@ -41,7 +40,7 @@ def _digest_user(user: str) -> bytes:
 
 def _record_user(state_directory: Path, user: str) -> None:
     """Full storage must not keep the session from erasing text."""
-    from splittune.phone.state.ownership import USER_FILE_NAME
+    from splittune.phone.state.files import USER_FILE_NAME
 
     path = state_directory / USER_FILE_NAME
     with contextlib.suppress(OSError):
@@ -56,13 +55,13 @@ def _read_user_messages(
 ) -> tuple[str, dict[str, list[str]]]:
     """Return the phone's user, who may have no row left, and the messages of all users."""
     from splittune.phone.data.reader import normalize_user, read_messages
-    from splittune.phone.state.ownership import USER_FILE_NAME, has_phone_state
+    from splittune.phone.state.files import USER_FILE_NAME, has_phone_files
     from splittune.phone.storage import report_storage_errors
 
     user = normalize_user(arguments.user or "")
     path = arguments.state_dir / USER_FILE_NAME
     with report_storage_errors(arguments.state_dir):
-        has_state = has_phone_state(arguments.state_dir)
+        has_state = has_phone_files(arguments.state_dir)
         stored_digest = path.read_bytes() if has_state and path.exists() else None
     is_stored_user = has_state and stored_digest in (None, _digest_user(user))
     try:
@@ -90,41 +89,39 @@ def _build_owner_error(arguments: argparse.Namespace, owner: str) -> DataError:
     )
 
 
-def _require_no_other_owner(
-    arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], runtime: "TextRuntime"
-) -> None:
-    """If `user` has no rows and no record, another with most stored tokens shows a mistyped `--user`."""
-    from splittune.phone.data.dataset import list_stored_messages
-    from splittune.phone.state.directory import read_stored_batches
-    from splittune.phone.state.migration import encode_as_stored
-    from splittune.phone.state.ownership import USER_FILE_NAME
-
-    if user in messages_by_user or (arguments.state_dir / USER_FILE_NAME).exists():
-        return
-    batches = read_stored_batches(arguments.state_dir, runtime)
-    stored = set(list_stored_messages(batches, runtime.spec, runtime.settings.samples))
-    for owner, messages in messages_by_user.items() if stored else ():
-        shared = stored.intersection(map(tuple, encode_as_stored(messages, batches, runtime)))
-        if 2 * sum(map(len, shared)) > sum(map(len, stored)):
-            raise _build_owner_error(arguments, owner)
-
-
 def _erase_deleted_rows(
     arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], directory: Path
 ) -> None:
-    """Erase with the tokenizer of the package in `directory`, unless the state is another run's or user's."""
+    """Erase, unless the state is another user's, or unrelated to the run of the package in `directory`."""
+    from splittune.phone.data.batches import encode_messages
     from splittune.phone.runtime import TextRuntime
-    from splittune.phone.session.trainer import erase_unlisted_messages
+    from splittune.phone.session.erasure import erase_unlisted_messages, has_stored_state
+    from splittune.phone.session.opening import open_state
+    from splittune.phone.state.files import FAILED_ERASURE_FILE_NAME, USER_FILE_NAME
     from splittune.phone.storage import report_storage_errors
     from splittune.protocol.manifest import read_phone_bundle
 
-    def load_runtime() -> TextRuntime:
-        with report_storage_errors(directory):
-            runtime = TextRuntime(read_phone_bundle(directory), arguments.model)
-        _require_no_other_owner(arguments, user, messages_by_user, runtime)
-        return runtime
-
-    erase_unlisted_messages(load_runtime, messages_by_user.get(user, []), arguments.state_dir)
+    state_directory: Path = arguments.state_dir
+    if not has_stored_state(state_directory):
+        return
+    with report_storage_errors(directory):
+        bundle = read_phone_bundle(directory)
+    load_runtime = functools.cache(lambda: TextRuntime(bundle, arguments.model))
+    records = (state_directory / name for name in (USER_FILE_NAME, FAILED_ERASURE_FILE_NAME))
+    if user not in messages_by_user and not any(map(Path.exists, records)):
+        # Without rows or a record of `user`, another user with most stored tokens shows a mistyped `--user`.
+        with open_state(state_directory, None, load_runtime, bundle) as opened:
+            run = opened.state.run
+            texts = (
+                [run.read_text(key) for key, batch in run.batches.items() if batch.has_text] if run else []
+            )
+        stored = {tuple(segment.token_ids) for text in texts for segment in text.segments}
+        for owner, messages in messages_by_user.items() if stored else ():
+            runtime = load_runtime()
+            encoded = encode_messages(messages, runtime.tokenizer, runtime.spec, runtime.settings.samples)
+            if 2 * sum(map(len, stored.intersection(map(tuple, encoded)))) > sum(map(len, stored)):
+                raise _build_owner_error(arguments, owner)
+    erase_unlisted_messages(load_runtime, messages_by_user.get(user, []), state_directory, bundle)
 
 
 def _prepare_package(
@@ -132,7 +129,8 @@ def _prepare_package(
 ) -> Path:
     """Return the package's directory. Call `erase_rows` as soon as any package's tokenizer is available."""
     from splittune.phone.download import download_phone_package
-    from splittune.phone.state.directory import require_matching_run
+    from splittune.phone.session.erasure import read_phone_run_id
+    from splittune.phone.state.phone_state import require_related_run
     from splittune.protocol.enrolment_file import read_enrolment_file
 
     source: Path = arguments.bundle_directory
@@ -154,7 +152,8 @@ def _prepare_package(
     except (SplittuneError, OSError):
         try_erasure()
         raise
-    require_matching_run(arguments.state_dir, enrolment.create_bundle(directory))
+    run_id = bytes.fromhex(read_phone_run_id(arguments.state_dir) or "")
+    require_related_run(run_id, enrolment.create_bundle(directory), arguments.state_dir)
     is_erased = try_erasure()
     download = download_phone_package(enrolment, directory, timeout_seconds=timeout_seconds, link=link)
     if not is_erased:

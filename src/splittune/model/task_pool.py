@@ -6,13 +6,13 @@ OpenMP divides an operation equally and waits for its slowest thread. A task goe
 import contextlib
 import threading
 from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 import torch
 
 from splittune.model.backend import set_thread_count, use_single_thread
 from splittune.processes import count_usable_cores
+from splittune.threads import ThreadPool
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -21,10 +21,10 @@ _thread_state = threading.local()
 
 
 @contextlib.contextmanager
-def open_task_pool(max_thread_count: int) -> Iterator[ThreadPoolExecutor]:
+def open_task_pool(max_thread_count: int) -> Iterator[ThreadPool]:
     """Yield a pool whose threads start no OpenMP team and end with the context, so a fork may follow."""
     thread_count = min(max_thread_count, count_usable_cores())
-    with use_single_thread(), ThreadPoolExecutor(thread_count, "task", set_thread_count, (1,)) as pool:
+    with use_single_thread(), ThreadPool(thread_count, "task", lambda: set_thread_count(1)) as pool:
         try:
             yield pool
         except BaseException:
@@ -45,6 +45,8 @@ def map_tasks(function: Callable[[Item], Result], items: Collection[Item]) -> It
         return
     executors = vars(_thread_state).setdefault("executors", {})
     if thread_count not in executors:
-        executors[thread_count] = ThreadPoolExecutor(thread_count, "task", set_thread_count, (1,))
+        executors[thread_count] = ThreadPool(
+            thread_count, "task", lambda: set_thread_count(1), is_daemon=True
+        )
     with use_single_thread():
         yield executors[thread_count].map(function, items)

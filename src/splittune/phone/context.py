@@ -4,31 +4,51 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splittune.config.phone import PhoneSettings
+from splittune.phone.client.retry_policy import RetryPolicy
 from splittune.phone.client.shard_client import ShardClient
+from splittune.phone.data.batches import Sample, build_samples
 from splittune.phone.history import HistoryWriter
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.state.directory import PhoneState
+from splittune.phone.state.phone_state import PhoneState
+from splittune.phone.state.records import BatchText
 from splittune.phone.state.references import BatchReferences
+from splittune.phone.state.run import PhoneRun
+from splittune.phone.step.marking import PhraseMarker
+from splittune.phone.step.plan import StepPlan
 from splittune.phone.workers import Workers
 from splittune.protocol.messages import Message, MessageType
 
 
 @dataclass(frozen=True, kw_only=True)
 class SessionContext:
-    """Only the session's event loop uses `state`, `references`, `history` and `client`."""
+    """The threads of `workers` use only `runtime` and `hooks`."""
 
     runtime: PhoneRuntime
     settings: PhoneSettings
     hooks: PhoneHooks
+    observer: ProgressObserver
     state: PhoneState
+    run: PhoneRun
+    plan: StepPlan
+    marker: PhraseMarker
     references: BatchReferences
     history: HistoryWriter
     client: ShardClient
+    retries: RetryPolicy
     workers: Workers
-    enrolment_token: str | None = None
-    report_sent_batch: Callable[[bytes], None] = lambda batch_id: None
-    """Called before a batch is added to `state.sent_batches`. An exception prevents its request."""
+    enrolment_token: str | None
+    report_sent_batch: Callable[[bytes], None]
+    """Tells the app before a batch is first sent. An exception prevents the request."""
+
+    @property
+    def attempt_key(self) -> bytes:
+        return self.state.identity.derive_key(b"attempts" + self.run.run_id)
+
+    def build_samples(self, text: BatchText) -> list[Sample]:
+        token_ids = (segment.token_ids for segment in text.segments)
+        return build_samples(token_ids, self.runtime.spec, self.run.record.samples)
 
     async def call_shard(
         self,
@@ -40,14 +60,9 @@ class SessionContext:
         on_progress: Callable[[int], None] | None = None,
     ) -> MessageType:
         """`ShardClient.send_request` to the shard that `join` selected, with the phone's credential."""
-        progress = self.state.progress
+        progress = self.run.progress
         assert progress.enrolment is not None
+        url, token = progress.shards[0].url, progress.enrolment.credential
         return await self.client.send_request(
-            progress.shards[0].url,
-            path,
-            message,
-            reply_type,
-            token=progress.enrolment.credential,
-            step_count=step_count,
-            on_progress=on_progress,
+            url, path, message, reply_type, token=token, step_count=step_count, on_progress=on_progress
         )

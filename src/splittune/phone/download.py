@@ -23,7 +23,7 @@ from splittune.protocol.enrolment_file import (
     read_enrolment_file,
     require_enrolment_url,
 )
-from splittune.protocol.manifest import FILES_DIRECTORY_NAME, read_phone_bundle
+from splittune.protocol.manifest import FILES_DIRECTORY_NAME, PhoneBundle, read_phone_bundle
 from splittune.protocol.shard_url import parse_shard_url
 
 MAX_ENROLMENT_FILE_BYTES = 2**20
@@ -64,22 +64,22 @@ def download_phone_package(
         if isinstance(enrolment_path, EnrolmentFile):
             enrolment = enrolment_path
         elif isinstance(enrolment_path, str) and "://" in enrolment_path:
-            enrolment = _fetch_enrolment_file(downloader, enrolment_path, directory)
+            previous = None
+            with contextlib.suppress(ConfigurationError), report_storage_errors(directory):
+                previous = read_phone_bundle(directory)
+            enrolment = fetch_enrolment_file(downloader, enrolment_path, previous)
         else:
             path = parse_path("enrolment_path", enrolment_path)
             with report_storage_errors(path.parent):
                 enrolment = read_enrolment_file(path)
-        _fetch_package(downloader, enrolment, directory, on_progress)
+        fetch_package(downloader, enrolment, directory, on_progress)
         is_complete = True
     return DownloadResult(is_complete=is_complete, downloaded_bytes=downloader.downloaded_bytes)
 
 
-def _fetch_enrolment_file(downloader: Downloader, url: str, directory: Path) -> EnrolmentFile:
-    """The package in `directory` supplies a shard's authority, and the secret if the server asks for it."""
+def fetch_enrolment_file(downloader: Downloader, url: str, previous: PhoneBundle | None) -> EnrolmentFile:
+    """`previous` supplies a shard's authority, and the secret if the server asks for it."""
     require_enrolment_url(url)
-    previous = None
-    with contextlib.suppress(ConfigurationError), report_storage_errors(directory):
-        previous = read_phone_bundle(directory)
     context = create_public_context(previous.authority_pem if previous else None)
     try:
         content = downloader.fetch_document(downloader.create_source(url, context), MAX_ENROLMENT_FILE_BYTES)
@@ -93,7 +93,7 @@ def _fetch_enrolment_file(downloader: Downloader, url: str, directory: Path) -> 
     return decode_enrolment_file(content.decode("utf-8-sig", "replace"), url)
 
 
-def _fetch_package(
+def fetch_package(
     downloader: Downloader,
     enrolment: EnrolmentFile,
     directory: Path,

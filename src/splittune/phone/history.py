@@ -69,6 +69,9 @@ class JoinEvent(Event, tag="join"):
     saved_steps: list[tuple[int, str]]
     """Step index and attempt ID of those that this reply listed."""
     is_evaluating: bool = False
+    attempt_key: str | None = None
+    """Of the MACs in the attempt IDs of all steps from `first_proven_step_index` on, and of their updates."""
+    first_proven_step_index: int = 0
     version_number: int | None = None
     """Only in format 1, as is `version_digest`."""
     version_digest: str | None = None

@@ -3,15 +3,13 @@
 import asyncio
 import concurrent.futures
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import Any, TypeVar
 
 from splittune.model.backend import set_thread_count
 from splittune.phone.memory import HeapTrimmer
+from splittune.threads import ThreadPool, start_thread
 
-MAX_REQUEST_THREAD_COUNT = 256
-"""Threads start on demand, one for each open request, so this limit is not reached."""
 CLOSE_TIMEOUT_SECONDS = 0.05
 
 Result = TypeVar("Result")
@@ -28,10 +26,9 @@ class Workers:
         self._heap_trimmer = HeapTrimmer()
         self._is_closed = False
         self._jobs: set[concurrent.futures.Future[Any]] = set()
-        self._compute_threads = ThreadPoolExecutor(
-            computation_count, "phone-compute", set_thread_count, (thread_count,)
+        self._compute_threads = ThreadPool(
+            computation_count, "phone-compute", lambda: set_thread_count(thread_count)
         )
-        self._request_threads = ThreadPoolExecutor(MAX_REQUEST_THREAD_COUNT, "phone-request")
 
     def run_computation(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Start `job` after the computations that were submitted before it."""
@@ -39,7 +36,7 @@ class Workers:
 
     def run_blocking(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Run `job` at once."""
-        return self._track_job(self._request_threads.submit(job))
+        return self._track_job(start_thread(job, "phone-request"))
 
     def trim_heap(self) -> None:
         """Return free memory to the system, because the phone is about to wait."""
@@ -51,7 +48,6 @@ class Workers:
             self._is_closed = True
             is_idle = not concurrent.futures.wait(self._jobs.copy(), CLOSE_TIMEOUT_SECONDS).not_done
             self._compute_threads.shutdown(wait=is_idle, cancel_futures=True)
-            self._request_threads.shutdown(wait=is_idle, cancel_futures=True)
 
     def _track_job(self, job: concurrent.futures.Future[Result]) -> asyncio.Future[Result]:
         self._jobs.add(job)

@@ -1,4 +1,4 @@
-"""Messages of wire protocol version 3 (docs/reference/protocol.md).
+"""Messages of wire protocol version 4 (docs/reference/protocol.md).
 
 Each is a MessagePack array of its fields in order. A sender may omit trailing fields that have a default.
 """
@@ -12,7 +12,7 @@ import msgspec
 from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 PATH_PREFIX = f"/v{PROTOCOL_VERSION}"
 MAX_SMALL_MESSAGE_BYTES = 32_768
 """Limit on a message's size, apart from its frames, audited rows and `sample_row_counts`."""
@@ -123,9 +123,6 @@ class ListedStep(Message, frozen=True):
     receipt: Receipt
     batch_id: Bytes16
     epoch_index: Count
-    has_phone_update: bool
-    token_count: Count = 0
-    """What a phone update must count for the step."""
 
 
 class JoinReply(Message, frozen=True):

@@ -1,7 +1,7 @@
 """Decoding of a shard's HTTP replies."""
 
 from splittune.errors import FrameError, RefusalError, ShardUnreachableError
-from splittune.protocol.messages import MessageType, Refusal, decode_message
+from splittune.protocol.messages import PROTOCOL_VERSION, MessageType, Refusal, decode_message
 
 
 def decode_reply(status: int, body: bytes, reply_type: type[MessageType]) -> MessageType:
@@ -11,5 +11,6 @@ def decode_reply(status: int, body: bytes, reply_type: type[MessageType]) -> Mes
             return decode_message(body, reply_type)
         refusal = decode_message(body, Refusal)
     except FrameError as error:
-        raise ShardUnreachableError(f"HTTP status {status} with a {error}") from None
+        hint = f"; a shard without wire protocol {PROTOCOL_VERSION} must be upgraded" if status == 404 else ""
+        raise ShardUnreachableError(f"HTTP status {status} with a {error}{hint}") from None
     raise RefusalError(refusal.code, refusal.detail, refusal.retry_after_milliseconds / 1000)

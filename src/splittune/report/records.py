@@ -21,7 +21,7 @@ from splittune.phone.history import (
     StartEvent,
     read_history,
 )
-from splittune.phone.state.ownership import REFERENCES_DIRECTORY_NAME
+from splittune.phone.state.files import REFERENCES_DIRECTORY_NAME
 from splittune.store.reader import LedgerReader
 from splittune.store.records import Stream
 

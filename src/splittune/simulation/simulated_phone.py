@@ -23,9 +23,8 @@ from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
-from splittune.phone.session.trainer import erase_unlisted_messages, train_phone
-from splittune.phone.state.ownership import SNAPSHOT_FILE_NAME
-from splittune.phone.state.records import decode_snapshot_file
+from splittune.phone.session.erasure import erase_unlisted_messages, read_phone_run_id
+from splittune.phone.session.trainer import train_phone
 from splittune.processes import release_free_memory
 from splittune.protocol.messages import StepStage
 from splittune.simulation.compute_slots import ComputeSlots
@@ -60,17 +59,14 @@ def list_phone_keys(fleet_directory: Path) -> list[PhoneKey]:
 
 def erase_phone_text(directory: Path, runtime: PhoneRuntime) -> None:
     _delete_previous_run_state(directory, runtime)
-    erase_unlisted_messages(lambda: runtime, [], directory)
+    erase_unlisted_messages(lambda: runtime, [], directory, runtime.bundle)
 
 
 def _delete_previous_run_state(directory: Path, runtime: PhoneRuntime) -> None:
     """Each run starts with the first night."""
-    path = directory / SNAPSHOT_FILE_NAME
-    if (previous_runs := runtime.bundle.manifest.previous_runs) and path.exists():
-        snapshot = decode_snapshot_file(path.read_bytes())
-        if snapshot and snapshot.run_id.hex() in previous_runs:
-            for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
-                (directory / name).unlink(missing_ok=True)
+    if read_phone_run_id(directory) in runtime.bundle.manifest.previous_runs:
+        for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
+            (directory / name).unlink(missing_ok=True)
 
 
 class SessionEnd(enum.StrEnum):

@@ -7,7 +7,6 @@ import ssl
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import BinaryIO, TypeVar
 
 from splittune.codec.weights.package_files import FileEntry
@@ -17,6 +16,7 @@ from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.client.transport import Link
 from splittune.phone.package_directory import PackageDirectory
+from splittune.threads import start_thread
 
 _RETRY_DELAY_RANGE_SECONDS = (0.2, 30.0)
 _SILENCE_RANGE_SECONDS = (1.0, 20.0)
@@ -44,7 +44,6 @@ class Downloader:
         self._timeout_seconds = timeout_seconds
         self._contact_time = 0.0
         self._sources: list[FileSource] = []
-        self._executor = ThreadPoolExecutor(1, "phone-download")
 
     def create_source(self, url: str, ssl_context: ssl.SSLContext, secret: str = "") -> FileSource:
         min_seconds, max_seconds = _SILENCE_RANGE_SECONDS
@@ -56,7 +55,6 @@ class Downloader:
     def close(self) -> None:
         for source in self._sources:
             source.abort()
-        self._executor.shutdown(wait=False)
 
     def fetch_document(self, source: FileSource, max_bytes: int) -> bytes:
         read = functools.partial(source.read_document, max_bytes)
@@ -155,7 +153,7 @@ class Downloader:
 
     def _run_request(self, request: Callable[[], Result]) -> Result:
         if not self._stop_event.is_set():
-            future = self._executor.submit(request)
+            future = start_thread(request, "phone-download")
             wait_for_future(future, self._stop_event)
             if future.done():
                 return future.result()

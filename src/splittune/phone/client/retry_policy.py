@@ -41,6 +41,12 @@ class RetryPolicy:
     def __init__(self, settings: PhoneSettings, random_source: random.Random) -> None:
         self._settings = settings
         self._random = random_source
+        self.success_time: float | None = None
+        """Of the session's latest saved step or evaluation."""
+        self.reset_failures()
+
+    def record_success(self, now: float) -> None:
+        self.success_time = now
         self.reset_failures()
 
     def reset_failures(self) -> None:

@@ -41,35 +41,40 @@ def tokenize_messages(
 def encode_messages(
     texts: Iterable[str], tokenizer: "Tokenizer", spec: SequenceSpec, settings: SampleSettings
 ) -> list[list[int]]:
-    """Return the token IDs of each message that has any, then EOS. Without `pack`, long ones are split."""
+    """Return the token IDs of each message that has any. Without `pack`, long ones are split."""
+    messages = filter(None, (encode_message(text, tokenizer, spec, settings) for text in texts))
+    return [part for item in messages for part in ([item] if settings.pack else split_stream(item, settings))]
+
+
+def encode_message(
+    text: str, tokenizer: "Tokenizer", spec: SequenceSpec, settings: SampleSettings
+) -> list[int]:
+    """Return the token IDs of `text`, then EOS, or no ID if it has no token."""
     if settings.max_sample_tokens > spec.max_position_count:
         raise ConfigurationError(
             f"max_sample_tokens is {settings.max_sample_tokens}; "
             f"it must be at most {spec.max_position_count}, the model's context length"
         )
-    encodings = (_encode_text(text, tokenizer) for text in texts)
-    messages = [[*token_ids, spec.eos_token_id] for token_ids in encodings if token_ids]
-    if settings.pack:
-        return messages
-    return [part for message in messages for part in _split_message(message, settings.max_sample_tokens)]
+    token_ids: list[int] = []
+    for chunk in _split_text(text):
+        # encode_batch would start a thread pool, which does not survive the fork of a phone.
+        token_ids += tokenizer.encode(chunk, add_special_tokens=False).ids
+    return [*token_ids, spec.eos_token_id] if token_ids else []
 
 
-def _split_message(token_ids: list[int], max_length: int) -> list[list[int]]:
-    """The first part is always the first `max_length` tokens, which is all that release 0.3.0 stored.
-
-    A sample needs two tokens after BOS, so a final part with only EOS starts one token earlier.
-    """
-    starts = range(0, len(token_ids), max_length)
-    return [token_ids[min(start, len(token_ids) - 2) : start + max_length] for start in starts]
+def split_samples(messages: Iterable[list[int]], settings: SampleSettings) -> list[list[int]]:
+    """Return the samples of encoded messages, without their BOS."""
+    return (
+        split_stream(list(itertools.chain.from_iterable(messages)), settings)
+        if settings.pack
+        else list(messages)
+    )
 
 
 def build_samples(
     messages: Iterable[list[int]], spec: SequenceSpec, settings: SampleSettings
 ) -> list[Sample]:
-    """Return the samples of encoded messages."""
-    if settings.pack:
-        messages = _split_stream(list(itertools.chain.from_iterable(messages)), settings.max_sample_tokens)
-    return [[spec.bos_token_id, *token_ids] for token_ids in messages]
+    return [[spec.bos_token_id, *token_ids] for token_ids in split_samples(messages, settings)]
 
 
 def unpack_samples(
@@ -83,17 +88,9 @@ def unpack_samples(
     for token_id in itertools.chain.from_iterable(sample[1:] for sample in samples):
         message.append(token_id)
         if token_id == spec.eos_token_id and len(message) > 1:
-            for part in _split_message(message, settings.max_sample_tokens):
+            for part in split_stream(message, settings):
                 yield [spec.bos_token_id, *part]
             message = []
-
-
-def _encode_text(text: str, tokenizer: "Tokenizer") -> list[int]:
-    token_ids: list[int] = []
-    for chunk in _split_text(text):
-        # encode_batch would start a thread pool, which does not survive the fork of a phone.
-        token_ids += tokenizer.encode(chunk, add_special_tokens=False).ids
-    return token_ids
 
 
 def _split_text(text: str) -> Iterator[str]:
@@ -107,7 +104,8 @@ def _split_text(text: str) -> Iterator[str]:
     yield text[start:]
 
 
-def _split_stream(token_ids: list[int], max_length: int) -> list[list[int]]:
+def split_stream(token_ids: list[int], settings: SampleSettings) -> list[list[int]]:
+    max_length = settings.max_sample_tokens
     if len(token_ids) < 2:
         return []
     chunks = [token_ids[start : start + max_length] for start in range(0, len(token_ids), max_length)]

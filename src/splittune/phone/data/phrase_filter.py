@@ -35,11 +35,6 @@ def encode_filter_hashes(hashes: np.ndarray) -> bytes:
     return hashes.astype(_HASH_TYPE).tobytes()
 
 
-def select_filter_hashes(encoded_hashes: bytes, token_mask: np.ndarray) -> bytes:
-    """`encoded_hashes` is empty, or has one hash for each element of `token_mask`."""
-    return np.frombuffer(encoded_hashes, _HASH_TYPE)[token_mask].tobytes() if encoded_hashes else b""
-
-
 class PhraseFilter:
     """A Bloom filter with one hash function."""
 

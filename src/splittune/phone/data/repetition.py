@@ -46,51 +46,37 @@ class RepetitionCounter:
         has_uncounted_messages: bool = False,
         phrase_filter: PhraseFilter | None = None,
         has_earlier_runs: bool = False,
-        marked_counts: PhraseCounts | None = None,
     ) -> None:
         """`eos_token_id` separates the messages of a packed sample.
 
         With `has_uncounted_messages`, any long number may repeat one that `counts` lacks. With
-        `has_earlier_runs`, the phrases in `phrase_filter` are past the limit. `marked_counts` has those
-        copies in `counts` that were marked. A phrase without any other copy is a first copy again.
+        `has_earlier_runs`, the phrases in `phrase_filter` are past the limit.
         """
-        self.filter_hashes = np.zeros(0, np.uint32)
-        """With `phrase_filter`, one for each count of the latest `count_copies`."""
         self._max_repetition_count = max_repetition_count
         self._counts = counts or PhraseCounts()
         self._eos_token_id = eos_token_id
         self._has_uncounted_messages = has_uncounted_messages
         self._phrase_filter = phrase_filter
         self._has_earlier_runs = has_earlier_runs
-        self._marked_counts = marked_counts
         self._decode_token = functools.cache(lambda token_id: tokenizer.decode([token_id]))
 
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
         """Count one batch."""
-        copy_counts = self.count_copies(samples)
-        omitted_indices = find_omitted_labels(copy_counts, samples, self._max_repetition_count)
-        return build_token_batch(samples, build_repetitions(copy_counts, samples), omitted_indices)
+        return build_marked_batch(samples, self.count_copies(samples), self._max_repetition_count)
 
     def find_repetitions(self, samples: Sequence[Sequence[int]]) -> Repetitions:
         """Count one batch."""
         return self.mark_batch(samples).layout.repetitions
 
     def count_copies(
-        self,
-        samples: Sequence[Sequence[int]],
-        preceding_ids: Sequence[int] | None = None,
-        *,
-        label_mask: np.ndarray | None = None,
-        regrouped_samples: Sequence[Sequence[int]] = (),
+        self, samples: Sequence[Sequence[int]], label_mask: np.ndarray | None = None
     ) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
         It says how often the token has already followed a context of which it is the usual continuation.
         `EARLIER_RUN_COPY_COUNT` is the only larger value.
         A number needs no such share. Any other first token of a message has no context, and counts 0.
-        With `preceding_ids`, the samples are packed, and continue the token stream that ends with those.
-        `label_mask` has the result's shape, and selects the tokens that are counted.
-        `regrouped_samples` end with the same tokens, in the contexts that an earlier run may have given them.
+        `label_mask` selects the tokens that are counted and returned. The others are only context.
         """
         if not (self._max_repetition_count and samples):
             return np.zeros(sum(len(sample) - 1 for sample in samples), np.int64)
@@ -101,55 +87,41 @@ class RepetitionCounter:
 
         # A message has the same contexts after EOS as after BOS.
         context_ids = np.where(is_start, token_ids[0], token_ids)
-        all_indices = np.flatnonzero(~is_bos)
-        selected_indices = all_indices if label_mask is None else all_indices[label_mask]
+        selection = slice(None) if label_mask is None else label_mask
+        selected_indices = np.flatnonzero(~is_bos)[selection]
         label_indices, contexts = _hash_contexts(
             context_ids, widths, is_start, selected_indices, np.array(CONTEXT_WIDTHS)
         )
         labels = token_ids[label_indices] + np.uint64(1)
         context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
-        label_phrases = np.column_stack([contexts, labels])
-        counts = self._counts.add_phrases(label_phrases)
-        if self._marked_counts is not None:
-            counts[counts == self._marked_counts.get_counts(label_phrases)] = 0
+        counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
         is_counted = (counts >= MIN_CONTINUATION_SHARE * context_counts) | (is_number | is_first)[
             label_indices
         ]
         copy_counts = np.zeros(len(token_ids), np.int64)
         # Only a collision of hashes makes a continuation more frequent than its context.
         np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
-        is_earlier = np.zeros(len(all_indices), bool)
-        if self._phrase_filter is not None:
-            stream_ids, is_stream_bos = token_ids, is_bos
-            if preceding_ids is not None:
-                # The next run cuts the stream at other positions, and must find the same phrases.
-                stream_ids = np.append(
-                    np.array([samples[0][0], *preceding_ids], np.uint64), token_ids[~is_bos]
-                )
-                is_stream_bos = np.arange(len(stream_ids)) == 0
-            phrases = self._build_filter_phrases(stream_ids, is_stream_bos)[-len(all_indices) :]
-            if self._has_earlier_runs:
-                is_earlier = self._mask_earlier_phrases(self._phrase_filter, phrases)
-                if regrouped_samples:
-                    regrouped = self._build_filter_phrases(*_join_samples(regrouped_samples))[-len(phrases) :]
-                    is_earlier |= self._mask_earlier_phrases(self._phrase_filter, regrouped)
-                self._counts.add_phrases(_flag_phrases(phrases[~is_earlier]))
-            self.filter_hashes = self._phrase_filter.hash_phrases(phrases)
         if self._has_uncounted_messages:
             copy_counts += _mask_long_numbers(texts)
         # A short code has only one or two tokens to learn, so a few copies could give it away.
         copy_counts[is_number & (copy_counts > 0)] = self._max_repetition_count
+        copy_counts = np.minimum(copy_counts[selected_indices], self._max_repetition_count)
+        if self._phrase_filter is not None and self._has_earlier_runs:
+            phrases = self._build_filter_phrases(token_ids, is_bos)[selection]
+            flagged_phrases = phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
+            is_earlier = self._phrase_filter.contains_phrases(phrases) & (
+                self._counts.get_counts(flagged_phrases) == 0
+            )
+            self._counts.add_phrases(flagged_phrases[~is_earlier])
+            copy_counts[is_earlier] = np.where(
+                copy_counts[is_earlier], self._max_repetition_count, EARLIER_RUN_COPY_COUNT
+            )
+        return copy_counts * (is_number | ~is_first)[selected_indices]
 
-        first_indices = np.flatnonzero(is_first[~is_bos])
-        copy_counts, is_number = (
-            np.minimum(copy_counts[~is_bos], self._max_repetition_count),
-            is_number[~is_bos],
-        )
-        copy_counts[is_earlier] = np.where(
-            copy_counts[is_earlier], self._max_repetition_count, EARLIER_RUN_COPY_COUNT
-        )
-        copy_counts[first_indices] *= is_number[first_indices]
-        return copy_counts
+    def hash_filter_phrases(self, samples: Sequence[Sequence[int]]) -> np.ndarray:
+        """Return the entry in the phrase filter of each token of `samples`, without their BOS."""
+        assert self._phrase_filter is not None
+        return self._phrase_filter.hash_phrases(self._build_filter_phrases(*_join_samples(samples)))
 
     def _describe_tokens(self, token_ids: np.ndarray) -> tuple[list[str], np.ndarray, np.ndarray]:
         """Return each token's text, its width, and whether it is a number."""
@@ -169,15 +141,6 @@ class RepetitionCounter:
         contexts = _hash_filter_contexts(context_ids, widths, is_start, is_number, is_code, label_indices)
         return np.column_stack([contexts, token_ids[label_indices]])
 
-    def _mask_earlier_phrases(self, phrase_filter: PhraseFilter, phrases: np.ndarray) -> np.ndarray:
-        """Return which `phrases` the filter had before this run."""
-        is_new = self._counts.contains_phrases(_flag_phrases(phrases))
-        return phrase_filter.contains_phrases(phrases) & ~is_new
-
-
-def _flag_phrases(phrases: np.ndarray) -> np.ndarray:
-    return phrases | np.array([0, _NEW_PHRASE_FLAG], np.uint64)
-
 
 def _join_samples(samples: Sequence[Sequence[int]]) -> tuple[np.ndarray, np.ndarray]:
     """Return the token IDs of all `samples`, and which of them are BOS."""
@@ -188,33 +151,14 @@ def _join_samples(samples: Sequence[Sequence[int]]) -> tuple[np.ndarray, np.ndar
     return token_ids, is_bos
 
 
-def find_omitted_labels(
-    copy_counts: np.ndarray, samples: Sequence[Sequence[int]], max_repetition_count: int
-) -> tuple[int, ...]:
-    """Return the indices of the samples whose first label has reached `max_repetition_count` copies."""
-    first_counts = copy_counts[~mask_row_labels(samples)]
-    return tuple(np.flatnonzero(first_counts >= max(max_repetition_count, 1)).tolist())
-
-
-def build_repetitions(copy_counts: np.ndarray, samples: Sequence[Sequence[int]]) -> Repetitions:
-    """Convert a result of `count_copies` to the rows of a batch."""
-    row_counts = copy_counts[mask_row_labels(samples)].tolist()
-    return tuple((row, count) for row, count in enumerate(row_counts, start=1) if count)
-
-
-def expand_repetitions(batch: TokenBatch, max_repetition_count: int) -> np.ndarray:
-    """Invert `build_repetitions` and `find_omitted_labels`."""
-    row_counts = np.zeros(batch.layout.row_count - 1, np.int64)
-    for row, count in batch.layout.repetitions:
-        row_counts[row - 1] = count
-    first_counts = np.zeros(batch.layout.sample_count, np.int64)
-    first_counts[list(batch.omitted_label_indices)] = max_repetition_count
-    return np.insert(row_counts, np.cumsum([0, *batch.layout.sample_row_counts[:-1]]), first_counts)
-
-
-def mask_row_labels(samples: Sequence[Sequence[int]]) -> np.ndarray:
-    """Return which tokens after BOS have a row of their own. The first tokens of all samples share row 0."""
-    return np.array([index > 1 for sample in samples for index in range(1, len(sample))], bool)
+def build_marked_batch(
+    samples: Sequence[Sequence[int]], copy_counts: np.ndarray, max_repetition_count: int
+) -> TokenBatch:
+    """`copy_counts` is a result of `count_copies`. The first tokens of all samples share row 0."""
+    has_row = np.array([index > 1 for sample in samples for index in range(1, len(sample))], bool)
+    repetitions = tuple((row, count) for row, count in enumerate(copy_counts[has_row].tolist(), 1) if count)
+    omitted_indices = np.flatnonzero(copy_counts[~has_row] >= max(max_repetition_count, 1))
+    return build_token_batch(samples, repetitions, tuple(omitted_indices.tolist()))
 
 
 def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:

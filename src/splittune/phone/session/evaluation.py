@@ -2,7 +2,8 @@
 
 import functools
 import hmac
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Iterable
 
 import msgspec
 import torch
@@ -44,9 +45,7 @@ def select_evaluated_samples(samples: Iterable[Sample], max_token_count: int) ->
     return selected
 
 
-async def evaluate_candidates(
-    context: SessionContext, all_samples: Iterable[Sample], on_report: Callable[[], None]
-) -> float | None:
+async def evaluate_candidates(context: SessionContext, all_samples: Iterable[Sample]) -> float | None:
     """Return the seconds until the next candidate is expected, or None if nothing is left to evaluate."""
     runtime = context.runtime
     all_samples = unpack_samples(all_samples, runtime.spec, runtime.settings.samples)
@@ -54,7 +53,7 @@ async def evaluate_candidates(
     if not samples:
         return None
     batch = build_token_batch(samples)
-    key = context.state.snapshot.derive_key(_BATCH_KEY_LABEL)
+    key = context.state.identity.derive_key(_BATCH_KEY_LABEL)
     batch_id = hmac.digest(key, msgspec.msgpack.encode(samples), "sha256")[:_BATCH_ID_BYTES]
     request = EvaluationRequest(batch_id, batch.layout.sample_row_counts)
     compute = context.workers.run_computation
@@ -73,8 +72,7 @@ async def evaluate_candidates(
             )
             result = await compute(functools.partial(_compute_result, runtime, batch, output))
             await context.call_shard("evaluation/report", result, Message)
-        context.state.progress.exceeded_budget = None
-        on_report()
+            context.retries.record_success(time.monotonic())
 
 
 def _compute_activation(runtime: PhoneRuntime, batch: TokenBatch, adapter_frame: bytes) -> EvaluationFrame:

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 from splittune.errors import (
     ByteLimitError,
     CertificateError,
-    OutdatedShardError,
     RefusalCode,
     RefusalError,
     ShardUnreachableError,
 )
 from splittune.phone.client.retry_policy import MAX_IGNORED_HINT_COUNT, is_fatal_for_join, requires_join
 from splittune.phone.context import SessionContext
+from splittune.phone.history import JoinEvent
+from splittune.phone.step.runner import record_receipt
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
     JoinReply,
@@ -43,11 +44,8 @@ class MembershipClient:
         """False until `join_run` returns, and again after a failure that needs another `join`."""
         self.accepts_updates = True
         """False once the run has ended for all phones."""
-        self.phrase_key: bytes | None = None
-        self.phrase_filter_key: bytes | None = None
-        """Neither key may ever be written to storage."""
         self._context = context
-        self._progress = context.state.progress
+        self._progress = context.run.progress
         self._silent_times: dict[str, float] = {}
         """The time of each URL's latest timeout."""
         self._cut_off_times: dict[str, float] = {}
@@ -61,36 +59,49 @@ class MembershipClient:
             self._context.client.close_connections()
         self.is_joined = False
         if isinstance(error, RefusalError) and error.code is RefusalCode.STEP_CONFLICT:
-            self._progress.first_unconfirmed_index = 0
+            self._context.run.record_step_conflict()
         if isinstance(error, RefusalError) and error.code is RefusalCode.REBALANCED:
             url, _, shard_id = error.detail.partition(" ")
             self._rebalancing_target = ShardAddress(shard_id, url)
 
-    async def join_run(self, planned_token_count: int) -> list[ListedStep]:
-        """Select a shard, and return the saved steps that the phone may not know of."""
-        saved_steps: list[ListedStep] = []
-        unlisted_indexes = [
-            index for index, step in self._progress.uncovered_steps.items() if not step.is_listed
-        ]
-        first_step_index = min([self._progress.first_unconfirmed_index, *unlisted_indexes])
-        while True:
-            reply = await self._ask_shards(planned_token_count, first_step_index)
-            self._progress.enrolment = reply.enrolment or self._progress.enrolment
-            if reply.phrase_key and not reply.phrase_filter_key:
-                # Such a shard ignores `omitted_label_count`, and would compute a wrong gradient.
-                raise OutdatedShardError("the run's shards have release 0.3.0; upgrade the servers first")
-            self._progress.shards = reply.shards
-            self._progress.is_run_closed |= reply.is_run_closed
+    async def join_run(self) -> None:
+        """Select a shard, and record the saved steps that the phone may not know of."""
+        context = self._context
+        run = context.run
+        steps: list[ListedStep] = []
+        is_final, self.is_joined = True, False
+        while not self.is_joined:
+            reply = await self._ask_shards(
+                steps[-1].receipt.step_index + 1 if steps else run.first_listed_index
+            )
+            run.record_join_reply(reply)
+            context.marker.set_keys(reply.phrase_key, reply.phrase_filter_key)
+            context.client.close_connections(kept_url=reply.shards[0].url)
             self.accepts_updates = not reply.is_run_closed
-            self._progress.next_run_url = reply.next_run_url
-            self.phrase_key = reply.phrase_key
-            self.phrase_filter_key = reply.phrase_filter_key
-            self._context.client.close_connections(kept_url=reply.shards[0].url)
-            saved_steps += reply.saved_steps
-            if len(reply.saved_steps) < MAX_LIST_LENGTH:
-                self.is_joined = True
-                return saved_steps
-            first_step_index = saved_steps[-1].receipt.step_index + 1
+            self.is_joined = len(reply.saved_steps) < MAX_LIST_LENGTH
+            is_final &= reply.is_run_closed
+            steps += reply.saved_steps
+        if run.progress.is_membership_ended:
+            return
+        assert run.progress.enrolment is not None
+        run.record_listing(steps, is_final)
+        for step in steps:
+            record_receipt(context, step)
+        batches = run.list_planned_batches().values()
+        context.history.record_event(
+            JoinEvent(
+                phone_id=run.progress.enrolment.phone_id.hex(),
+                is_evaluating=run.progress.is_evaluating,
+                batch_count=len(batches),
+                sample_count=sum(batch.sample_count for batch in batches),
+                saved_step_count=run.saved_step_count,
+                saved_steps=[(step.receipt.step_index, step.receipt.attempt_id.hex()) for step in steps],
+                attempt_key=context.attempt_key.hex(),
+                first_proven_step_index=run.record.first_proven_step_index or 0,
+            )
+        )
+        context.state.record_join()
+        context.marker.mark_trained_batches()
 
     async def check_shard(self) -> bool:
         """Return False if the phone must join again: its shard is lost or draining, or the run has ended."""
@@ -112,14 +123,10 @@ class MembershipClient:
             former_shard_ids=tuple(sorted(progress.used_shard_ids - {shard_id})[:MAX_LIST_LENGTH]),
         )
         reply = await self._context.call_shard("leave", request, UpdateReply)
-        progress.dropped_batch_ids.difference_update(request.dropped_batch_ids)
-        progress.used_shard_ids.difference_update(request.former_shard_ids)
-        if reason is not LeaveReason.SESSION_ENDED:
-            progress.dropped_batch_ids.clear()
-            progress.used_shard_ids.discard(shard_id)
+        self._context.run.record_leave(request)
         return reply
 
-    async def _ask_shards(self, planned_token_count: int, first_step_index: int) -> JoinReply:
+    async def _ask_shards(self, first_step_index: int) -> JoinReply:
         """Ask the known shards in turn. The phone keeps its own shard if a rebalancing target fails."""
         target, self._rebalancing_target = self._rebalancing_target, None
         known_urls = self._list_known_urls(target)
@@ -138,7 +145,7 @@ class MembershipClient:
             request = JoinRequest(
                 manifest_digest=self._context.runtime.bundle.manifest_digest,
                 enrolment_key=None,
-                planned_token_count=planned_token_count,
+                planned_token_count=self._context.plan.planned_token_count,
                 first_step_index=first_step_index,
                 preferred_shard_id=target.shard_id if target and url == target.url else own_shard_id,
                 unreachable_urls=tuple(unusable_urls),
@@ -198,13 +205,13 @@ class MembershipClient:
             try:
                 return await context.client.send_request(url, "join", request, JoinReply, token=token)
             except RefusalError as refusal:
-                # The signing key was rotated, or a signature from a progress file of format 1 is corrupt.
+                # The signing key was rotated, or an imported signature is corrupt.
                 if refusal.code not in (RefusalCode.MALFORMED, RefusalCode.UNAUTHORIZED):
                     raise
         request = replace(
             request,
-            enrolment_key=context.state.snapshot.enrolment_key,
-            role=context.state.snapshot.former_role
+            enrolment_key=context.state.identity.enrolment_key,
+            role=context.state.identity.former_role
             if context.settings.role == "auto"
             else context.settings.role,
             enrolment_token=context.enrolment_token,
@@ -213,14 +220,9 @@ class MembershipClient:
             url, "join", request, JoinReply, token=context.runtime.bundle.enrolment_secret
         )
         if reply.enrolment is None and reply.is_run_closed:
-            progress.is_membership_ended = True
-            return reply
-        if reply.enrolment is None or reply.renewed_records is None:
+            context.run.record_closure(ends_membership=True)
+        elif reply.enrolment is None or reply.renewed_records is None:
             raise ShardUnreachableError(f"the reply of {url} to `join` has no enrolment")
-        progress.last_receipt = reply.renewed_records.last_receipt
-        progress.last_update_receipt = reply.renewed_records.last_update_receipt
-        progress.highest_phone_version = reply.renewed_records.highest_phone_version
-        progress.highest_shard_version = reply.renewed_records.highest_shard_version
         return reply
 
     def _record_shard_failure(self, url: str, error: Exception) -> None:

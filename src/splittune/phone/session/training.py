@@ -1,13 +1,11 @@
 """A training session from `join` to `leave`, with its recovery from failures."""
 
 import asyncio
+import concurrent.futures
 import contextlib
-import functools
 import logging
 import math
-import random
 import time
-from collections.abc import Callable
 
 from splittune.errors import (
     ByteLimitError,
@@ -20,20 +18,19 @@ from splittune.errors import (
 )
 from splittune.model.batch import build_token_batch
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES
-from splittune.phone.client.retry_policy import RetryPolicy, is_fatal_for_join, requires_join
+from splittune.phone.client.retry_policy import is_fatal_for_join, requires_join
+from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.context import SessionContext
-from splittune.phone.history import JoinEvent
+from splittune.phone.data.batches import Sample
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
 from splittune.phone.session.membership import MembershipClient
-from splittune.phone.session.phrase_marking import mark_new_batches
-from splittune.phone.step.plan import StepPlan
-from splittune.phone.step.receipts import ReceiptRecorder
 from splittune.phone.step.scheduler import StepScheduler
 from splittune.phone.step.stop_timing import STOP_TIMEOUT_SECONDS
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.phone.step.window import StepWindow
 from splittune.protocol.messages import LeaveReason
+from splittune.threads import start_thread
 
 MIN_PASS_COUNT = 2
 MAX_UPDATE_DELAY_SECONDS = 5.0
@@ -47,49 +44,43 @@ logger = logging.getLogger(__name__)
 
 
 class TrainingSession:
-    def __init__(
-        self,
-        context: SessionContext,
-        plan: StepPlan,
-        max_epochs: int | None,
-        report_progress: Callable[[float], None],
-    ) -> None:
+    def __init__(self, context: SessionContext, max_epochs: int | None) -> None:
         self.retry_after_seconds: float | None = None
         """The hint that ended the session."""
         self.byte_limit_error: ByteLimitError | None = None
         """Set if `max_bytes` ended the session before it made progress."""
-        self._has_made_progress = False
+        self.has_joined = False
         self._context = context
-        self._progress = context.state.progress
-        self._plan = plan
+        self._progress = context.run.progress
+        self._plan = context.plan
+        self._retries = context.retries
         self._max_epochs = max_epochs
-        self._report_progress = report_progress
         self._has_evaluated_all = False
-        self._has_refused_replay = False
-        self._last_receipt_time = time.monotonic()
-        self._retries = RetryPolicy(context.settings, random.Random())
         self._membership = MembershipClient(context)
-        self._outbox = UpdateOutbox(context, plan)
-        self._receipts = ReceiptRecorder(context, plan, self._handle_receipt)
-        window = StepWindow(self._compute_max_depth())
-        self._scheduler = StepScheduler(context, plan, window, self._receipts, self._outbox)
+        self._outbox = UpdateOutbox(context)
+        self._scheduler = StepScheduler(context, StepWindow(self._compute_max_depth()), self._outbox)
 
     @property
     def is_finished(self) -> bool:
-        progress = self._progress
-        return self._has_run_all_steps and (progress.is_run_closed or not progress.uncovered_steps)
-
-    @property
-    def _has_run_all_steps(self) -> bool:
-        if self._progress.is_membership_ended or self._context.state.snapshot.is_run_closed:
+        if self._progress.is_membership_ended or self._context.run.record.is_text_erased:
             return True
         if self._progress.is_evaluating:
             return self._has_evaluated_all
-        return self._progress.is_run_closed or not (
-            self._plan.remaining_token_count or self._plan.replay_indexes
-        )
+        return self._progress.is_run_closed or not self._plan.remaining_token_count
 
-    async def run_until_stopped(self, stop_request: asyncio.Future[None]) -> None:
+    def run_until_stopped(self, stop_event: StopEvent | None) -> None:
+        """The event loop has its own thread, because the caller's may run another, as in a notebook."""
+        stop_request: concurrent.futures.Future[None] = concurrent.futures.Future()
+        outcome = start_thread(lambda: asyncio.run(self._run_session(stop_request)), "phone-session")
+        try:
+            wait_for_future(outcome, stop_event)
+        finally:
+            stop_request.set_result(None)
+            concurrent.futures.wait([outcome])
+        outcome.result()
+
+    async def _run_session(self, stop_future: concurrent.futures.Future[None]) -> None:
+        stop_request = asyncio.wrap_future(stop_future)
         training = asyncio.create_task(self._train_with_retries())
         try:
             await asyncio.wait([training, stop_request], return_when=asyncio.FIRST_COMPLETED)
@@ -104,8 +95,7 @@ class TrainingSession:
                     await self._leave_run()
         finally:
             self._context.client.close_connections()
-            self._context.state.write_progress()
-            self._scheduler.admissions.store_adapters()
+            self._context.run.try_commit(self._scheduler.admissions.unstored_adapters)
 
     async def _train_with_retries(self) -> None:
         while self.retry_after_seconds is None:
@@ -121,13 +111,10 @@ class TrainingSession:
                 await self._outbox.close_sum()
                 if self._outbox.unsent_update_count and self._membership.accepts_updates:
                     await self._leave_run()
-                    if not self._outbox.has_discarded_update:
-                        return
-                if not self._outbox.has_discarded_update:
-                    break
-                self._membership.is_joined = False
+                    return
+                break
             except ByteLimitError as error:
-                if not (self._has_made_progress or self.is_finished):
+                if not (self._retries.success_time or self.is_finished):
                     self.byte_limit_error = error
                 break
             except (RefusalError, ShardUnreachableError, FrameError, ReferenceMismatchError) as error:
@@ -145,10 +132,6 @@ class TrainingSession:
             await self._leave_run()
 
     async def _run_steps(self) -> None:
-        if not self._progress.is_run_closed:
-            await mark_new_batches(
-                self._context, self._plan, self._membership.phrase_key, self._membership.phrase_filter_key
-            )
         while not self._progress.is_run_closed and (delay_seconds := await self._run_scheduler()):
             if delay_seconds > self._context.settings.max_wait_seconds:
                 self.retry_after_seconds = delay_seconds
@@ -157,18 +140,21 @@ class TrainingSession:
 
     async def _run_scheduler(self) -> float | None:
         self._plan.rebuild_queue()
-        with require_step_budget(self._context, self._plan.next_samples):
+        batch_id = self._plan.next_batch_id
+        with require_step_budget(self._context, self._read_samples(batch_id) if batch_id else []):
             return await self._scheduler.run_steps()
 
     async def _run_evaluations(self) -> None:
-        samples = [sample for batch in self._plan.batches.values() for sample in batch.samples]
-        if self._context.state.snapshot.former_role == "train":
+        batch_ids = (
+            [] if self._context.run.record.is_text_erased else list(self._context.run.list_planned_batches())
+        )
+        if self._context.state.identity.former_role == "train":
             logger.warning(
                 "role is evaluate, but this phone may have trained before, so it evaluates nothing"
             )
-            samples = []
-        evaluate = functools.partial(evaluate_candidates, self._context, samples, self._record_progress)
-        while (delay_seconds := await evaluate()) is not None:
+            batch_ids = []
+        samples = [sample for batch_id in batch_ids for sample in self._read_samples(batch_id)]
+        while (delay_seconds := await evaluate_candidates(self._context, samples)) is not None:
             self._retries.reset_failures()
             # Even a short hint only estimates the next candidate, and many of them may follow each other.
             if math.isfinite(self._context.settings.max_wait_seconds):
@@ -193,7 +179,11 @@ class TrainingSession:
             self._retries.record_invalid_attempt(error)
             self._context.client.close_connections()
         elif error.code is RefusalCode.RUN_CLOSED:
-            self._handle_closure_refusal()
+            # In a private run, the refusal can also mean the participation limit. The next `join` tells.
+            if self._context.runtime.settings.training.differential_privacy.is_enabled:
+                self._plan.cancel_unsaved_steps()
+            else:
+                self._context.run.record_closure()
         else:
             may_wait = self._retries.record_refusal(error, time.monotonic())
             if was_joined and requires_join(error) and self._retries.take_immediate_retry():
@@ -202,17 +192,6 @@ class TrainingSession:
                 await self._sleep(error.retry_after_seconds)
             else:
                 self.retry_after_seconds = error.retry_after_seconds
-
-    def _handle_closure_refusal(self) -> None:
-        """In a private run, `run_closed` can also mean the participation limit. The next `join` tells."""
-        if not self._context.runtime.settings.training.differential_privacy.is_enabled:
-            self._progress.is_run_closed = True
-        elif self._plan.remaining_token_count:
-            self._plan.cancel_unsaved_steps()
-        elif self._has_refused_replay:
-            self.retry_after_seconds = MAX_CHECK_INTERVAL_SECONDS
-        else:
-            self._has_refused_replay = True
 
     async def _sleep_and_rejoin(self, seconds: float) -> None:
         await self._sleep(seconds)
@@ -224,7 +203,7 @@ class TrainingSession:
         end_time = time.monotonic() + seconds
         self._context.workers.trim_heap()
         if self._membership.is_joined:
-            if end_time - self._last_receipt_time > MAX_UPDATE_DELAY_SECONDS:
+            if end_time - (self._retries.success_time or end_time) > MAX_UPDATE_DELAY_SECONDS:
                 await self._outbox.close_sum()
             try:
                 while self._outbox.unsent_update_count:
@@ -243,35 +222,14 @@ class TrainingSession:
         await asyncio.sleep(end_time - time.monotonic())
 
     async def _join_run(self) -> None:
-        context = self._context
-        plan = self._plan
-        saved_steps = await self._membership.join_run(plan.planned_token_count)
-        self._outbox.has_discarded_update = False
+        await self._membership.join_run()
         if self._progress.is_membership_ended:
             return
-        for step in saved_steps:
-            self._receipts.record_listed_step(step)
-        assert self._progress.enrolment is not None
-        context.history.record_event(
-            JoinEvent(
-                phone_id=self._progress.enrolment.phone_id.hex(),
-                is_evaluating=self._progress.is_evaluating,
-                batch_count=len(plan.batches),
-                sample_count=sum(len(batch.samples) for batch in plan.batches.values()),
-                saved_step_count=self._progress.saved_step_count,
-                saved_steps=[
-                    (step.receipt.step_index, step.receipt.attempt_id.hex()) for step in saved_steps
-                ],
-            )
-        )
-        # A kill before the event is recorded must not lose the listed steps.
-        context.state.write_progress()
-        context.state.sent_batches.record_join(self._progress.saved_epoch_counts)
-        context.state.record_role()
+        self.has_joined = True
         if self._max_epochs is not None:
-            plan.limit_epochs(self._max_epochs)
+            self._plan.limit_epochs(self._max_epochs)
             self._max_epochs = None
-        budget = context.client.budget
+        budget = self._context.client.budget
         if budget.is_limited and not budget.control_bytes:
             body_bytes = await self._outbox.estimate_update_bytes() + 2 * MIN_REPLY_BYTES
             budget.control_bytes = budget.count_wire_bytes(body_bytes, needs_handshake=True)
@@ -286,32 +244,24 @@ class TrainingSession:
             outbox.discard_updates()
         if outbox.is_empty and not self._progress.used_shard_ids:
             return
-        # `finished` deletes the references, without which a refused update's replay may exceed `max_bytes`.
-        piggybacked_count = 0 if self._has_run_all_steps and self._context.client.budget.is_limited else 1
-        while outbox.unsent_update_count > piggybacked_count:
+        while outbox.unsent_update_count > 1:
             await outbox.send_update()
-        reason = LeaveReason.FINISHED if self._has_run_all_steps else LeaveReason.SESSION_ENDED
+        reason = LeaveReason.FINISHED if self.is_finished else LeaveReason.SESSION_ENDED
         with outbox.take_update() as update:
             reply = await self._membership.leave_run(reason, update)
         if update and (refusal := outbox.accept_reply(update, reply)):
             raise refusal
 
-    def _handle_receipt(self, is_replay: bool) -> None:
-        self._last_receipt_time = time.monotonic()
-        self._record_progress()
-        # An observer that stops the session would cancel the same replay in every session.
-        if not is_replay:
-            self._report_progress(self._plan.fraction_done)
-
-    def _record_progress(self) -> None:
-        self._has_made_progress = True
-        self._retries.reset_failures()
+    def _read_samples(self, batch_id: bytes) -> list[Sample]:
+        return self._context.build_samples(self._context.run.read_text(batch_id))
 
     def _compute_max_depth(self) -> int:
-        settings = self._context.settings
-        if not self._plan.batches:
+        settings, run = self._context.settings, self._context.run
+        batches = run.list_planned_batches()
+        if run.record.is_text_erased or not batches:
             return settings.pipeline_depth
-        largest_batch = max(self._plan.batches.values(), key=lambda batch: batch.token_count)
-        layout = build_token_batch(largest_batch.samples).layout
+        layout = build_token_batch(
+            self._read_samples(max(batches, key=lambda key: batches[key].token_count))
+        ).layout
         pass_count = settings.pass_budget_bytes // self._context.runtime.model.estimate_pass_bytes(layout)
         return min(settings.pipeline_depth, max(pass_count, MIN_PASS_COUNT))

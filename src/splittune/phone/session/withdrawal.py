@@ -7,30 +7,29 @@ import random
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 
-from splittune.errors import ConfigurationError, RefusalCode, RefusalError, ShardUnreachableError
+from splittune.errors import (
+    ConfigurationError,
+    PhoneStorageError,
+    RefusalCode,
+    RefusalError,
+    ShardUnreachableError,
+)
 from splittune.files import sync_directory
 from splittune.phone.arguments import parse_path
 from splittune.phone.client.transport import CONNECT_TIMEOUT_SECONDS, Connection, Link, create_client_context
 from splittune.phone.runtime import PhoneRuntime, read_bundle
-from splittune.phone.state.ownership import (
-    REFERENCES_DIRECTORY_NAME,
-    SNAPSHOT_FILE_NAME,
-    delete_nested_files,
-    erase_state,
-    has_phone_state,
-    list_initial_files,
-)
-from splittune.phone.state.records import PendingWithdrawal
+from splittune.phone.session.opening import has_held_phone
+from splittune.phone.state import files
+from splittune.phone.state.database import discard_database
+from splittune.phone.state.phone_state import open_database_state
+from splittune.phone.state.records import Identity
 from splittune.phone.state.withdrawals import (
-    create_withdrawal_path,
-    erase_renamed_snapshots,
-    has_withdrawals,
-    prepare_withdrawal,
+    PendingWithdrawal,
     read_withdrawals,
     record_confirmation,
-    rename_snapshot,
     write_withdrawal,
 )
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
@@ -43,6 +42,11 @@ from splittune.protocol.messages import (
     encode_message,
 )
 from splittune.protocol.replies import decode_reply
+from splittune.upgrade.phone_state import (
+    convert_withdrawals,
+    delete_old_files,
+    read_old_identity,
+)
 
 WITHDRAWAL_TIMEOUT_SECONDS = 30.0
 REQUEST_TIMEOUT_SECONDS = 8.0
@@ -65,51 +69,68 @@ def withdraw_phone(
     source = runtime.bundle if isinstance(runtime, PhoneRuntime) else parse_path("runtime", runtime)
     directory = parse_path("directory", directory)
     with report_storage_errors(directory):
-        if not (has_phone_state(directory) or has_withdrawals(directory) or list_initial_files(directory)):
+        if not has_held_phone(directory):
             raise ConfigurationError(f"{directory} holds no phone's state; pass the directory of train_phone")
+    return withdraw_identity(
+        lambda: read_bundle(source) if isinstance(source, Path) else source, directory, link or Link()
+    )
+
+
+def withdraw_identity(load_bundle: Callable[[], PhoneBundle], directory: Path, link: Link) -> bool:
     with lock_phone_directory(directory), report_storage_errors(directory):
-        erase_renamed_snapshots(directory)
-        if has_phone_state(directory):
-            withdrawal = prepare_withdrawal(directory)
-            # Files without a key are what an interrupted call left, if that call recorded the key.
-            if withdrawal.enrolment_key or not read_withdrawals(directory):
-                _persist_withdrawal(directory, withdrawal)
-            erase_state(directory)
-            sync_directory(directory)
-        for path in list_initial_files(directory):
-            path.unlink()
-        bundle = read_bundle(source) if isinstance(source, Path) else source
+        _erase_phone(directory)
+        bundle = load_bundle()
         deadline = time.monotonic() + WITHDRAWAL_TIMEOUT_SECONDS
         is_confirmed = True
         for path, pending in read_withdrawals(directory).items():
             try:
-                _send_withdrawal(bundle, pending, link or Link(), deadline)
-                record_confirmation(directory, path)
+                _send_withdrawal(bundle, pending, link, deadline)
+                record_confirmation(path)
             except (ConfigurationError, RefusalError, ShardUnreachableError) as error:
                 logger.warning("no server has confirmed the withdrawal of %s: %s", directory, error)
                 is_confirmed = False
         return is_confirmed
 
 
-def _persist_withdrawal(directory: Path, withdrawal: PendingWithdrawal) -> None:
-    """Record `withdrawal` before the snapshot, which has the only other copy of its key, is erased."""
-    path = create_withdrawal_path(directory)
-    try:
-        write_withdrawal(path, withdrawal)
-    except OSError:
-        if withdrawal.enrolment_key:
-            path.unlink(missing_ok=True)
-            rename_snapshot(directory, withdrawal)
-        else:
-            # The progress file stays, so that a repeated call cannot take the directory for withdrawn.
-            (directory / SNAPSHOT_FILE_NAME).unlink(missing_ok=True)
-            delete_nested_files(directory / REFERENCES_DIRECTORY_NAME)
-            write_withdrawal(path, withdrawal)
-    if withdrawal.enrolment_key:
-        # No server can ever confirm an earlier phone whose key was lost.
-        for other_path, other in read_withdrawals(directory).items():
-            if not other.enrolment_key:
-                other_path.unlink()
+def _erase_phone(directory: Path) -> None:
+    """Renaming the marker commits the withdrawal. Whatever opens the database afterwards erases it."""
+    convert_withdrawals(directory)
+    withdrawal = read_old_identity(directory) or _read_identity(directory)
+    pending = read_withdrawals(directory)
+    # Files without a key are what an interrupted call left, if that call recorded the key.
+    if withdrawal and (withdrawal.has_identity or not pending):
+        write_withdrawal(directory, withdrawal, directory / files.MARKER_FILE_NAME)
+        for path, other in pending.items():
+            if not other.has_identity:
+                # No server can ever confirm an earlier phone whose key was lost.
+                path.unlink()
+    if withdrawal:
+        (directory / files.MARKER_FILE_NAME).unlink(missing_ok=True)
+    delete_old_files(directory)
+    for name in (files.USER_FILE_NAME, files.FAILED_ERASURE_FILE_NAME, f"{files.MARKER_FILE_NAME}.partial"):
+        (directory / name).unlink(missing_ok=True)
+    if withdrawal or pending:
+        files.delete_run_files(directory)
+    if (directory / files.DATABASE_FILE_NAME).exists():
+        try:
+            with open_database_state(directory):
+                pass
+        except (PhoneStorageError, OSError):
+            discard_database(directory)
+    sync_directory(directory)
+
+
+def _read_identity(directory: Path) -> PendingWithdrawal | None:
+    """Return None if the directory has no phone."""
+    marker = files.read_marker(directory)
+    if (directory / files.DATABASE_FILE_NAME).exists():
+        with contextlib.suppress(PhoneStorageError, OSError), open_database_state(directory) as state:
+            if state.run is not None:
+                urls = tuple(shard.url for shard in state.run.progress.shards)
+                return PendingWithdrawal(state.run.run_id, state.identity.enrolment_key, urls)
+    if marker is not None:
+        return PendingWithdrawal(marker.run_id, Identity(secret=marker.secret).enrolment_key)
+    return PendingWithdrawal() if files.has_phone_files(directory) else None
 
 
 def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: Link, deadline: float) -> None:
@@ -117,8 +138,8 @@ def _send_withdrawal(bundle: PhoneBundle, withdrawal: PendingWithdrawal, link: L
 
     The requests overlap, because a slow proxy cannot be distinguished from an unreachable shard.
     """
-    if not withdrawal.enrolment_key:
-        raise ConfigurationError("the phone's snapshot was corrupt or missing, so its identity is unknown")
+    if not withdrawal.has_identity:
+        raise ConfigurationError("the phone's state was corrupt or missing, so its identity is unknown")
     ssl_context = create_client_context(bundle.authority_pem)
     seed_urls = random.sample(bundle.shard_urls, len(bundle.shard_urls))
     idle_urls = deque(dict.fromkeys([*withdrawal.shard_urls, *seed_urls]))

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import secrets
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,13 +10,16 @@ import numpy as np
 
 from splittune.codec.interface import Reference, StepContext
 from splittune.errors import FrameError, ReferenceMismatchError
-from splittune.model.batch import TokenBatch, build_token_batch
+from splittune.model.batch import TokenBatch
 from splittune.phone.context import SessionContext
+from splittune.phone.data.batches import Sample
+from splittune.phone.data.dataset import join_copy_counts
+from splittune.phone.data.repetition import build_marked_batch
 from splittune.phone.history import GrantEvent
 from splittune.phone.state.records import HeldAdapters
 from splittune.phone.step.plan import Step
+from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.protocol.messages import (
-    ATTEMPT_ID_BYTES,
     MAX_LIST_LENGTH,
     AdapterSync,
     AdmitReply,
@@ -26,13 +28,16 @@ from splittune.protocol.messages import (
     StepOffer,
     encode_row_mask,
 )
+from splittune.references.chain import compute_root_digest
 
 
 @dataclass(frozen=True, kw_only=True)
 class OfferedStep:
     step: Step
     attempt_id: bytes
+    samples: list[Sample]
     batch: TokenBatch
+    reference_key: bytes
     reference: Reference
 
 
@@ -43,12 +48,9 @@ class PendingAdmission:
 
 
 @dataclass(frozen=True, kw_only=True)
-class AdmittedStep:
+class AdmittedStep(OfferedStep):
     """One attempt of a step, with everything that it computes from."""
 
-    step: Step
-    attempt_id: bytes
-    batch: TokenBatch
     coder_context: StepContext
     adapters: np.ndarray
     version_number: int
@@ -60,8 +62,8 @@ class AdmissionClient:
 
     def __init__(self, context: SessionContext) -> None:
         self._context = context
-        self._progress = context.state.progress
-        self._stored_adapters = context.state.read_adapters()
+        self._progress = context.run.progress
+        self._stored_adapters = context.run.read_adapters()
         self._held_adapters = self._stored_adapters
         self._weights: np.ndarray | None = None
         """Of `_held_adapters`, from the first grant on."""
@@ -80,23 +82,11 @@ class AdmissionClient:
         if held is not None and (highest is None or highest.number < held.version.number):
             # The progress was lost. A sync replaces the stamp of `held`, which `join` has not checked.
             self._held_adapters = None
-        offered_steps = [
-            OfferedStep(
-                step=step,
-                attempt_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
-                batch=build_token_batch(
-                    step.batch.samples,
-                    step.batch.stored.repetitions or (),
-                    step.batch.stored.omitted_label_indices,
-                ),
-                reference=self._context.references.load_reference(step.batch.stored),
-            )
-            for step in steps
-        ]
+        offered_steps = list(map(self._prepare_offer, steps))
         self._granted_epoch_indices = {
             batch_id: epoch_index
             for batch_id, epoch_index in self._granted_epoch_indices.items()
-            if epoch_index >= self._progress.saved_epoch_counts.get(batch_id, 0)
+            if epoch_index >= self._context.run.batches[batch_id].saved_epoch_count
         }
         used_shard_ids = self._progress.used_shard_ids
         request = AdmitRequest(
@@ -118,25 +108,15 @@ class AdmissionClient:
         if not reply.grants:
             return []
         held, weights = await self._sync_adapters(reply.sync)
-        progress = self._progress
-        shard_id = progress.shards[0].shard_id
-        progress.dropped_batch_ids.difference_update(admission.request.dropped_batch_ids)
-        # Of equal versions the first is kept, since the stamp of `held` may be signed with a retired key.
-        highest = max(
-            progress.highest_phone_version or held.version, held.version, key=lambda stamp: stamp.number
-        )
-        if highest != progress.highest_phone_version or shard_id not in progress.used_shard_ids:
-            progress.highest_phone_version = highest
-            progress.used_shard_ids.add(shard_id)
-            self._context.state.write_progress()
+        self._context.run.record_grant(held.version, admission.request.dropped_batch_ids)
         attempts: list[AdmittedStep] = []
         for offered, grant in zip(admission.offered_steps, reply.grants, strict=False):
             self._granted_epoch_indices[offered.step.batch_id] = offered.step.epoch_index
             self._context.history.record_event(
                 GrantEvent(
-                    step_index=offered.step.index,
+                    step_index=offered.step.step_index,
                     attempt_id=offered.attempt_id.hex(),
-                    shard_id=shard_id,
+                    shard_id=self._progress.shards[0].shard_id,
                     version_number=held.version.number,
                     version_digest=held.version.digest.hex(),
                     sync_bytes=len(reply.sync.frame) if reply.sync and not attempts else 0,
@@ -155,9 +135,7 @@ class AdmissionClient:
             )
             attempts.append(
                 AdmittedStep(
-                    step=offered.step,
-                    attempt_id=offered.attempt_id,
-                    batch=offered.batch,
+                    **vars(offered),
                     coder_context=coder_context,
                     adapters=weights,
                     version_number=held.version.number,
@@ -166,18 +144,43 @@ class AdmissionClient:
             )
         return attempts
 
-    def store_adapters(self) -> None:
-        """Keep the held adapters, as the base of the next session's sync."""
-        if self._held_adapters is not None and self._held_adapters is not self._stored_adapters:
-            self._context.state.write_adapters(self._held_adapters)
+    @property
+    def unstored_adapters(self) -> HeldAdapters | None:
+        """The base of the next session's sync, unless the database has it."""
+        return None if self._held_adapters is self._stored_adapters else self._held_adapters
+
+    def _prepare_offer(self, step: Step) -> OfferedStep:
+        context = self._context
+        text = context.marker.mark_batch(step.batch_id)
+        samples = context.build_samples(text)
+        copy_counts = np.frombuffer(join_copy_counts(text.segments), np.uint8)
+        fields = (step.step_index, step.epoch_index, step.batch_id, len(samples), step.token_count)
+        empty_reference = self._build_empty_reference(step.batch_id)
+        return OfferedStep(
+            step=step,
+            attempt_id=create_attempt_id(context.attempt_key, *fields),
+            samples=samples,
+            batch=build_marked_batch(samples, copy_counts, context.run.record.samples.max_phrase_repetitions),
+            reference_key=text.reference_key,
+            reference=context.references.load_reference(step.batch_id, text.reference_key, empty_reference),
+        )
+
+    def _build_empty_reference(self, batch_id: bytes) -> Reference:
+        bundle, enrolment = self._context.runtime.bundle, self._progress.enrolment
+        assert enrolment is not None
+        profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
+        return Reference(
+            digest=compute_root_digest(bundle.run_id, profile_digest, enrolment.phone_id, batch_id)
+        )
 
     def _select_reference(self, offered: OfferedStep, grant: Grant) -> Reference:
-        references = self._context.references
-        reference = offered.reference
-        if grant.reference_version == 0:
-            reference = references.build_empty_reference(offered.step.batch.stored)
+        reference = (
+            offered.reference
+            if grant.reference_version
+            else self._build_empty_reference(offered.step.batch_id)
+        )
         if (grant.reference_version, grant.reference_digest) != (reference.version, reference.digest):
-            references.delete_references([offered.step.batch_id])
+            self._context.references.delete_reference(offered.step.batch_id)
             raise ReferenceMismatchError("the grant names a reference that the phone does not hold")
         return reference
 
@@ -217,11 +220,11 @@ class AdmissionClient:
 def _build_offer(offered: OfferedStep) -> StepOffer:
     return StepOffer(
         attempt_id=offered.attempt_id,
-        step_index=offered.step.index,
+        step_index=offered.step.step_index,
         epoch_index=offered.step.epoch_index,
         batch_id=offered.step.batch_id,
         sample_row_counts=list(offered.batch.layout.sample_row_counts),
-        reference_key=offered.step.batch.stored.reference_key,
+        reference_key=offered.reference_key,
         reference_version=offered.reference.version,
         reference_digest=offered.reference.digest if offered.reference.version else b"",
         row_mask=encode_row_mask(row for row, _ in offered.batch.layout.repetitions),

@@ -1,33 +1,23 @@
-"""The phone's side of one attempt of a step."""
+"""The phone's side of one attempt of a step, from its grant to its share of a phone update."""
 
-import contextlib
 import functools
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+import time
 from typing import Protocol
-
-import numpy as np
 
 from splittune.codec.frames import read_frame_header
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.phone.client.byte_budget import ReservationError
 from splittune.phone.client.transport import HandshakeError
 from splittune.phone.context import SessionContext
-from splittune.phone.history import CommitEvent, StepEndEvent
+from splittune.phone.history import CommitEvent, ReceiptEvent, RepetitionEvent, StepEndEvent
 from splittune.phone.step.admission import AdmittedStep
 from splittune.phone.step.computation import PhoneComputation
-from splittune.protocol.messages import Receipt, StepReply, StepRequest, StepStage, VersionStamp
+from splittune.phone.step.updates import UpdateOutbox
+from splittune.protocol.messages import ListedStep, StepReply, StepRequest, StepStage, VersionStamp
 from splittune.references.chain import extend_reference
 
 _UNSAVED_REFUSAL_CODES = (RefusalCode.RUN_PAUSED, RefusalCode.RUN_CLOSED, RefusalCode.AHEAD_OF_RUN)
 """The ledger refuses only an unsaved step with these. Other refusals may follow its commit."""
-
-
-@dataclass(frozen=True, kw_only=True)
-class AttemptResult:
-    adapter_gradient: np.ndarray | None
-    weighted_token_count: int
-    compute_seconds: float
 
 
 class SendStepRequest(Protocol):
@@ -35,20 +25,17 @@ class SendStepRequest(Protocol):
         """Send `forward` or `backward`. `is_last` says that the reply should carry the receipt."""
 
 
-async def run_attempt(
-    context: SessionContext,
-    attempt: AdmittedStep,
-    send_request: SendStepRequest,
-    record_receipt: Callable[[Receipt, VersionStamp | None], None],
-) -> AttemptResult:
-    """If an earlier attempt of the step was saved, the batch's reference stays unchanged."""
-    step = attempt.step
-    hooks = context.hooks
+async def run_step(
+    context: SessionContext, attempt: AdmittedStep, send_request: SendStepRequest, outbox: UpdateOutbox
+) -> float:
+    """Return the processor time in seconds."""
+    step, run, hooks = attempt.step, context.run, context.hooks
     compute = context.workers.run_computation
     computation = PhoneComputation(context.runtime, attempt.batch, attempt.adapters, attempt.coder_context)
-    hooks.observe_samples(step.batch.samples)
+    hooks.observe_samples(attempt.samples)
     hooks.observe_stage(StepStage.ADMITTED)
 
+    # The forward pass and the loss.
     activation_frame = await compute(computation.run_forward)
     hidden_frame = head_frame = b""
     if computation.exchanges_head_tensors:
@@ -59,33 +46,50 @@ async def run_attempt(
             functools.partial(computation.run_head, hidden_frame, hooks.transform_gradient)
         )
 
+    # The batch counts as trained before any request can save it.
+    is_first_request = not run.batches[step.batch_id].may_be_trained
+    if is_first_request:
+        context.report_sent_batch(step.batch_id)
+        with run.mark_sent(step.batch_id, step.step_index):
+            context.marker.commit_marks()
+        context.history.record_event(RepetitionEvent(repeated_token_count=run.repeated_token_count))
+    commit = _build_commit_event(attempt, computation, activation_frame, hidden_frame, head_frame)
+    context.history.record_event(commit)
+    hooks.observe_stage(StepStage.BEFORE_COMMIT)
+
+    # The shard's backward pass and its commit.
     audit_rows = None
-    with _record_sent_batch(context, step.batch_id):
-        commit = _record_commit(context, attempt, computation, activation_frame, hidden_frame, head_frame)
+    try:
         if not computation.exchanges_head_tensors:
             reply = await send_request("forward", StepRequest(activation_frame), is_last=True)
             hooks.observe_stage(StepStage.FORWARD_DONE)
         if reply.receipt is None:
             if reply.audit_sample_index is not None:
                 audit_rows = computation.encode_audit_rows(reply.audit_sample_index)
-            request = StepRequest(head_frame, audit_rows=audit_rows)
-            reply = await send_request("backward", request, is_last=True)
+            reply = await send_request(
+                "backward", StepRequest(head_frame, audit_rows=audit_rows), is_last=True
+            )
             hooks.observe_stage(StepStage.BACKWARD_DONE)
-    if reply.receipt is None or reply.receipt.step_index != step.index:
-        raise FrameError(f"the last reply of step {step.index} does not carry its receipt")
+    except (ReservationError, HandshakeError, RefusalError) as error:
+        if is_first_request and (not isinstance(error, RefusalError) or error.code in _UNSAVED_REFUSAL_CODES):
+            run.record_unsent(step.batch_id)
+        raise
+    if reply.receipt is None or reply.receipt.step_index != step.step_index:
+        raise FrameError(f"the last reply of step {step.step_index} does not carry its receipt")
     hooks.observe_stage(StepStage.COMMITTED)
-    record_receipt(reply.receipt, reply.shard_version)
+    record_receipt(context, ListedStep(reply.receipt, step.batch_id, step.epoch_index), reply.shard_version)
 
+    # The phone's backward pass. If an earlier attempt was saved, the batch's reference stays unchanged.
     is_saved_attempt = reply.receipt.attempt_id == attempt.attempt_id
-    has_next_epoch = step.epoch_index + 1 < context.runtime.settings.training.epochs
-    builds_link = is_saved_attempt and has_next_epoch
-    result = await compute(functools.partial(computation.run_backward, reply.frame, builds_link))
+    has_next_epoch = step.epoch_index + 1 < run.record.epoch_count
+    result = await compute(
+        functools.partial(computation.run_backward, reply.frame, is_saved_attempt and has_next_epoch)
+    )
     if result.link is not None:
         reference = extend_reference(attempt.coder_context.reference, *result.link)
-        context.references.store_reference(step.batch.stored, reference)
-    elif is_saved_attempt and (has_next_epoch or result.adapter_gradient is None):
-        # Otherwise a replay may need the reference, until the step has its phone update.
-        context.references.delete_references([step.batch_id])
+        context.references.store_reference(step.batch_id, attempt.reference_key, reference)
+    elif is_saved_attempt or not has_next_epoch:
+        context.references.delete_reference(step.batch_id)
     context.history.record_event(
         StepEndEvent(
             attempt_id=commit.attempt_id,
@@ -97,32 +101,36 @@ async def run_attempt(
         )
     )
     hooks.observe_stage(StepStage.REFERENCE_STORED)
-    return AttemptResult(
-        adapter_gradient=result.adapter_gradient,
-        weighted_token_count=reply.weighted_token_count,
-        compute_seconds=computation.compute_seconds,
+    await outbox.add_gradient(attempt, result.adapter_gradient, reply.weighted_token_count)
+    return computation.compute_seconds
+
+
+def record_receipt(
+    context: SessionContext, step: ListedStep, shard_version: VersionStamp | None = None
+) -> None:
+    """Record a saved step. One that this session has attempted is also committed and reported."""
+    plan = context.plan
+    plan.record_saved_step(step, shard_version)
+    start_time = plan.start_times.pop((step.batch_id, step.epoch_index), None)
+    if start_time is None:
+        return
+    context.history.record_event(
+        ReceiptEvent(
+            step_index=step.receipt.step_index,
+            attempt_id=step.receipt.attempt_id.hex(),
+            latency_seconds=round(time.monotonic() - start_time, 4),
+            shard_version_number=shard_version.number if shard_version else None,
+            shard_version_digest=shard_version.digest.hex() if shard_version else None,
+        )
+    )
+    context.run.try_commit()
+    context.retries.record_success(time.monotonic())
+    context.observer.report_task(
+        "training", 1 - plan.remaining_token_count / max(plan.planned_token_count, 1)
     )
 
 
-@contextlib.contextmanager
-def _record_sent_batch(context: SessionContext, batch_id: bytes) -> Iterator[None]:
-    """Count the batch as trained from now on, unless the body's error proves that its step is unsaved."""
-    state = context.state
-    if state.may_be_trained(batch_id):
-        yield
-        return
-    context.report_sent_batch(batch_id)
-    state.sent_batches.add_batch(batch_id)
-    try:
-        yield
-    except (ReservationError, HandshakeError, RefusalError) as error:
-        if not isinstance(error, RefusalError) or error.code in _UNSAVED_REFUSAL_CODES:
-            state.sent_batches.remove_batch(batch_id)
-        raise
-
-
-def _record_commit(
-    context: SessionContext,
+def _build_commit_event(
     attempt: AdmittedStep,
     computation: PhoneComputation,
     activation_frame: bytes,
@@ -132,8 +140,8 @@ def _record_commit(
     layout = attempt.batch.layout
     reference = attempt.coder_context.reference
     uplink_frames = [frame for frame in (activation_frame, head_frame) if frame]
-    event = CommitEvent(
-        step_index=attempt.step.index,
+    return CommitEvent(
+        step_index=attempt.step.step_index,
         attempt_id=attempt.attempt_id.hex(),
         epoch_index=attempt.step.epoch_index,
         batch_id=attempt.step.batch_id.hex(),
@@ -148,6 +156,3 @@ def _record_commit(
         compute_seconds=round(computation.compute_seconds, 4),
         codec_seconds=round(computation.codec_seconds, 4),
     )
-    context.history.record_event(event)
-    context.hooks.observe_stage(StepStage.BEFORE_COMMIT)
-    return event

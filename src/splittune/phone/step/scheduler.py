@@ -26,9 +26,7 @@ from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import build_refusal_event
 from splittune.phone.step.admission import AdmissionClient, AdmittedStep, PendingAdmission
-from splittune.phone.step.plan import StepPlan
-from splittune.phone.step.receipts import ReceiptRecorder
-from splittune.phone.step.runner import run_attempt
+from splittune.phone.step.runner import run_step
 from splittune.phone.step.stop_timing import compute_grace_seconds
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.phone.step.window import PipelineLoad, StepWindow
@@ -53,19 +51,11 @@ class _RunningStep:
 class StepScheduler:
     """Keeps enough steps in flight to cover the link. One admission is open at a time."""
 
-    def __init__(
-        self,
-        context: SessionContext,
-        plan: StepPlan,
-        window: StepWindow,
-        receipts: ReceiptRecorder,
-        outbox: UpdateOutbox,
-    ) -> None:
+    def __init__(self, context: SessionContext, window: StepWindow, outbox: UpdateOutbox) -> None:
         self.admissions = AdmissionClient(context)
         self._context = context
-        self._plan = plan
+        self._plan = context.plan
         self._window = window
-        self._receipts = receipts
         self._outbox = outbox
         self._tasks: set[asyncio.Task[None]] = set()
         self._steps: dict[asyncio.Task[None], _RunningStep] = {}
@@ -99,7 +89,7 @@ class StepScheduler:
                         await self._changed.wait()
             if self._error is not None:
                 raise self._error
-            return delay_seconds if delay_seconds > 0 and self._plan.has_startable_step else None
+            return delay_seconds if delay_seconds > 0 and self._plan.next_batch_id else None
         except asyncio.CancelledError:
             await self._finish_uploaded_steps()
             raise
@@ -144,23 +134,16 @@ class StepScheduler:
     def _open_admission(self, load: PipelineLoad) -> PendingAdmission | None:
         if self._is_admitting or time.monotonic() < self._next_admission_time or self._error is not None:
             return None
-        if self._outbox.has_discarded_update:
-            # The replays need the token counts that the next `join` lists, and must not wait for other steps.
-            return None
         steps = self._plan.take_steps(self._window.count_startable_steps(load))
         if not steps:
             return None
         self._is_admitting = True
         in_flight_steps = [step.attempt.step for step in self._steps.values() if not step.is_saved]
-        unsaved_batches = [step.batch for step in in_flight_steps if not step.is_replay]
-        replayed_batches = [step.batch for step in steps if step.is_replay]
-        in_flight_token_count = sum(batch.token_count for batch in unsaved_batches)
-        replayed_token_count = sum(batch.token_count for batch in replayed_batches)
         return self.admissions.build_admission(
             steps,
-            self._plan.remaining_token_count - in_flight_token_count + replayed_token_count,
-            self._plan.remaining_step_count - len(unsaved_batches) + len(replayed_batches),
-            len(unsaved_batches),
+            self._plan.remaining_token_count - sum(step.token_count for step in in_flight_steps),
+            self._context.run.remaining_step_count - len(in_flight_steps),
+            len(in_flight_steps),
         )
 
     def _open_piggybacked_admission(self, step: _RunningStep) -> PendingAdmission | None:
@@ -176,9 +159,10 @@ class StepScheduler:
 
     async def _request_admission(self, admission: PendingAdmission) -> None:
         first_step = admission.offered_steps[0].step
+        timer_key = (first_step.batch_id, first_step.epoch_index)
         start_time = time.monotonic()
         if not self._steps:
-            self._receipts.start_timer(first_step, start_time)
+            self._plan.start_times.setdefault(timer_key, start_time)
             self._context.workers.trim_heap()
         try:
             reply = await self._context.call_shard(
@@ -187,7 +171,7 @@ class StepScheduler:
         except RefusalError as refusal:
             if refusal.code is RefusalCode.AHEAD_OF_RUN:
                 # The step is not due yet, so the wait is not part of its latency.
-                self._receipts.cancel_timer(first_step)
+                self._plan.start_times.pop(timer_key, None)
             if not self._steps:
                 raise
             self._close_admission(admission, 0, refusal)
@@ -200,7 +184,7 @@ class StepScheduler:
     ) -> None:
         attempts = await self.admissions.accept_grants(admission, reply)
         for attempt in attempts:
-            self._receipts.start_timer(attempt.step, start_time)
+            self._plan.start_times.setdefault((attempt.step.batch_id, attempt.step.epoch_index), start_time)
             step = _RunningStep(attempt)
             self._steps[self._start_task(self._run_step(step))] = step
         if reply.next_step_delay_milliseconds is not None:
@@ -216,7 +200,7 @@ class StepScheduler:
     ) -> None:
         self._is_admitting = False
         for offered in admission.offered_steps[grant_count:]:
-            self._plan.release_step(offered.step)
+            self._plan.release_batch(offered.step.batch_id)
         self._window.record_grants(grant_count, len(admission.offered_steps))
         if refusal is None:
             return
@@ -226,17 +210,14 @@ class StepScheduler:
         self._next_admission_time = max(self._next_admission_time, retry_time)
 
     async def _run_step(self, step: _RunningStep) -> None:
-        attempt = step.attempt
         send_request = functools.partial(self._send_step_request, step)
-        record_receipt = functools.partial(self._receipts.record_receipt, attempt.step)
         try:
-            result = await run_attempt(self._context, attempt, send_request, record_receipt)
+            compute_seconds = await run_step(self._context, step.attempt, send_request, self._outbox)
         except (RefusalError, FrameError, ReferenceMismatchError) as error:
             if get_refusal_kind(error) in (None, RefusalKind.INVALID):
-                self._context.references.delete_references([attempt.step.batch_id])
+                self._context.references.delete_reference(step.attempt.step.batch_id)
             raise
-        self._window.record_step(result.compute_seconds, step.wire_bytes)
-        await self._outbox.add_gradient(attempt, result.adapter_gradient, result.weighted_token_count)
+        self._window.record_step(compute_seconds, step.wire_bytes)
 
     async def _send_step_request(
         self, step: _RunningStep, request_name: str, request: StepRequest, *, is_last: bool
@@ -282,7 +263,7 @@ class StepScheduler:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
         if step := self._steps.pop(task, None):
-            self._plan.release_step(step.attempt.step)
+            self._plan.release_batch(step.attempt.step.batch_id)
         if not task.cancelled() and (error := task.exception()):
             if isinstance(error, RECOVERABLE_ERRORS):
                 # The traceback would keep the step's forward pass alive until a garbage collection.

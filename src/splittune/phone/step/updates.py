@@ -1,13 +1,12 @@
 """The phone's updates: adapter gradients summed over saved steps, until a shard acknowledges them.
 
-They are held in memory only. If a session ends without sending them, the next one replays their steps.
+They are held in memory only. An update that the session does not deliver is lost.
 """
 
 import asyncio
 import contextlib
 import functools
 import math
-import secrets
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -20,14 +19,8 @@ from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import PhoneReceiptEvent, PhoneUpdateEvent, build_refusal_event
 from splittune.phone.step.admission import AdmittedStep
-from splittune.phone.step.plan import StepPlan
-from splittune.protocol.messages import (
-    ATTEMPT_ID_BYTES,
-    MAX_LIST_LENGTH,
-    StepStage,
-    UpdateReply,
-    UpdateRequest,
-)
+from splittune.protocol.attempt_ids import create_attempt_id
+from splittune.protocol.messages import MAX_LIST_LENGTH, StepStage, UpdateReply, UpdateRequest
 from splittune.protocol.refusals import REFUSAL_RULES
 
 
@@ -44,11 +37,8 @@ class _GradientSum:
 
 
 class UpdateOutbox:
-    def __init__(self, context: SessionContext, plan: StepPlan) -> None:
+    def __init__(self, context: SessionContext) -> None:
         self._context = context
-        self._plan = plan
-        self.has_discarded_update = False
-        """Set by a refusal without a hint. Only `join` tells which of the steps still need an update."""
         self._open_sum: _GradientSum | None = None
         self._closed_sums: deque[_GradientSum] = deque()
         self._unsent_updates: deque[UpdateRequest] = deque()
@@ -64,43 +54,33 @@ class UpdateOutbox:
     async def add_gradient(
         self, attempt: AdmittedStep, gradient: np.ndarray | None, weighted_token_count: int
     ) -> None:
-        """Add a saved step's gradient to the open sum.
-
-        The sum closes when it is full or spans two versions, and at a step without a gradient. A replay has a
-        sum of its own, so that sessions that are too short to fill one do not replay the same steps for ever.
-        """
+        """Add a saved step's gradient. The sum closes when it is full or spans two versions, and at None."""
         step = attempt.step
         if gradient is None:
             # The schedule of the phone's adapters is complete.
-            batch_ids = self._plan.drop_uncovered_steps([step.index, *self._plan.replay_indexes])
-            # Both sides have already deleted the reference of a new step of the last epoch.
-            self._context.references.drop_references(
-                batch_ids if step.is_replay else batch_ids - {step.batch_id}
-            )
             await self.close_sum()
             return
-        if step.is_replay:
-            # A session replays a step only once, so another step must not cause its update's refusal.
-            self._enqueue_open_sum()
         total = self._open_sum
         if total is None:
             total = self._open_sum = _GradientSum(gradient=gradient, version_number=attempt.version_number)
         else:
             total.gradient += gradient
         total.version_number = min(total.version_number, attempt.version_number)
-        total.step_indexes.append(step.index)
-        total.token_count += self._plan.record_summed_step(step)
+        total.step_indexes.append(step.step_index)
+        total.token_count += step.token_count
         total.weighted_token_count += weighted_token_count
         total.epoch_index = step.epoch_index
         total.noise_factor = attempt.coder_context.gradient_noise_factor
         is_full = total.token_count >= attempt.max_update_token_count
         is_stale = attempt.version_number > total.version_number
-        if is_full or is_stale or step.is_replay or len(total.step_indexes) == MAX_LIST_LENGTH:
+        if is_full or is_stale or len(total.step_indexes) == MAX_LIST_LENGTH:
             await self.close_sum()
 
     async def close_sum(self) -> None:
         """Turn the open sum, if any, into an update."""
-        self._enqueue_open_sum()
+        if self._open_sum is not None:
+            self._closed_sums.append(self._open_sum)
+            self._open_sum = None
         while self._closed_sums:
             total = self._closed_sums.popleft()
             try:
@@ -112,11 +92,6 @@ class UpdateOutbox:
                 self._closed_sums.append(total)
                 raise
             self._unsent_updates.append(self._create_update(total, frame))
-
-    def _enqueue_open_sum(self) -> None:
-        if self._open_sum is not None:
-            self._closed_sums.append(self._open_sum)
-            self._open_sum = None
 
     def discard_updates(self) -> None:
         self._unsent_updates.clear()
@@ -140,13 +115,11 @@ class UpdateOutbox:
             raise
 
     def accept_reply(self, update: UpdateRequest, reply: UpdateReply) -> RefusalError | None:
-        """Return the refusal if the update must be sent again. After any other, its steps are replayed."""
+        """Return the refusal if the update must be sent again."""
         context = self._context
         if reply.receipt is not None:
             context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
-            context.state.progress.last_update_receipt = reply.receipt
-            context.references.drop_references(self._plan.drop_uncovered_steps(update.step_indexes))
-            context.state.write_progress()
+            context.run.record_update_receipt(reply.receipt)
             context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         elif reply.refusal is not None:
             refusal = convert_refusal(reply.refusal)
@@ -154,8 +127,6 @@ class UpdateOutbox:
             if REFUSAL_RULES[refusal.code].is_temporary:
                 self._unsent_updates.appendleft(update)
                 return refusal
-            self._plan.record_discarded_gradients(update.step_indexes)
-            self.has_discarded_update = True
         return None
 
     async def send_update(self) -> None:
@@ -175,8 +146,9 @@ class UpdateOutbox:
         )
 
     def _create_update(self, total: _GradientSum, frame: bytes) -> UpdateRequest:
+        fields = (min(total.step_indexes), total.token_count, total.version_number)
         update = UpdateRequest(
-            update_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
+            update_id=create_attempt_id(self._context.attempt_key, *fields),
             step_indexes=tuple(sorted(total.step_indexes)),
             token_count=total.token_count,
             weighted_token_count=total.weighted_token_count,

@@ -54,6 +54,8 @@ class MembershipService:
         tracker.require_current()
         if enrolment_secret is not None or self._requires_fresh_view(request):
             await tracker.refresh_view()
+        # Read before the steps: to the phone, a closed run's list is final.
+        is_closed = self.gate.is_run_closed
         if enrolment_secret is None:
             enrolment = None
             renewed = None
@@ -70,7 +72,6 @@ class MembershipService:
             steps = await self._list_saved_steps(phone_id, request) if record.step_count else []
         saved_steps = self._sign_steps(phone_id, steps)
         next_run_url = tracker.view.next_run_url or None
-        is_closed = self.gate.is_run_closed
         phrase_key = None if is_closed else self.keyring.derive_phrase_key(phone_id)
         filter_key = None if is_closed else self.keyring.derive_filter_key(phone_id)
         return JoinReply(
@@ -144,14 +145,11 @@ class MembershipService:
 
     def _sign_steps(self, phone_id: bytes, steps: list[SavedStep]) -> tuple[ListedStep, ...]:
         signer = self.keyring.signer
-        needs_updates = self.gate.needs_phone_updates()
         return tuple(
             ListedStep(
                 receipt=signer.sign_receipt(Stream.SHARD, phone_id, step.step_index, step.attempt_id),
                 batch_id=step.batch_id,
                 epoch_index=step.epoch_index,
-                has_phone_update=step.phone_update_index is not None or not needs_updates,
-                token_count=step.token_count,
             )
             for step in steps
         )

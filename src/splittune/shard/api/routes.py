@@ -101,7 +101,7 @@ class HttpApi:
         ):
             handlers[route.path] = functools.partial(self._handle_phone_route, route)
         handlers = {f"{PATH_PREFIX}/{path}": handler for path, handler in handlers.items()}
-        handlers["/v{version:[12]}/{path:.*}"] = self._refuse_old_protocol
+        handlers["/v{version:[123]}/{path:.*}"] = self._refuse_old_protocol
         application = web.Application()
         for prefix in {"", self.url_path}:
             for path, handler in handlers.items():
@@ -139,7 +139,7 @@ class HttpApi:
         return Message()
 
     async def _refuse_old_protocol(self, request: web.Request) -> Message:
-        # Clients of versions 1 and 2 stop on this code and print its detail.
+        # Clients of versions 1 to 3 stop on this code and print its detail.
         raise RefusalError(
             RefusalCode.UNAUTHORIZED,
             f"the client uses wire protocol {request.match_info['version']}, "

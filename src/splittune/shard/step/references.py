@@ -52,14 +52,10 @@ class StepReferences:
         return Reference(digest=root_digest)
 
     async def append_link(self, attempt: Attempt, link: tuple[bytes, bytes]) -> None:
-        """Store the reference after a saved attempt. The last epoch adds no link.
-
-        If its step needs a phone update, the reference stays for a replay until the phone drops it.
-        """
+        """Store the reference after a saved attempt. After the last epoch, delete it."""
         offer = attempt.offer
         if offer.epoch_index + 1 == self._epoch_count:
-            if not attempt.context.sends_cut_gradient:
-                await self.delete_batches(attempt.phone_id, [offer.batch_id])
+            await self.delete_batches(attempt.phone_id, [offer.batch_id])
             return
         # The deletion for a revocation during the step would precede this write.
         if attempt.phone_id not in self._revoked_phone_ids:

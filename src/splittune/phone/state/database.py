@@ -1,0 +1,176 @@
+"""Checksummed records in one SQLite file, which can erase without free space (journal/phone-database.md)."""
+
+import contextlib
+import os
+import sqlite3
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+import msgspec
+
+from splittune.errors import ConfigurationError, PhoneStorageError
+from splittune.phone.state.files import DATABASE_FILE_NAME, LOST_DATABASE_FILE_NAME, STATE_FORMAT_VERSION
+
+PAGE_BYTES = 4096
+RESERVED_PAGE_COUNT = 8
+"""Free pages that only an erasure may use."""
+_PADDING = bytes(PAGE_BYTES)
+"""Moves a record onto overflow pages. SQLite leaves copies of whatever it moves between b-tree pages."""
+_ZEROS = bytes(1 << 16)
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_PRAGMAS = ("journal_mode=PERSIST", "secure_delete=ON", "synchronous=FULL", "cache_spill=OFF", "fullfsync=ON")
+
+Record = TypeVar("Record")
+
+
+class Database:
+    """Writes are staged in memory until `commit`, so SQLite holds no lock between two calls.
+
+    The methods raise PhoneStorageError or OSError. A corrupt database is discarded before they raise.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / DATABASE_FILE_NAME
+        self._journal_path = directory / f"{DATABASE_FILE_NAME}-journal"
+        self._staged: dict[tuple[str, bytes], Any] = {}
+        os.close(os.open(self._path, os.O_RDONLY | os.O_CREAT, 0o600))
+        with self._convert_errors():
+            self._connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+            for pragma in (f"page_size={PAGE_BYTES}", "temp_store=MEMORY", *_PRAGMAS):
+                self._read_pragma(pragma)
+            self._version = self._read_pragma("user_version")
+            if self._version > STATE_FORMAT_VERSION:
+                raise ConfigurationError(f"{self._path} has format {self._version}; upgrade splittune")
+            # A kill may have interrupted an erasure, and recovery deletes the journal.
+            with contextlib.suppress(OSError):
+                self._allocate_journal()
+        self._clear_journal()
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._version
+
+    @property
+    def has_staged_records(self) -> bool:
+        return bool(self._staged)
+
+    def find_record(self, name: str, key: bytes, record_type: type[Record]) -> Record | None:
+        """Return None if the record is missing or corrupt."""
+        if (name, key) in self._staged or self.is_empty:
+            return self._staged.get((name, key))
+        with self._convert_errors():
+            query = "SELECT checksum, CAST(content AS BLOB) FROM records WHERE name = ? AND key = ?"
+            for checksum, content in self._connection.execute(query, (name, key)).fetchall():
+                if checksum == _compute_checksum(name, key, content or b""):
+                    return msgspec.msgpack.decode(memoryview(content)[PAGE_BYTES:], type=record_type)
+        return None
+
+    def read_record(self, name: str, key: bytes, record_type: type[Record]) -> Record:
+        record = self.find_record(name, key, record_type)
+        return self._raise_corruption(f"a record of `{name}` is damaged") if record is None else record
+
+    def stage_record(self, name: str, key: bytes, record: object) -> None:
+        """A `record` of None deletes the stored one."""
+        self._staged[name, key] = record
+
+    def discard_staged_records(self) -> None:
+        self._staged.clear()
+
+    def commit(self, *, is_erasure: bool = False) -> None:
+        """Write the staged records atomically and durably. An erasure leaves no old content."""
+        with self._convert_errors(), self._connection as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            if self.is_empty:
+                connection.execute("CREATE TABLE records (name, key, checksum, content, UNIQUE (name, key))")
+                connection.execute(f"PRAGMA user_version={STATE_FORMAT_VERSION}")
+            # Deletions come first, because they free pages.
+            for (name, key), record in sorted(self._staged.items(), key=lambda item: item[1] is not None):
+                self._write_row(name, key, record)
+            if not is_erasure:
+                if self._read_pragma("freelist_count") < RESERVED_PAGE_COUNT:
+                    self._write_row("reserve", b"", bytes(2 * RESERVED_PAGE_COUNT * PAGE_BYTES))
+                    self._write_row("reserve", b"", None)
+                self._allocate_journal()
+        self._version = STATE_FORMAT_VERSION
+        self._staged.clear()
+        if is_erasure:
+            self._clear_journal()
+
+    def try_commit(self) -> None:
+        """For records that a server can report again. Full storage must not stop a step that is sent."""
+        try:
+            self.commit()
+        except PhoneStorageError:
+            if not self._path.exists():
+                raise
+            self._staged.clear()
+
+    def close(self) -> None:
+        with contextlib.suppress(AttributeError):
+            self._connection.close()
+
+    def _write_row(self, name: str, key: bytes, record: object) -> None:
+        """SQLite overwrites a row of equal size in place. Otherwise it would allocate before it frees."""
+        content = b"" if record is None else _PADDING + msgspec.msgpack.encode(record)
+        row = (name, key, _compute_checksum(name, key, content), content)
+        execute, condition = self._connection.execute, "WHERE name = ?1 AND key = ?2"
+        update = (
+            f"UPDATE records SET checksum = ?3, content = ?4 {condition} AND length(content) = length(?4)"
+        )
+        if not execute(update, row).rowcount:
+            execute(f"DELETE FROM records {condition}", row[:2])
+            if content:
+                execute("INSERT INTO records VALUES (?1, ?2, ?3, ?4)", row)
+
+    def _read_pragma(self, pragma: str) -> Any:
+        rows = self._connection.execute(f"PRAGMA {pragma}").fetchall()
+        return rows[0][0] if rows else None
+
+    def _allocate_journal(self) -> None:
+        """Append zeros until the journal can hold every page, each with its 8 bytes of header."""
+        byte_count = (self._read_pragma("page_count") + 2) * (PAGE_BYTES + 8)
+        descriptor = os.open(self._journal_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        with os.fdopen(descriptor, "ab") as file:
+            file.write(bytes(max(byte_count - file.seek(0, os.SEEK_END), 0)))
+
+    def _clear_journal(self) -> None:
+        """SQLite clears only the header. The rest has the previous content of every changed page."""
+        with contextlib.suppress(FileNotFoundError), self._journal_path.open("r+b", buffering=0) as file:
+            try:
+                while chunk := file.read(len(_ZEROS)):
+                    if not _ZEROS.startswith(chunk):
+                        os.pwrite(file.fileno(), bytes(len(chunk)), file.tell() - len(chunk))
+                os.fsync(file.fileno())
+            except OSError:
+                # A copy-on-write file system needs free blocks even for an overwrite.
+                self._journal_path.unlink()
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            # The message for a damaged schema quotes its bytes.
+            if code in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
+                self._raise_corruption(str(error))
+            raise PhoneStorageError(f"cannot use {self._path}: {error}") from error
+
+    def _raise_corruption(self, cause: str) -> NoReturn:
+        self.close()
+        discard_database(self._path.parent)
+        raise PhoneStorageError(f"{self._path} was corrupt ({cause}), and is erased; call again")
+
+
+def discard_database(directory: Path) -> None:
+    """Erase all records, and leave an empty file that shows the loss. It needs no free block or inode."""
+    (directory / f"{DATABASE_FILE_NAME}-journal").unlink(missing_ok=True)
+    if (path := directory / DATABASE_FILE_NAME).exists():
+        os.truncate(path, 0)
+        path.replace(directory / LOST_DATABASE_FILE_NAME)
+
+
+def _compute_checksum(name: str, key: bytes, content: bytes) -> bytes:
+    return zlib.crc32(content, zlib.crc32(name.encode() + key)).to_bytes(4)

@@ -1,0 +1,136 @@
+"""Which messages a phone holds, and which ones it must not train on again."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from splittune.phone.state.database import Database
+from splittune.phone.state.records import BatchRecord, MessageRecord
+
+BUCKET_COUNT = 16
+"""Each bucket is one record of the database. All exist from the start, so that a lost one is noticed."""
+
+
+class ListedMessage(NamedTuple):
+    key: bytes
+    has_id: bool
+    text: str
+    text_digest: bytes
+
+
+class MessageIndex:
+    """Its changes are staged in the database. The caller commits them."""
+
+    def __init__(self, database: Database, secret: bytes) -> None:
+        self._database = database
+        self._hasher = hashlib.blake2s(key=secret, digest_size=12)
+        self._buckets: list[dict[bytes, MessageRecord]] = []
+        for key in map(int.to_bytes, range(BUCKET_COUNT)):
+            if database.is_empty:
+                database.stage_record("messages", key, {})
+            self._buckets.append(database.read_record("messages", key, dict[bytes, MessageRecord]))
+
+    def list_messages(self, messages: Iterable[tuple[bytes | None, str]]) -> list[ListedMessage]:
+        """Derive the keys. That of a plain string depends on its text and on its number of earlier copies."""
+        listed = []
+        copy_counts: Counter[bytes] = Counter()
+        for encoded_id, text in messages:
+            digest = self.compute_digest(b"t" + text.encode())
+            if encoded_id is None:
+                copy_counts[digest] += 1
+            key = self.compute_digest(encoded_id or b"c%d %b" % (copy_counts[digest], digest))
+            listed.append(ListedMessage(key, encoded_id is not None, text, digest))
+        return listed
+
+    def compute_digest(self, content: bytes) -> bytes:
+        hasher = self._hasher.copy()
+        hasher.update(content)
+        return hasher.digest()
+
+    def get_record(self, key: bytes) -> MessageRecord | None:
+        return self._buckets[key[0] % BUCKET_COUNT].get(key)
+
+    def set_record(self, key: bytes, record: MessageRecord | None) -> None:
+        bucket = self._buckets[key[0] % BUCKET_COUNT]
+        if record is None:
+            del bucket[key]
+        else:
+            bucket[key] = record
+        self._database.stage_record("messages", (key[0] % BUCKET_COUNT).to_bytes(), bucket)
+
+    def remove_unlisted(
+        self, messages: Sequence[ListedMessage], batches: Mapping[bytes, BatchRecord]
+    ) -> tuple[dict[bytes, bytes | None], set[bytes]]:
+        """Return the held messages that are deleted (None) or have a new key, and the IDs of their batches.
+
+        A plain string that gets an ID, or loses it, is recognized by its text.
+        """
+        digests = {message.key: message.text_digest for message in messages if message.text}
+        unlisted = {
+            key: record
+            for bucket in self._buckets
+            for key, record in bucket.items()
+            if (key not in digests and not record.is_deleted)
+            or (record.text_digest and record.text_digest != digests[key])
+        }
+        successors: dict[tuple[bytes, bool], list[bytes]] = {}
+        for message in reversed(messages) if unlisted else ():
+            if self.get_record(message.key) is None:
+                successors.setdefault((message.text_digest, not message.has_id), []).append(message.key)
+        new_keys: dict[bytes, bytes | None] = {}
+        for key, record in unlisted.items():
+            is_sent = any(batches[batch_id].may_be_trained for batch_id in record.batch_ids)
+            is_remembered = record.has_id and bool(is_sent or record.is_trained or record.trained_ranges)
+            self.set_record(
+                key, MessageRecord(True, is_trained=True, is_deleted=True) if is_remembered else None
+            )
+            if keys := successors.get((record.text_digest, record.has_id)):
+                record.has_id = not record.has_id
+                self.set_record(new_key := keys.pop(), record)
+                new_keys[key] = new_key
+            elif record.text_digest:
+                new_keys[key] = None
+        return new_keys, {batch_id for record in unlisted.values() for batch_id in record.batch_ids}
+
+    def select_new(
+        self, messages: Iterable[ListedMessage], tokenizer_id: str, skips_ids: bool
+    ) -> list[tuple[ListedMessage, MessageRecord]]:
+        """Return the messages that a run may take. With `skips_ids`, those with an ID count as trained."""
+        selected = []
+        for message in messages:
+            record = self.get_record(message.key) or MessageRecord(message.has_id)
+            if record.text_digest or not message.text or (record.is_trained and not record.is_deleted):
+                continue
+            has_foreign_ranges = record.trained_ranges and record.tokenizer_id != tokenizer_id
+            if record.is_trained or has_foreign_ranges or (skips_ids and message.has_id):
+                self.set_record(message.key, MessageRecord(True, is_trained=True))
+            else:
+                selected.append((message, record))
+        return selected
+
+    def release_messages(
+        self,
+        batches: Mapping[bytes, BatchRecord],
+        sent_ranges: Mapping[bytes, list[tuple[int, int]]],
+        tokenizer_id: str,
+    ) -> None:
+        """End a run. Of its messages, only the keys of IDs and the ranges of sent tokens remain."""
+        for key, record in [item for bucket in self._buckets for item in bucket.items()]:
+            if record.is_deleted or not record.has_id:
+                self.set_record(key, None)
+            elif record.text_digest:
+                ranges = (*record.trained_ranges, *sent_ranges.get(key, ()))
+                if all(batches[batch_id].may_be_trained for batch_id in record.batch_ids):
+                    self.set_record(key, MessageRecord(True, is_trained=True))
+                else:
+                    partial = MessageRecord(True, trained_ranges=ranges, tokenizer_id=tokenizer_id)
+                    self.set_record(key, partial if ranges else None)
+
+    def is_covered(self, message: ListedMessage, pending_batch_ids: set[bytes]) -> bool:
+        """Return whether the message is blank or trained, or a run holds it in other batches than those."""
+        if (record := self.get_record(message.key)) is None:
+            return not message.text
+        return record.is_trained or bool(
+            record.text_digest and pending_batch_ids.isdisjoint(record.batch_ids)
+        )

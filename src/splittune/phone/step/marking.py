@@ -1,0 +1,99 @@
+"""Marks a batch's repeated phrases when it is first offered, with the keys from the reply to `join`."""
+
+import numpy as np
+
+from splittune.errors import FrameError
+from splittune.phone.data.phrase_counts import PhraseCounts
+from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content, encode_filter_hashes
+from splittune.phone.data.repetition import RepetitionCounter
+from splittune.phone.runtime import TextRuntime
+from splittune.phone.state.phone_state import PhoneState
+from splittune.phone.state.records import BatchText
+from splittune.phone.state.run import PhoneRun
+
+
+class PhraseMarker:
+    """Marks and counts stay in memory until a batch is sent, so text that is never sent is never counted."""
+
+    def __init__(self, state: PhoneState, run: PhoneRun, runtime: TextRuntime) -> None:
+        self._state = state
+        self._run = run
+        self._runtime = runtime
+        self._keys: tuple[bytes, bytes] | None = None
+        self._counter: RepetitionCounter | None = None
+        self._counts = PhraseCounts()
+        self._stored_tables: list[bytes] = []
+        self._pending_texts: dict[bytes, BatchText] = {}
+        self._new_filter: bytes | None = None
+
+    def set_keys(self, phrase_key: bytes | None, filter_key: bytes | None) -> None:
+        """Neither key may ever be written to storage."""
+        self._keys = (phrase_key, filter_key) if phrase_key and filter_key else None
+
+    def mark_batch(self, batch_id: bytes) -> BatchText:
+        """Return the batch's text with its marks, which never change afterwards."""
+        text = self._pending_texts.get(batch_id) or self._run.read_text(batch_id)
+        is_marked = batch_id in self._pending_texts or self._run.batches[batch_id].is_marked
+        if is_marked or not self._run.record.samples.max_phrase_repetitions:
+            return text
+        counter = self._counter = self._counter or self._create_counter()
+        samples, masks = [], []
+        for segment in text.segments:
+            parts = (segment.preceding_ids, segment.token_ids, segment.following_ids)
+            samples.append([self._runtime.spec.bos_token_id, *parts[0], *parts[1], *parts[2]])
+            masks.append(np.repeat([False, True, False], list(map(len, parts))))
+        label_mask = np.concatenate(masks)
+        ends = np.cumsum([len(segment.token_ids) for segment in text.segments])
+        hashes = np.split(counter.hash_filter_phrases(samples)[label_mask], ends)
+        # An imported batch may be counted already.
+        is_counted = bool(text.segments[0].copy_counts)
+        counts = (
+            [] if is_counted else np.split(counter.count_copies(samples, label_mask).astype(np.uint8), ends)
+        )
+        for index, segment in enumerate(text.segments):
+            segment.copy_counts = segment.copy_counts or counts[index].tobytes()
+            segment.filter_hashes = encode_filter_hashes(hashes[index])
+        self._pending_texts[batch_id] = text
+        return text
+
+    def mark_trained_batches(self) -> None:
+        """Count the batches that an earlier release or a lost session may have sent."""
+        for batch_id, batch in self._run.batches.items():
+            if batch.has_text and batch.may_be_trained and not batch.is_marked and self._keys:
+                self.mark_batch(batch_id)
+        if self._pending_texts.keys() & {
+            key for key, item in self._run.batches.items() if item.may_be_trained
+        }:
+            self.commit_marks()
+
+    def commit_marks(self) -> None:
+        """Commit the run's record, with all marks. A later batch's marks depend on those of earlier ones."""
+        tables = list(self._counts.tables)
+        changed = {
+            index: item
+            for index, item in enumerate(tables)
+            if self._stored_tables[index : index + 1] != [item]
+        }
+        table_count = len(tables) if self._counter else self._run.record.count_table_count
+        self._run.commit_marks(self._pending_texts, changed, table_count, self._new_filter)
+        self._stored_tables, self._pending_texts, self._new_filter = tables, {}, None
+
+    def _create_counter(self) -> RepetitionCounter:
+        if self._keys is None:
+            raise FrameError("the reply to `join` has no phrase_key")
+        record = self._run.record
+        content = self._state.read_filter()
+        if not content:
+            token_count = sum(batch.token_count for batch in record.batches.values())
+            content = self._new_filter = create_filter_content(token_count)
+        self._stored_tables = self._run.read_count_tables()
+        self._counts = PhraseCounts(self._keys[0], self._stored_tables)
+        return RepetitionCounter(
+            self._runtime.tokenizer,
+            record.samples.max_phrase_repetitions,
+            self._counts,
+            eos_token_id=self._runtime.spec.eos_token_id,
+            has_uncounted_messages=record.has_uncounted_messages,
+            phrase_filter=PhraseFilter(self._keys[1], content),
+            has_earlier_runs=record.has_earlier_phrases,
+        )

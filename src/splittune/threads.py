@@ -1,0 +1,65 @@
+"""Threads that return futures. Unlike a `ThreadPoolExecutor`'s, they run after the main thread ends."""
+
+import functools
+import queue
+import threading
+import weakref
+from collections.abc import Callable
+from concurrent.futures import Executor, Future
+from typing import Any, TypeVar
+
+Result = TypeVar("Result")
+_JobQueue = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None]
+
+
+def start_thread(job: Callable[[], Result], name: str) -> Future[Result]:
+    future: Future[Result] = Future()
+    threading.Thread(target=_complete_future, args=(future, job), name=name).start()
+    return future
+
+
+class ThreadPool(Executor):
+    """Its threads end at `shutdown`, or with its last reference. Only daemons may be idle at the exit."""
+
+    def __init__(
+        self, thread_count: int, name: str, initialize: Callable[[], None], *, is_daemon: bool = False
+    ) -> None:
+        self._jobs: _JobQueue = queue.SimpleQueue()
+        self._pending: weakref.WeakSet[Future[Any]] = weakref.WeakSet()
+        self._threads = [
+            threading.Thread(target=_run_jobs, args=(self._jobs, initialize), name=name, daemon=is_daemon)
+            for _ in range(thread_count)
+        ]
+        self._stop_threads = weakref.finalize(self, self._jobs.put, None)
+        for thread in self._threads:
+            thread.start()
+
+    def submit(self, function: Callable[..., Result], /, *arguments: Any, **options: Any) -> Future[Result]:
+        future: Future[Result] = Future()
+        self._pending.add(future)
+        self._jobs.put((future, functools.partial(function, *arguments, **options)))
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        for future in list(self._pending) if cancel_futures else ():
+            future.cancel()
+        self._stop_threads()
+        for thread in self._threads if wait else ():
+            thread.join()
+
+
+def _run_jobs(jobs: _JobQueue, initialize: Callable[[], None]) -> None:
+    initialize()
+    while item := jobs.get():
+        _complete_future(*item)
+        # An idle thread must not keep its last job's tensors.
+        del item
+    jobs.put(None)
+
+
+def _complete_future(future: Future[Result], job: Callable[[], Result]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(job())
+        except BaseException as error:
+            future.set_exception(error)
