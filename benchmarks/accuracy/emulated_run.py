@@ -25,7 +25,7 @@ from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import compute_update_weight
+from splittune.training.update_weight import weigh_update
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -86,6 +86,7 @@ class EmulatedStream:
         self.stalenesses: list[float] = []
         self.gradient_norms: list[float] = []
         self.update_weights: list[float] = []
+        self.clipped_update_count = 0
         self.unclaimed_token_count = 0
         self._optimizer = optimizer
         self._clip_norm = clip_norm
@@ -96,10 +97,11 @@ class EmulatedStream:
         return len(self.stalenesses)
 
     def add_update(self, update: Update, round_token_count: int, progress: RunProgress) -> None:
-        weight = compute_update_weight(
+        update.gradient, weight, is_clipped = weigh_update(
             update.gradient, update.token_count, update.weighted_token_count, self._clip_norm
         )
         self.update_weights.append(weight)
+        self.clipped_update_count += is_clipped
         self._updates.append((weight, update))
         self.unclaimed_token_count += update.token_count
         if self.unclaimed_token_count >= round_token_count:
@@ -146,11 +148,18 @@ class EmulatedRun:
         phones: list[list[TokenBatch]],
         capacity: Capacity,
         submit_step: Callable[[StepRequest], Future[StepReply]],
+        initial_weights: np.ndarray | None = None,
     ) -> None:
-        weights = np.split(initialize_adapters(spec, settings.seed).numpy(), [spec.phone_layout.value_count])
+        """`initial_weights` are the trained adapters from which the run starts, if any."""
+        start_weights = (
+            initialize_adapters(spec, settings.seed).numpy() if initial_weights is None else initial_weights
+        )
+        weights = np.split(start_weights, [spec.phone_layout.value_count])
         self._plan_traffic = create_traffic_planner(settings, spec)
-        optimizers = create_optimizers(settings.training, spec, plan_traffic=self._plan_traffic)
-        clip_norms = measure_clip_norms(spec, settings.training)
+        optimizers = create_optimizers(
+            settings.training, spec, initial_weights is not None, self._plan_traffic
+        )
+        clip_norms = measure_clip_norms(spec, settings.training, initial_weights)
         self.phone_stream = EmulatedStream(optimizers.phone, weights[0], clip_norms.phone)
         self.shard_stream = EmulatedStream(optimizers.shard, weights[1], clip_norms.shard)
         self.references: dict[tuple[int, int], tuple[Reference, ...]] = {}

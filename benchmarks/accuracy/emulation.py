@@ -42,6 +42,7 @@ from splittune.model.checkpoint import Checkpoint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data.batches import group_samples, tokenize_messages
+from splittune.phone.data.phrase_filter import PhraseFilter, add_filter_hashes, encode_filter_hashes
 from splittune.phone.data.reader import Messages, hold_out_users, read_messages
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.processes import count_usable_cores
@@ -110,16 +111,33 @@ def _serve_request(request: StepRequest) -> StepReply:
     return _worker.serve_request(request)
 
 
-def build_batches(messages: Messages, spec: ModelSpec, settings: RunSettings) -> list[list[TokenBatch]]:
-    """Return each user's batches."""
+def build_batches(
+    messages: Messages,
+    spec: ModelSpec,
+    settings: RunSettings,
+    filters: dict[str, bytes] | None = None,
+    has_earlier_runs: bool = False,
+) -> list[list[TokenBatch]]:
+    """Return each user's batches, and add their phrases to that user's phrase filter in `filters`."""
     tokenizer = load_tokenizer(spec)
-    users = []
-    for texts in messages.values():
+    users: list[list[TokenBatch]] = []
+    for user, texts in messages.items():
         counter = RepetitionCounter(
-            tokenizer, settings.samples.max_phrase_repetitions, eos_token_id=spec.eos_token_id
+            tokenizer,
+            settings.samples.max_phrase_repetitions,
+            eos_token_id=spec.eos_token_id,
+            phrase_filter=PhraseFilter(bytes(16), filters[user]) if filters else None,
+            has_earlier_runs=has_earlier_runs,
         )
-        batches = group_samples(tokenize_messages(texts, tokenizer, spec, settings.samples), settings.samples)
-        users.append(list(map(counter.mark_batch, batches)))
+        users.append([])
+        for samples in group_samples(
+            tokenize_messages(texts, tokenizer, spec, settings.samples), settings.samples
+        ):
+            users[-1].append(counter.mark_batch(samples))
+            if filters:
+                filters[user] = add_filter_hashes(
+                    filters[user], [encode_filter_hashes(counter.filter_hashes)]
+                )
     token_count = sum(batch.layout.token_count for batches in users for batch in batches)
     progress = RunProgress(reported_token_count=settings.training.epochs * token_count)
     copy_limit = compute_copy_limit(
@@ -164,6 +182,7 @@ def train_adapters(
     order: str,
     active_phone_count: int | None,
     worker_count: int,
+    initial_weights: np.ndarray | None = None,
 ) -> tuple[np.ndarray, EmulatedRun]:
     """Return the exported adapters, and the finished run."""
     global _worker
@@ -175,7 +194,9 @@ def train_adapters(
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
         submit_step = partial(pool.submit, _serve_request)
         spec = worker.shard_model.spec
-        run = EmulatedRun(settings, spec, worker.codec.adapters, worker.phones, capacity, submit_step)
+        run = EmulatedRun(
+            settings, spec, worker.codec.adapters, worker.phones, capacity, submit_step, initial_weights
+        )
         for phone_index in list(dict.fromkeys(step.phone_index for step in steps))[:active_phone_count]:
             run.join_phone(phone_index)
         for step in steps:
@@ -218,10 +239,14 @@ def emulate_run(
     training_seconds = time.perf_counter() - start_time
     held_out = list(itertools.chain.from_iterable(build_batches(held_out_messages, spec, settings)))
     evaluator = Evaluator(spec, ComputeSettings())
-    base, trained = evaluator.evaluate_all([None, torch.from_numpy(weights)], held_out)
+    last_weights = np.concatenate([run.phone_stream.weights, run.shard_stream.weights])
+    base, trained, last = evaluator.evaluate_all(
+        [None, *map(torch.from_numpy, (weights, last_weights))], held_out
+    )
     layouts = [batch.layout for batches in worker.phones for batch in batches]
     return {
         "perplexity": trained.perplexity,
+        "last_version_perplexity": last.perplexity,
         "base_perplexity": base.perplexity,
         "phone_count": len(worker.phones),
         "token_count": sum(layout.token_count for layout in layouts),

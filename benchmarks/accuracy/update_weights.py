@@ -8,6 +8,7 @@ The two files of this benchmark also run in a checkout of an earlier release, wi
 
 import argparse
 import collections
+import hashlib
 import itertools
 import json
 import random
@@ -105,7 +106,24 @@ def summarize_updates(weights: list[float], norms: list[float]) -> Record:
     }
 
 
-def run_case(case_name: str, corpus: Path, seed: int, overrides: dict[str, str]) -> Record:
+def hash_request(request: StepRequest, batch: TokenBatch, factor: float) -> bytes:
+    """Return a digest of all that determines a step's reply, given the run's settings."""
+    references = [reference.digest for reference in request.references]
+    tokens = [tensor.tolist() for tensor in (batch.input_ids, batch.first_labels, batch.labels)]
+    description = repr((request.step, request.traffic_plan, references, batch.layout, tokens, factor))
+    return hashlib.sha256(
+        description.encode() + request.phone_canonical + request.shard_weights.tobytes()
+    ).digest()
+
+
+def run_case(
+    case_name: str,
+    corpus: Path,
+    seed: int,
+    overrides: dict[str, str],
+    replies: dict[bytes, Future[StepReply]],
+) -> Record:
+    """`replies` is a cache for one seed, since a case repeats `honest` until its added phones join."""
     case = CASES[case_name]
     settings = build_settings({"seed": seed} | overrides)
     spec = inspect_model(settings.model)
@@ -127,8 +145,12 @@ def run_case(case_name: str, corpus: Path, seed: int, overrides: dict[str, str])
         worker = replace(worker, phones=worker.phones[:honest_count] + added_phones)
 
     def submit_step(request: StepRequest) -> Future[StepReply]:
-        is_added = request.step.phone_index >= honest_count
-        return serve_request(worker, request, GRADIENT_FACTORS.get(case.kind or "", 1) if is_added else 1)
+        step = request.step
+        factor = GRADIENT_FACTORS.get(case.kind or "", 1) if step.phone_index >= honest_count else 1
+        key = hash_request(request, worker.phones[step.phone_index][step.batch_index], factor)
+        if key not in replies:
+            replies[key] = serve_request(worker, request, factor)
+        return replies[key]
 
     run = EmulatedRun(
         settings, spec, worker.codec.adapters, worker.phones, Capacity(**case.capacity), submit_step
@@ -220,9 +242,13 @@ def main() -> None:
     if arguments.case and not arguments.corpus:
         parser.error("--case needs --corpus")
     overrides = dict(assignment.split("=", 1) for assignment in arguments.set)
-    for case_name, seed in itertools.product(arguments.case, arguments.seed):
+    for seed, case_name in itertools.product(arguments.seed, arguments.case):
+        if case_name == arguments.case[0]:
+            replies: dict[bytes, Future[StepReply]] = {}
         key = {"release": arguments.release, "corpus": arguments.corpus.name, "case": case_name, "seed": seed}
-        record = key | {"overrides": overrides} | run_case(case_name, arguments.corpus, seed, overrides)
+        record = (
+            key | {"overrides": overrides} | run_case(case_name, arguments.corpus, seed, overrides, replies)
+        )
         with arguments.results.open("a") as file:
             file.write(json.dumps(record) + "\n")
     records = list(map(json.loads, arguments.results.read_text().splitlines()))

@@ -30,7 +30,7 @@ from splittune.shard.store_client import StoreClient
 from splittune.store.ledger import Ledger
 from splittune.store.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
 from splittune.training.traffic_plan import plan_traffic
-from splittune.training.update_weight import compute_update_weight
+from splittune.training.update_weight import weigh_update
 
 CLIP_NORM = 1e6
 """No synthetic update reaches it."""
@@ -230,7 +230,7 @@ class LoadedShard:
     ) -> None:
         """Weigh and commit the update. Like a phone, retry it after a refusal that has a hint."""
         arguments = (update.gradient, update.token_count, update.token_count, CLIP_NORM)
-        weight = await asyncio.to_thread(compute_update_weight, *arguments)
+        _, weight, _ = await asyncio.to_thread(weigh_update, *arguments)
         while True:
             try:
                 await commit(dataclasses.replace(update, weight=weight))

@@ -100,8 +100,7 @@ def test_harmful_phones_send_impossible_or_unrelated_gradients(tmp_path):
 
     honest, flipped, scaled, garbage = updates.values()
     assert flipped.weight == scaled.weight == 0 < min(honest.weight, garbage.weight)
-    difference = garbage.sketch / garbage.weight - honest.sketch / honest.weight
-    assert np.linalg.norm(difference) > 0.05 * np.linalg.norm(honest.sketch / honest.weight)
+    assert np.linalg.norm(garbage.sketch - honest.sketch) > 0.05 * np.linalg.norm(honest.sketch)
 
 
 def test_every_phone_of_the_data_trains_whatever_the_evaluating_fraction(tmp_path):

@@ -19,14 +19,15 @@ from tests.pretrained_model import create_pretrained_model
 from tests.tiny_models import create_tiny_model
 
 
-def test_honest_run_is_hardly_clipped(tmp_path):
+def test_most_updates_of_an_honest_run_are_not_clipped(tmp_path):
     with use_single_thread():
         model_directory = create_pretrained_model(tmp_path)
     values = {"model.name": str(model_directory), "codec.name": "none", "samples.batch_token_count": 256}
     settings = build_settings(values | {"samples.max_phrase_repetitions": 0})
     worker = create_worker(settings, read_messages(example.TRAIN_PATH, settings.data))
     _, run = train_adapters(settings, worker, Capacity(), "steered", None, 1)
-    assert min(np.mean(stream.update_weights) for stream in (run.phone_stream, run.shard_stream)) > 0.95
+    for stream in (run.phone_stream, run.shard_stream):
+        assert stream.clipped_update_count < 0.25 * len(stream.update_weights)
 
 
 def test_norms_follow_the_adapters_scale_and_the_initial_adapter(tmp_path):

@@ -9,7 +9,7 @@ from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer
-from splittune.training.update_weight import compute_norm, compute_update_weight, count_weighted_tokens
+from splittune.training.update_weight import compute_norm, count_weighted_tokens, weigh_update
 
 CLIP_NORM = 3.0
 
@@ -20,32 +20,32 @@ def create_gradient(norm):
 
 @pytest.mark.parametrize("token_count", [2, 100, 4096])
 @pytest.mark.parametrize("norm_ratio", [0, 1e-15, 0.99, 1.5, -20, 1e30])
-def test_weighted_gradient_is_clipped_and_never_discarded_for_its_norm(token_count, norm_ratio):
+def test_gradient_is_clipped_and_keeps_the_weight_of_its_steps(token_count, norm_ratio):
     max_norm = CLIP_NORM * math.sqrt(token_count)
     gradient = create_gradient(norm_ratio * max_norm)
-    weight = compute_update_weight(gradient, token_count, token_count, CLIP_NORM)
-    assert weight == pytest.approx(1 / max(abs(norm_ratio), 1), rel=1e-5, abs=0)
-
-
-@pytest.mark.parametrize("weighted_token_count", [0, 1, 25])
-def test_clipped_update_also_has_the_weight_of_its_steps(weighted_token_count):
-    weight = compute_update_weight(create_gradient(20 * CLIP_NORM), 100, weighted_token_count, CLIP_NORM)
-    assert weight == pytest.approx(weighted_token_count / 200)
+    update = weigh_update(gradient, token_count, token_count // 2, CLIP_NORM)
+    assert update.gradient == pytest.approx(
+        create_gradient(np.clip(norm_ratio, -1, 1) * max_norm), abs=0, rel=1e-5
+    )
+    assert (update.weight, update.is_clipped) == (0.5, abs(norm_ratio) > 1)
+    assert np.array_equal(gradient, create_gradient(norm_ratio * max_norm))
 
 
 @pytest.mark.parametrize("value", [math.nan, math.inf])
 def test_gradient_that_is_not_finite_is_refused_even_with_weight_0(value):
     with pytest.raises(FrameError, match="not finite"):
-        compute_update_weight(create_gradient(value), 100, 0, CLIP_NORM)
+        weigh_update(create_gradient(value), 100, 0, CLIP_NORM)
 
 
 def test_weight_above_1_is_refused():
     with pytest.raises(FrameError, match="weighted_token_count is 101; expected at most 100"):
-        compute_update_weight(create_gradient(1), 100, 101, CLIP_NORM)
+        weigh_update(create_gradient(1), 100, 101, CLIP_NORM)
 
 
 @pytest.mark.parametrize("copy_count", [4, EARLIER_RUN_COPY_COUNT])
-@pytest.mark.parametrize(("marked_row_count", "expected_token_count"), [(0, 200), (75, 100), (150, 0)])
+@pytest.mark.parametrize(
+    ("marked_row_count", "expected_token_count"), [(0, 200), (75, 200), (135, 40), (150, 0)]
+)
 def test_first_labels_do_not_raise_the_weight_of_short_repeated_messages(
     copy_count, marked_row_count, expected_token_count
 ):

@@ -29,7 +29,6 @@ from splittune.training.stream_optimizer import RoundSum, create_optimizers
 from splittune.training.update_weight import compute_norm
 
 RATIO_TO_MEDIAN = 2.5
-"""A norm that is too low costs more than one that is too high, since it shortens every step."""
 PROBE_ROUND_COUNT = 16
 MEASURED_ROUND_COUNT = 8
 """The last rounds of the probe."""

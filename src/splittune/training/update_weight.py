@@ -1,33 +1,48 @@
 """The weight of an update in its round. No other update affects it (journal/update-weights.md)."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
 
+FULL_WEIGHT_UNMARKED_FRACTION = 0.5
+"""Ordinary text has some marks too, and a later run's phrase filter marks an eighth of all new rows."""
+
+
+class WeightedUpdate(NamedTuple):
+    gradient: np.ndarray
+    weight: float
+    """From 0 to 1. It multiplies the gradient in the round's sum, and its mean scales the round's step."""
+    is_clipped: bool
+
 
 def count_weighted_tokens(layout: BatchLayout, is_plausible: bool) -> int:
-    """Return a step's tokens times the fraction of its rows that have no repetition mark.
+    """Return a step's tokens times its weight, which follows the fraction of rows without a repetition mark.
 
     The optimizer normalizes every round, so it would scale the gradient of repeated text to a full step.
     `is_plausible` is the result of `is_head_gradient_plausible`.
     """
     unmarked_fraction = 1 - len(layout.repetitions) / (layout.row_count - 1)
-    return round(unmarked_fraction * layout.token_count) if is_plausible else 0
+    weight = min(unmarked_fraction / FULL_WEIGHT_UNMARKED_FRACTION, 1) if is_plausible else 0
+    return round(weight * layout.token_count)
 
 
-def compute_update_weight(
+def weigh_update(
     gradient: np.ndarray, token_count: int, weighted_token_count: int, clip_norm: float
-) -> float:
-    """Return a weight from 0 to 1 for `gradient`, which is a sum over `token_count` tokens.
+) -> WeightedUpdate:
+    """`gradient` is a sum over `token_count` tokens, and is not modified. Raises FrameError.
 
-    `weighted_token_count` is the sum of `count_weighted_tokens` over its steps. Raises FrameError.
+    `weighted_token_count` is the sum of `count_weighted_tokens` over the update's steps. Clipping leaves the
+    weight alone, or a run whose norms outgrow `clip_norm` would lose its learning rate.
     """
     if weighted_token_count > token_count:
         raise FrameError(f"weighted_token_count is {weighted_token_count}; expected at most {token_count}")
-    return weighted_token_count / token_count * compute_clip_factor(gradient, token_count, clip_norm)
+    factor = compute_clip_factor(gradient, token_count, clip_norm)
+    clipped_gradient = gradient * np.float32(factor) if factor < 1 else gradient
+    return WeightedUpdate(clipped_gradient, weighted_token_count / token_count, factor < 1)
 
 
 def compute_clip_factor(gradient: np.ndarray, token_count: int, clip_norm: float) -> float:

@@ -21,7 +21,7 @@ from splittune.shard.step.attempts import Attempt
 from splittune.shard.step.computation import GradientResult
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.store.records import PhoneUpdate, ShardUpdate, StoredReceipt, Stream
-from splittune.training.update_weight import compute_update_weight
+from splittune.training.update_weight import WeightedUpdate, weigh_update
 
 MAX_LOSS_PER_TOKEN = 100.0
 COUNTER_NAMES = (
@@ -67,7 +67,7 @@ class UpdateService:
             held_receipt = StoredReceipt(step_index=held.step_index, attempt_id=held.attempt_id)
         gradient = result.adapter_gradient.numpy()
         is_loss_valid = abs(result.loss_sum) < MAX_LOSS_PER_TOKEN * layout.token_count
-        weight = await self._compute_weight(
+        gradient, weight, _ = await self._weigh_update(
             gradient, layout.token_count, result.weighted_token_count, self.clip_norms.shard
         )
         update = ShardUpdate(
@@ -107,7 +107,7 @@ class UpdateService:
         if request.token_count == 0:
             raise FrameError("token_count is 0; it must be the sum over the update's steps")
         gradient = await asyncio.to_thread(self.adapter_codec.decode_gradient, request.gradient_frame)
-        weight = await self._compute_weight(
+        gradient, weight, _ = await self._weigh_update(
             gradient, request.token_count, request.weighted_token_count, self.clip_norms.phone
         )
         update = PhoneUpdate(
@@ -128,11 +128,9 @@ class UpdateService:
             self._counters["phone_update_tokens_total"] += request.token_count
         return self.signer.sign_receipt(Stream.PHONE, phone_id, saved.step_indices[0], saved.attempt_id)
 
-    async def _compute_weight(
+    async def _weigh_update(
         self, gradient: np.ndarray, token_count: int, weighted_token_count: int, clip_norm: float
-    ) -> float:
-        weight = await asyncio.to_thread(
-            compute_update_weight, gradient, token_count, weighted_token_count, clip_norm
-        )
-        self._counters["clipped_updates_total"] += weight < weighted_token_count / token_count
-        return weight
+    ) -> WeightedUpdate:
+        update = await asyncio.to_thread(weigh_update, gradient, token_count, weighted_token_count, clip_norm)
+        self._counters["clipped_updates_total"] += update.is_clipped
+        return update
