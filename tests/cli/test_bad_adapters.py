@@ -2,21 +2,43 @@
 
 import json
 import shutil
+import string
 
 import pytest
+import torch
+from tokenizers import Tokenizer
 
 import splittune
 from splittune.cli.main import main
 from splittune.run.directory import RunDirectory
-from tests.cluster_harness import SMALL_SETTINGS, write_data_file
+from tests.cluster_harness import SMALL_SETTINGS
+from tests.model.reference import load_stock_model
 from tests.tiny_models import create_tiny_model
+
+
+def write_likeliest_text(model_directory, path):
+    """Write the base model's greedy continuations in lowercase letters, which other weights predict worse."""
+    model = load_stock_model(model_directory)
+    tokenizer = Tokenizer.from_file(str(model_directory / "tokenizer.json"))
+    letter_ids = torch.tensor(tokenizer.encode(string.ascii_lowercase).ids)
+    token_ids = torch.stack([torch.zeros_like(letter_ids), letter_ids], 1)
+    for _ in range(30):
+        next_ids = letter_ids[model(token_ids).logits[:, -1, letter_ids].argmax(1)]
+        token_ids = torch.cat([token_ids, next_ids[:, None]], 1)
+    path.write_text(
+        "user,text\n" + "".join(f"a,{text}\n" for text in tokenizer.decode_batch(token_ids.tolist()))
+    )
+    return path
 
 
 @pytest.fixture(scope="module")
 def diverged_path(tmp_path_factory):
-    """Training on one letter raises the loss of the held-out text."""
+    """Training on one letter raises the loss of the held-out text.
+
+    Its 20,000 tokens need several rounds even if the aggregator starts late. The first has little effect.
+    """
     directory = tmp_path_factory.mktemp("diverged")
-    rows = (f"u{index % 2},{'Q' * (5 + index)}\n" for index in range(40))
+    rows = (f"u{index % 2},{'Q' * (5 + index)}\n" for index in range(110))
     (directory / "train.csv").write_text("user,text\n" + "".join(rows))
     values = {
         "model.name": str(create_tiny_model("gpt2", directory / "model")),
@@ -30,7 +52,7 @@ def diverged_path(tmp_path_factory):
         directory / "train.csv",
         directory / "run",
         splittune.build_settings(SMALL_SETTINGS | values),
-        evaluation_data=write_data_file(directory / "held_out.jsonl", [30]),
+        evaluation_data=write_likeliest_text(directory / "model", directory / "held_out.csv"),
     )
     assert summary.is_worse_than_start
     return directory / "run"
