@@ -16,6 +16,7 @@ import torch
 from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.codec.registry import create_codec
 from splittune.config.loading import build_settings
+from splittune.ledger.records import AdapterVersion, Stream
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import BatchLayout
 from splittune.model.parts import ShardModel
@@ -23,7 +24,6 @@ from splittune.model.spec import inspect_model
 from splittune.processes import configure_allocator
 from splittune.shard.step.computation import ComputeResources, ShardComputation
 from splittune.shard.step.passes import LocalPasses
-from splittune.store.records import AdapterVersion, Stream
 
 LAYOUT = BatchLayout((15,) * 64)
 

@@ -10,14 +10,17 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from splittune.cli.admin_client import send_admin_request
 from splittune.config.loading import build_settings, format_settings
+from splittune.ledger.records import RunState
 from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.history import HISTORY_FILE_NAME, read_history
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
+from splittune.processes import exit_with_parent
+from splittune.protocol.messages import AdminRequest
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LocalCluster, reserve_shard_urls
-from splittune.store.records import RunState
 from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
 
@@ -28,6 +31,14 @@ SMALL_SETTINGS = {
     "shard.worker_count": 2,
     "phone.max_wait_seconds": math.inf,
 }
+AGGREGATOR_WITHOUT_ROUNDS_SCRIPT = """
+import pathlib, sys
+
+from splittune.aggregator.process import serve_run
+from splittune.run.directory import RunDirectory
+
+serve_run(RunDirectory(pathlib.Path(sys.argv[1])), lambda ledger, **keywords: [])
+"""
 
 
 def create_messages(count, seed=0):
@@ -93,6 +104,22 @@ class Harness:
         options += ["--config", self.config_path, "--state-dir", self.get_shard_directory(index)]
         self.cluster.start_process(name, ["shard", self.run.path, *options, *extra_options])
 
+    def start_aggregator(self, *, commits_rounds=True):
+        """Replace the aggregator, if one runs. Shards need one even if a test needs no rounds."""
+        if previous := self.cluster.processes.get("aggregator"):
+            previous.terminate()
+            previous.wait()
+        if commits_rounds:
+            self.cluster.start_process("aggregator", ["aggregator", self.run.path])
+        else:
+            command = [sys.executable, "-c", AGGREGATOR_WITHOUT_ROUNDS_SCRIPT, self.run.path]
+            self.cluster.processes["aggregator"] = subprocess.Popen(command, preexec_fn=exit_with_parent)
+
+    def drain_shard(self, shard_id):
+        secret = self.run.admin_secret_path.read_text()
+        request = AdminRequest("drain-shard", shard_id)
+        send_admin_request(self.run.bundle.shard_urls, self.run.bundle.authority_pem, secret, request)
+
     def stop_shard(self, index):
         process = self.cluster.processes[f"shard-{index}"]
         process.terminate()
@@ -131,12 +158,12 @@ class Harness:
 
 @contextlib.contextmanager
 def start_harness(directory, values=None, *, shard_count=1, has_aggregator=True):
+    """Without `has_aggregator`, an aggregator holds the ledger but commits no rounds."""
     with LocalCluster(directory / "logs") as cluster, reserve_shard_urls(shard_count) as shard_urls:
         harness = Harness(directory, cluster, values or {}, shard_urls)
         with contextlib.closing(harness.ledger):
             for index in range(shard_count):
                 harness.start_shard(index)
-            if has_aggregator:
-                cluster.start_process("aggregator", ["aggregator", harness.run.path])
+            harness.start_aggregator(commits_rounds=has_aggregator)
             harness.wait_for_shards(shard_count)
             yield harness

@@ -1,7 +1,5 @@
 """Pausing a server's process."""
 
-import contextlib
-import fcntl
 import os
 
 import psutil
@@ -21,14 +19,3 @@ def _is_thread_stopped(thread_id):
         return psutil.Process(thread_id).status() == psutil.STATUS_STOPPED
     except psutil.NoSuchProcess:
         return False
-
-
-@contextlib.contextmanager
-def hold_write_lock(run):
-    """Hold the embedded store's write lock. A server that was paused with it would block all others."""
-    descriptor = os.open(run.path, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)

@@ -11,13 +11,13 @@ LAYERS = (
     {"errors", "event_loop", "futures", "sockets", "threads", "processes", "example", "kernels"},
     {"files", "forking", "monitoring"},
     {"config"},
-    {"model", "replication", "objects"},
+    {"model", "objects"},
     {"codec", "commitlog", "replica"},
     {"references", "training"},
     {"ledger"},
-    {"store"},
     {"evaluation", "upgrade"},
     {"protocol"},
+    {"rpc"},
     {"phone", "run"},
     {"shard"},
     {"aggregator"},
@@ -50,4 +50,4 @@ def test_phone_imports_no_server_library():
     script = "import sys, splittune.phone.app, splittune.codec.registry; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert "splittune.phone.session.trainer" in modules
-    assert not modules & {"transformers", "peft", "sqlalchemy", "aiohttp", "splittune.store"}
+    assert not modules & {"transformers", "peft", "aiohttp", "splittune.ledger"}

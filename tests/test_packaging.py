@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[1]
 PHONE_PROGRAM = """
 import sys
 
-absent = "transformers peft matplotlib huggingface_hub sqlalchemy psycopg aiohttp prometheus_client scipy"
+absent = "transformers peft matplotlib huggingface_hub psycopg aiohttp prometheus_client scipy"
 sys.modules.update(dict.fromkeys(absent.split()))
 
 import splittune
@@ -43,7 +43,7 @@ def test_without_server_libraries_the_phone_api_imports_and_the_rest_names_the_f
         [sys.executable, "-c", PHONE_PROGRAM], capture_output=True, text=True, check=False
     )
     assert "splittune-phone runs only phones" in result.stdout, result.stderr
-    assert result.stderr.startswith("splittune: error: the module sqlalchemy is not installed")
+    assert result.stderr.startswith("splittune: error: the module aiohttp is not installed")
 
 
 def test_requirements_exclude_releases_of_psycopg_whose_large_writes_stall():

@@ -32,11 +32,12 @@ from splittune.config.model import ComputeSettings
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.errors import RefusalCode
+from splittune.ledger.creation import create_run
+from splittune.ledger.opening import open_ledger
+from splittune.ledger.records import PhoneUpdate, ShardUpdate, Stream
 from splittune.model.adapters import initialize_adapters
 from splittune.phone.data.reader import Messages, read_messages
 from splittune.report.evaluation import Evaluator
-from splittune.store.ledger import Ledger, create_run
-from splittune.store.records import PhoneUpdate, ShardUpdate, Stream
 from splittune.training.round_plan import plan_rounds
 from splittune.training.stream_optimizer import create_optimizers
 from splittune.training.traffic_plan import TrafficPlan
@@ -73,7 +74,7 @@ class PrivateRun:
             phone_canonical=quantize(phone_weights, None),
             privacy=settings.training.differential_privacy,
         )
-        self.ledger = Ledger(store, RUN_ID)
+        self.ledger = open_ledger(store, RUN_ID)
         stream_optimizers = {Stream.PHONE: optimizers.phone, Stream.SHARD: optimizers.shard}
         self._seconds = 0.0
         self._aggregator = Aggregator(

@@ -69,8 +69,7 @@ def print_summary(record: Record) -> None:
     counts["residual_steps"] = sum(attempt.grant["version"] > 0 for attempt in record.list_saved_attempts())
     counts["max_admitted_tokens"] = max(count for _, count in limits.list_admitted_token_counts(record))
     counts["max_keyframe_window_bytes"] = max(count for _, count in limits.list_keyframe_windows(record))
-    for name in ("direct_commits_total", "hedged_commits_total"):
-        counts[f"max_{name}"] = max(sample[name] for sample in record.list_samples())
+    counts["max_hedged_commits"] = max(sample["hedged_commits_total"] for sample in record.list_samples())
     print(counts)
     print(dict(collections.Counter(refusal["code"] for _, refusal in record.list_refusals())))
     receipt_intervals = list(itertools.pairwise(durability.list_receipt_times(record)))

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 ROLES = ("store", "shard", "aggregator", "phones")
-DEFAULT_PORTS = {"store": 5440, "shard": 8443}
+DEFAULT_PORTS = {"store": 5440, "shard": 8443, "aggregator": 9100}
 EPOCH_COUNT = 4
 MAX_REFERENCE_AGE = 3
 BATCH_TOKEN_COUNT = 256
@@ -22,7 +22,7 @@ class Fault(msgspec.Struct, frozen=True):
     """A case of `Machine._inject_fault`, or one that the machines' operator injects from outside:
     `power_loss`, `partition` or `one_way_partition`."""
     targets: tuple[str, ...]
-    """Machines or roles. `primary`, `standby0` and `standby1` are resolved when the episode starts."""
+    """Machines or roles. `primary` is the aggregator that leads when the episode starts."""
     start_seconds: float = 0
     end_seconds: float = 14
     other_side: tuple[str, ...] = ()
@@ -82,25 +82,28 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
         )
 
     primary = ("primary",)
+    first, second, third = ((name,) for name in generator.sample([f"store{index}" for index in range(3)], 3))
     episodes = [
         [Fault("kill", draw("shard"))],
         [Fault("pause", draw("shard"))],
         [Fault("partition", draw("shard"))],
-        [Fault("partition", draw("shard"), other_side=("store",))],
+        [Fault("partition", draw("shard"), other_side=("aggregator",))],
         [Fault("kill", primary)],
         [Fault("pause", primary)],
-        [Fault("old_disk", primary + draw("shard"), 0, 2)],
-        [Fault("empty_disk", primary + draw("shard"), 0, 2)],
+        [Fault("kill", first)],
+        [Fault("pause", second)],
+        [Fault("old_disk", primary + draw("store", "shard"), 0, 2)],
+        [Fault("empty_disk", primary + draw("store", "shard"), 0, 2)],
         [Fault("old_disk", ("aggregator0",)), Fault("empty_disk", ("aggregator1",))],
         [
-            Fault("kill", ("standby0",), 0, 6),
-            Fault("kill", primary, 4, 11),
-            Fault("old_disk", ("standby1",), 4, 6),
+            Fault("kill", first, 0, 6),
+            Fault("kill", primary + second, 4, 11),
+            Fault("old_disk", third, 4, 6),
         ],
-        [Fault("pause", ("standby0", "standby1"), 0, 9)],
-        [Fault("pause", primary + draw("shard", "aggregator")), Fault("old_disk", ("standby0",), 8, 9)],
+        [Fault("pause", first + second, 0, 9)],
+        [Fault("pause", primary + first + draw("shard")), Fault("old_disk", second, 8, 9)],
         [Fault("old_disk", draw("phones"), 0, 1), Fault("kill", draw("shard", "aggregator"), 0, 5)],
-        [Fault("empty_disk", ("standby1", *draw("phones")), 0, 1), Fault("kill", primary, 3, 8)],
+        [Fault("empty_disk", third + draw("phones"), 0, 1), Fault("kill", primary + first, 3, 8)],
         [
             Fault("pause", draw("phones")),
             Fault("empty_disk", draw("shard"), 0, 1),
@@ -110,16 +113,14 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
         [Fault("pause-run", (), 0, 10), Fault("kill", primary, 2, 5)],
         [Fault("revoke-phone", (), 0, 0), Fault("drain-shard", draw("shard"), 1, 20)],
         [Fault("kill", ("aggregator",))],
-        [Fault("pause", ("aggregator",)), Fault("kill", primary, 3, 8)],
-        [Fault("pause_postmaster", primary)],
-        [Fault("pause_postgres", primary)],
+        [Fault("pause", ("aggregator",)), Fault("kill", first, 3, 8)],
         [
-            Fault("kill", ("standby1",), 0, 7),
-            Fault("old_postgres_data", ("standby0",), 5, 9),
-            Fault("kill", primary, 5.2, 9),
+            Fault("kill", third, 0, 7),
+            Fault("live_old_disk", second, 5, 9),
+            Fault("kill", primary + first, 5.2, 9),
         ],
     ]
-    # Faults from outside name machines. They hit the three members in turn, and so the primary at least once.
+    # Faults from outside name machines. They hit the three members in turn.
     power_losses = [
         [Fault("power_loss", ("store0", *draw("phones")), 0, 3)],
         [Fault("power_loss", ("store1", *draw("shard", "aggregator")), 0, 3)],
@@ -133,7 +134,7 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
         ],
         [Fault("one_way_partition", ("store2", *draw("phones")))],
     ]
-    # Each sequence hits both aggregators, and so the one that commits the first shards' updates.
+    # Each sequence hits both aggregators, and so the one that leads.
     aggregator_faults = [
         [[Fault(kind, (name,), other_side=other_side)] for name in ("aggregator0", "aggregator1")]
         for kind, other_side in (("pause", ()), ("partition", ("shard",)), ("partition", ("store",)))

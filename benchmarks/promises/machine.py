@@ -17,31 +17,34 @@ import subprocess
 import sys
 import time
 import urllib.parse
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import psutil
-import psycopg
 from tokenizers import Tokenizer
 
 from benchmarks.promises.deployment import Deployment, Fault, get_role
 from benchmarks.promises.disk_scan import PLANTED_MESSAGE, list_encodings, read_reference_prefixes, scan_files
 from benchmarks.promises.json_lines import append_row, read_rows
-from benchmarks.promises.record import TABLE_NAMES, digest_tables, read_tables
+from benchmarks.promises.log_files import read_tables
+from benchmarks.promises.record import digest_tables, read_slot
 
 OPERATOR_MACHINE = "phones0"
 SPLITTUNE = (sys.executable, "-m", "splittune")
 ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
 TIMEOUT_SECONDS = 300
-POSTGRES_DATA_DIRECTORY = "postgres/data"
+LEDGER_MACHINE = "store0"
+"""Its copy of the log is the one that the checks read."""
+FINAL_STATES = ("sealed", "halted")
 
 
 def wait_until(condition: Callable[[], object]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while time.monotonic() < deadline:
-        with contextlib.suppress(OSError, psycopg.OperationalError):
+        with contextlib.suppress(OSError):
             if condition():
                 return
         time.sleep(0.2)
@@ -75,8 +78,8 @@ class Machine:
         deployment = self.deployment
         self._settings_path.write_text(deployment.format_settings())
         shutil.copy(self.shared_directory / "deployment.json", self.record_directory)
-        query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
-        wait_until(lambda: self._query_store(query) == 2)
+        for name in deployment.list_machines("store"):
+            self._wait_for_listener(name)
         urls = [f"https://{deployment.addresses[name]}" for name in deployment.list_machines("shard")]
         options = ["--model", deployment.model, "--config", self._settings_path, "--store", self._read_url()]
         subprocess.run([*SPLITTUNE, "init", self._run_directory, *options, "--shard-url", *urls], check=True)
@@ -110,10 +113,9 @@ class Machine:
         subprocess.run(["cp", "-a", self.disk_directory, self._snapshot_directory], check=True)
         self._signal_processes(signal.SIGCONT)
 
-    def restore_snapshot(self, subdirectory: str = "") -> None:
-        target = self.disk_directory / subdirectory
-        shutil.rmtree(target)
-        subprocess.run(["cp", "-a", self._snapshot_directory / subdirectory, target], check=True)
+    def restore_snapshot(self) -> None:
+        shutil.rmtree(self.disk_directory)
+        subprocess.run(["cp", "-a", self._snapshot_directory, self.disk_directory], check=True)
         # A restored volume is durable, so a later power loss must not drop the copy.
         subprocess.run(["sync", "--file-system", self.disk_directory], check=True)
 
@@ -125,11 +127,10 @@ class Machine:
         wait_until(
             lambda: (
                 any(row["store_contact"] for row in read_rows(path)[previous_count:])
-                or self._query_store("SELECT state FROM runs") == "halted"
+                or self._read_run_state() == "halted"
             )
         )
-        host, port = self.deployment.addresses[self.name].split(":")
-        wait_until(lambda: socket.create_connection((host, int(port)), 2).close() is None)
+        self._wait_for_listener(self.name)
 
     def wait_for_load(self) -> None:
         paths = [self.record_directory / f"slot{index}.jsonl" for index in range(self.deployment.slot_count)]
@@ -149,7 +150,7 @@ class Machine:
             if start_time < resume_time:
                 continue
             sleep_until(start_time - 1)
-            aliases = {self.name, self.role, self._find_store_role()}
+            aliases = {self.name, self.role, self._find_elected_role()}
             state = {
                 "aliases": sorted(aliases),
                 "reference_prefixes": read_reference_prefixes(self.disk_directory)
@@ -170,24 +171,19 @@ class Machine:
 
     def record_state(self) -> None:
         """Wait until the run is sealed. Then record the ledger, and the search of this machine's files."""
-        wait_until(lambda: self._query_store("SELECT state FROM runs") in ("sealed", "halted"))
+        if self.role == "store":
+            wait_until(self._record_member)
+        else:
+            wait_until(lambda: self._read_run_state() in FINAL_STATES)
         if self.role == "phones":
             wait_until(lambda: not self._list_processes())
-        if self.name == OPERATOR_MACHINE:
-            # Members are not compared on `phones`, which a withdrawal changes in a sealed run too.
-            self._write_document("ledger.json", read_tables(self._read_url(), (*TABLE_NAMES, "phones")))
-        if self.role == "store":
-            host, port = self.deployment.addresses[self.name].split(":")
-            member = {"host": host, "port": port, "target_session_attrs": "any"}
-            wait_until(lambda: self._query_store("SELECT state FROM runs", **member) in ("sealed", "halted"))
-            self._write_document("member.json", digest_tables(read_tables(self._read_url(), **member)))
         tokenizer = Tokenizer.from_file(str(self.shared_directory / "tokenizer.json"))
         encodings = list_encodings(
             PLANTED_MESSAGE, tokenizer.encode(PLANTED_MESSAGE, add_special_tokens=False).ids
         )
         secret_paths = [*self._run_directory.glob("*/*.secret"), self.shared_directory / "store-secret"]
         secrets = [path.read_bytes().strip() for path in secret_paths]
-        secrets.append(str(urllib.parse.urlsplit(self._read_url()).password).encode())
+        secrets.append(str(urllib.parse.urlsplit(self._read_url()).username).encode())
         scan_time = time.time()
         directories = (self.disk_directory, self.record_directory)
         files = [row for directory in directories for row in scan_files(directory, encodings, secrets)]
@@ -197,10 +193,26 @@ class Machine:
         ]
         self._write_document("disk_scan.json", {"time": scan_time, "files": files})
 
-    def record_restored_ledger(self) -> None:
-        """Wait until this machine's phones have returned to a store whose disks are all old."""
+    def wait_for_exit(self) -> None:
         wait_until(lambda: not self._list_processes())
-        self._write_document("restored_ledger.json", read_tables(self._read_url(), ("runs", "rounds")))
+
+    def record_ledger(self) -> None:
+        """Call it after the phones' `record_state`, since a withdrawal changes a sealed run too."""
+        wait_until(lambda: self._record_tables("ledger.json"))
+
+    def record_restored_ledger(self) -> None:
+        """Call it after the phones have returned to a store whose disks are all old."""
+        wait_until(lambda: self._record_tables("restored_ledger.json"))
+
+    def _record_tables(self, name: str) -> bool:
+        self._write_document(name, read_tables(self.disk_directory))
+        return True
+
+    def _record_member(self) -> bool:
+        """Return False, or raise OSError, until this member has the whole log of the ended run."""
+        tables = read_tables(self.disk_directory)
+        self._write_document("member.json", digest_tables(tables))
+        return tables["runs"][0]["state"] in FINAL_STATES
 
     def _inject_fault(self, fault: Fault, aliases: set[str], episode_time: float) -> dict[str, object] | None:
         """Return the fault's record, or None if it is not this machine's to inject."""
@@ -213,13 +225,9 @@ class Machine:
                 self.take_snapshot()
             case "pause":
                 self._signal_processes(signal.SIGSTOP, signal.SIGSTOP)
-            case "pause_postmaster":
-                self._pause_postgres(includes_children=False)
-            case "pause_postgres":
-                self._pause_postgres(includes_children=True)
-            case "old_postgres_data":
-                self._pause_postgres(includes_children=True)
-                self.restore_snapshot(POSTGRES_DATA_DIRECTORY)
+            case "live_old_disk":
+                self._signal_processes(signal.SIGSTOP, signal.SIGSTOP)
+                self.restore_snapshot()
             case "kill":
                 self.kill_program()
             case "old_disk":
@@ -252,30 +260,26 @@ class Machine:
             self.start_program()
         return row
 
-    def _pause_postgres(self, *, includes_children: bool) -> None:
-        """The member's supervisor keeps running."""
-        path = self.disk_directory / POSTGRES_DATA_DIRECTORY / "postmaster.pid"
-        process_id = int(path.read_text().split()[0])
-        (postmaster,) = (process for process in self._list_processes() if process.pid == process_id)
-        postmaster.suspend()
-        for child in postmaster.children() if includes_children else []:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                child.suspend()
-
     def _find_training_phone(self) -> str:
-        query = """SELECT phone_id FROM shard_updates JOIN phones USING (phone_id)
-            WHERE planned_token_count > 2 * acknowledged_token_count ORDER BY version_number DESC LIMIT 1"""
-        wait_until(lambda: self._query_store(query))
-        return self._query_store(query).hex()
+        """Return the phone that was last admitted to its first epoch, and so has most of its steps left."""
+        shard_names = {address: name for name, address in self.deployment.addresses.items()}
+        admissions = [
+            (exchange["time"], exchange["phone_id"])
+            for path in self.record_directory.glob("slot*.jsonl")
+            for exchange in read_slot(path, shard_names)[1]
+            if exchange["phone_id"] and exchange["reply"].get("admission", {}).get("grants")
+            if exchange["request"]["admission"]["offers"][0]["epoch_index"] == 0
+        ]
+        return max(admissions)[1]
 
-    def _find_store_role(self) -> str:
-        with contextlib.suppress(OSError):
-            status = json.loads((self.disk_directory / "postgres/status.json").read_bytes())
-            own_state = status["own_state"]
-            if own_state["role"] == "primary":
-                return "primary"
-            standbys = [state for state in status["peer_states"] if state["role"] != "primary"]
-            return f"standby{sum(state['index'] < own_state['index'] for state in standbys)}"
+    def _find_elected_role(self) -> str:
+        """The aggregator that leads is the `primary`."""
+        if self.role == "aggregator":
+            url = f"http://{self.deployment.addresses[self.name]}/metrics"
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with contextlib.suppress(OSError), opener.open(url, timeout=1) as reply:
+                if b"_is_standby 0" in reply.read():
+                    return "primary"
         return self.role
 
     def _build_command(self) -> list[object]:
@@ -291,7 +295,8 @@ class Machine:
             options = ["--url", f"https://{address}", "--id", self.name, "--config", self._settings_path]
             return [*SPLITTUNE, "shard", self._run_directory, "--state-dir", self.disk_directory, *options]
         if self.role == "aggregator":
-            return [*SPLITTUNE, "aggregator", self._run_directory]
+            options = ["--state-dir", self.disk_directory, "--metrics", address]
+            return [*SPLITTUNE, "aggregator", self._run_directory, *options]
         return [
             *(sys.executable, "-m", "benchmarks.promises.keyboard"),
             *(self._run_directory / "phone", self._settings_path, self.shared_directory / "tokenizer.json"),
@@ -325,9 +330,14 @@ class Machine:
     def _read_url(self) -> str:
         return (self.shared_directory / "url").read_text().strip()
 
-    def _query_store(self, query: str, **options: str):
-        with psycopg.connect(self._read_url(), connect_timeout=2, **options) as connection:
-            return (connection.execute(query).fetchone() or [None])[0]
+    def _read_run_state(self) -> str | None:
+        command = [*SPLITTUNE, "status", self._run_directory, "--json"]
+        result = subprocess.run(command, capture_output=True, check=False, env=os.environ | ENVIRONMENT)
+        return None if result.returncode else json.loads(result.stdout)["state"]
+
+    def _wait_for_listener(self, name: str) -> None:
+        host, port = self.deployment.addresses[name].split(":")
+        wait_until(lambda: socket.create_connection((host, int(port)), 2).close() is None)
 
     def _write_document(self, name: str, document: object) -> None:
         (self.record_directory / name).write_text(json.dumps(document))

@@ -3,8 +3,8 @@
 Run from the repository root. Unknown options go to `simulate`:
 python -m benchmarks.promises.old_disk --output-dir runs/old-disk --data train.jsonl --link mixed
 
-One standby's disk is copied, the other standby is killed, and training continues. Then the primary and the
-first standby are killed, and both standbys start from their outdated disks before the intact primary does.
+One member's disk is copied, a second member is killed, and training continues. Then the other two are killed,
+and the first two start from their outdated disks before the intact third does.
 The exit status is 0 only if the run ends, `verify` passes, and every phone's receipts are in the ledger.
 """
 
@@ -17,6 +17,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from splittune.ledger.records import Stream
 from splittune.phone.history import (
     HISTORY_FILE_NAME,
     JoinEvent,
@@ -24,11 +25,9 @@ from splittune.phone.history import (
     ReceiptEvent,
     read_history,
 )
-from splittune.replication.local_store import ReplicatedStore
 from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
-from splittune.store.records import Stream
-from tests.replicated_store_fixture import find_roles
+from splittune.simulation.replicated_store import ReplicatedStore
 
 COMMAND = [sys.executable, "-m", "splittune"]
 Receipt = tuple[Stream, str, str]
@@ -73,20 +72,20 @@ def wait_for_receipts(simulation: subprocess.Popen, run_path: Path, receipt_coun
 def inject_fault(
     store: ReplicatedStore, simulation: subprocess.Popen, arguments: argparse.Namespace
 ) -> tuple[float, float]:
-    """Return the Unix times between which a receipt's update is afterwards on the primary's disk alone."""
+    """Return the Unix times between which a receipt's update is afterwards on the intact disk alone."""
     wait_for_receipts(simulation, arguments.output_dir, arguments.receipts_before_fault)
-    primary, restored, outdated = find_roles(store)
+    intact, restored, outdated = range(3)
     store.snapshot_member(restored)
     store.kill_member(outdated)
     start_time = time.time()
     time.sleep(arguments.degraded_seconds)
     wait_for_receipts(simulation, arguments.output_dir, 1)
     end_time = time.time()
-    store.kill_member(primary, restored)
+    store.kill_member(intact, restored)
     store.roll_back_member(restored)
     store.restart_member(restored)
     store.restart_member(outdated)
-    time.sleep(arguments.primary_delay_seconds)
+    time.sleep(arguments.intact_delay_seconds)
     store.restore_members()
     return start_time, end_time
 
@@ -96,7 +95,7 @@ def main() -> None:
     parser.add_argument("--output-dir", type=Path, required=True)
     parser.add_argument("--receipts-before-fault", type=int, default=300)
     parser.add_argument("--degraded-seconds", type=float, default=20)
-    parser.add_argument("--primary-delay-seconds", type=float, default=3)
+    parser.add_argument("--intact-delay-seconds", type=float, default=3)
     arguments, options = parser.parse_known_args()
     run_path = arguments.output_dir
     with tempfile.TemporaryDirectory() as directory, ReplicatedStore(Path(directory)) as store:

@@ -1,18 +1,17 @@
-"""The record of a run, read as plain JSON and by plain SQL. Nothing here imports splittune."""
+"""The record of a run, read as plain JSON. Nothing here imports splittune."""
 
 import hashlib
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import msgspec
-import psycopg
-from psycopg.rows import dict_row
 
 from benchmarks.promises.deployment import Deployment, get_role
 from benchmarks.promises.json_lines import Row, read_rows
+from benchmarks.promises.log_files import Tables
 
 STREAMS = ("shard", "phone")
 TABLE_NAMES = (
@@ -24,22 +23,8 @@ TABLE_NAMES = (
     "versions",
     "stream_heads",
 )
-Tables = dict[str, list[Row]]
 Comparisons = Iterator[tuple[bool, object]]
 """What a check yields: whether each comparison holds, and its subject."""
-
-
-def read_tables(store_url: str, names: Sequence[str] = TABLE_NAMES, **options: Any) -> Tables:
-    """Binary columns become hexadecimal strings."""
-    with psycopg.connect(store_url, row_factory=dict_row, **options) as connection:
-        connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
-        return {
-            name: [
-                {column: value.hex() if isinstance(value, bytes) else value for column, value in row.items()}
-                for row in connection.execute(f"SELECT * FROM {name}")
-            ]
-            for name in names
-        }
 
 
 def digest_tables(tables: Tables) -> dict[str, str]:

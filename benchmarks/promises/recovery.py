@@ -1,7 +1,7 @@
 """Measures the time from a fault until every affected phone has a new step acknowledged.
 
 The model is tiny and the shards have spare capacity, so the result is detection, failover and rerouting.
-Needs the replicated store's programs. Run: python -m benchmarks.promises.recovery
+Run: python -m benchmarks.promises.recovery
 """
 
 import argparse
@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from splittune.phone.history import GrantEvent, ReceiptEvent
-from splittune.replication.local_store import ReplicatedStore
+from splittune.simulation.replicated_store import ReplicatedStore
 from tests.faults.cluster import FaultCluster
 
 LINK_NAMES = ["4g"] * 3 + ["3g"] * 6
@@ -56,9 +56,9 @@ def measure_shard_fault(cluster, is_killed):
     return seconds
 
 
-def measure_store_partition(cluster):
+def measure_aggregator_partition(cluster):
     target, affected = find_busiest_shard(cluster)
-    proxies = cluster.get_store_proxies(f"shard-{target}")
+    proxies = cluster.get_route_proxies(f"shard-{target}")
     start_time = time.time()
     for proxy in proxies:
         proxy.start_partition()
@@ -68,11 +68,21 @@ def measure_store_partition(cluster):
     return seconds
 
 
-def measure_primary_fault(cluster, is_killed):
-    store = cluster.store
-    primary_index = store.find_primary()
+def measure_leader_fault(cluster, is_killed):
+    index = cluster.wait_for_leader()
+    leader = cluster.aggregators.pop(index)
     start_time = time.time()
-    (store.kill_member if is_killed else store.pause_member)(primary_index)
+    (leader.kill if is_killed else leader.pause)()
+    seconds = measure_recovery(cluster, cluster.phones, start_time)
+    leader.kill()
+    cluster.start_aggregator(index)
+    return seconds
+
+
+def measure_member_fault(cluster, is_killed):
+    store = cluster.store
+    start_time = time.time()
+    (store.kill_member if is_killed else store.pause_member)(0)
     seconds = measure_recovery(cluster, cluster.phones, start_time)
     store.restore_members()
     return seconds
@@ -81,9 +91,11 @@ def measure_primary_fault(cluster, is_killed):
 FAULTS = {
     "shard-killed": functools.partial(measure_shard_fault, is_killed=True),
     "shard-paused": functools.partial(measure_shard_fault, is_killed=False),
-    "shard-without-store": measure_store_partition,
-    "primary-killed": functools.partial(measure_primary_fault, is_killed=True),
-    "primary-paused": functools.partial(measure_primary_fault, is_killed=False),
+    "shard-without-aggregators": measure_aggregator_partition,
+    "leader-killed": functools.partial(measure_leader_fault, is_killed=True),
+    "leader-paused": functools.partial(measure_leader_fault, is_killed=False),
+    "member-killed": functools.partial(measure_member_fault, is_killed=True),
+    "member-paused": functools.partial(measure_member_fault, is_killed=False),
 }
 
 
@@ -106,8 +118,6 @@ def main():
             seconds = FAULTS[fault](cluster)
             figures = ", ".join(f"{name} {value:.1f} s" for name, value in sorted(seconds.items()))
             print(f"{fault}: {figures}", flush=True)
-        # Its pooled connections lead to an earlier primary.
-        cluster.ledger.close()
         print(cluster.verify_run().format_report())
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.promises.deployment import ROLES, Deployment, plan_episodes
-from benchmarks.promises.machine import OPERATOR_MACHINE, Machine
+from benchmarks.promises.machine import LEDGER_MACHINE, OPERATOR_MACHINE, Machine
 
 MACHINE_COUNTS = {"store": 3, "shard": 2, "aggregator": 2, "phones": 1}
 MACHINES = [f"{role}{index}" for role, count in MACHINE_COUNTS.items() for index in range(count)]
@@ -57,12 +57,14 @@ def run_rehearsal(directory: Path, deployment: Deployment) -> None:
         run_action(Machine.inject_faults, *ROLES)
         run_action(Machine.finish_run, OPERATOR_MACHINE)
         run_action(Machine.record_state, *ROLES)
+        run_action(Machine.record_ledger, LEDGER_MACHINE)
         run_action(Machine.kill_program, *ROLES)
         run_action(Machine.restore_snapshot, "store")
         run_action(Machine.start_program, "store", "aggregator")
         run_action(Machine.start_shard_and_wait, "shard")
         run_action(Machine.start_program, "phones")
-        run_action(Machine.record_restored_ledger, OPERATOR_MACHINE)
+        run_action(Machine.wait_for_exit, "phones")
+        run_action(Machine.record_restored_ledger, LEDGER_MACHINE)
     finally:
         run_action(Machine.kill_program, *ROLES)
 

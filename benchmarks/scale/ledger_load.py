@@ -2,18 +2,19 @@
 
     python -m benchmarks.scale.ledger_load --store replicated --shards 16 --shape pythia-1b \\
         --pass-seconds 0.01 --computing-tokens 155000
-    python -m benchmarks.scale.ledger_load --store sqlite:///a.sqlite --shards 2 --rounds-per-second 4
+    python -m benchmarks.scale.ledger_load --store file:a --shards 2 --rounds-per-second 4
 
 Each shard and each aggregator is a process. With `--pass-seconds`, the loop is closed: a pass starts whenever
 the limit allows. Otherwise passes end at random times. `--store replicated` starts three members on this
 machine. The output is one JSON object. The script fails if `verify` finds a violation, or if the ledger's
-updates are not the acknowledged ones.
+updates are not the acknowledged ones. `--fault` kills or pauses the leader halfway through.
 
 On several machines, give each the same `--run-name`, and its own `--local-shards` and `--aggregators`. Each
 then reports the receipts of its own shards.
 """
 
 import argparse
+import asyncio
 import contextlib
 import gc
 import hashlib
@@ -21,20 +22,21 @@ import json
 import math
 import multiprocessing
 import secrets
+import signal
 import sys
 import tempfile
-import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import sqlalchemy as sa
+import psutil
 import uvloop
 
 from benchmarks.scale.loaded_shard import (
     PHONES_PER_SHARD,
+    STEPS_PER_PHONE_UPDATE,
     Load,
     LoadedShard,
     ShardTimes,
@@ -42,17 +44,22 @@ from benchmarks.scale.loaded_shard import (
     retry_until_available,
 )
 from splittune.aggregator.optimizer_process import move_to_child_process
+from splittune.aggregator.process import bind_committers
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
+from splittune.commitlog import read_tip
+from splittune.commitlog.store_set import Member
 from splittune.config.run import RunSettings
-from splittune.config.store import SQLITE_PREFIX, StoreSettings
+from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.ledger.client import Ledger
+from splittune.ledger.creation import create_run
+from splittune.ledger.records import RunState, Stream
 from splittune.processes import configure_allocator, raise_open_file_limit
-from splittune.replication.local_store import ReplicatedStore
-from splittune.store.creation import open_database
-from splittune.store.database import Access
-from splittune.store.ledger import Ledger, create_run
-from splittune.store.records import RunState, Stream
+from splittune.protocol.aggregation import decode_address
+from splittune.rpc.commands import open_command_ledger
+from splittune.rpc.watermark import Watermark
+from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.training.stream_optimizer import StreamOptimizer
 
 SHAPES = {"pythia-14m": (128, 6), "distilgpt2": (768, 6), "pythia-1b": (2048, 16)}
@@ -73,24 +80,47 @@ def run_aggregator(load: Load) -> None:
         return weights.astype(np.float16).tobytes()
 
     async def serve() -> None:
-        server = AggregatorServer(ledger, load.training, optimizers, quantize, threading.Event())
-        await server.serve(AggregatorAddress(), load.run_id)
+        create_committers = bind_committers(load.training, optimizers, quantize)
+        await AggregatorServer(load.access, Watermark(), create_committers).serve(AggregatorAddress())
 
-    ledger = Ledger(load.store, load.run_id)
     optimizers = {stream: StreamOptimizer(load.training, shapes) for stream, shapes in load.shapes.items()}
     for optimizer in optimizers.values():
         move_to_child_process(optimizer)
     uvloop.run(serve())
 
 
-def read_postgresql_bytes(settings: StoreSettings) -> np.ndarray:
-    """Return the position of the write-ahead log and the size of the database."""
-    query = sa.text("SELECT pg_current_wal_lsn() - '0/0', pg_database_size(current_database())")
-    with (
-        contextlib.closing(open_database(settings)) as database,
-        database.open_transaction(Access.UNCONFIRMED_READ) as connection,
-    ):
-        return np.array(connection.execute(query).one(), np.float64)
+def delay_store_requests(delay_seconds: float) -> None:
+    """Stand in for a cloud bucket, in this process and those that it forks."""
+
+    def add_delay(request: Any) -> Any:
+        async def send_late(*arguments: Any) -> Any:
+            await asyncio.sleep(delay_seconds)
+            return await request(*arguments)
+
+        return send_late
+
+    for name in ("put_object", "get_content", "list_objects", "delete_objects"):
+        setattr(Member, name, add_delay(getattr(Member, name)))
+
+
+def find_leader(load: Load, aggregators: list[psutil.Process]) -> psutil.Process:
+    async def read_address() -> str:
+        stores = load.access.open_stores()
+        try:
+            return (await read_tip(stores)).address
+        finally:
+            await stores.close()
+
+    port = int(decode_address(asyncio.run(read_address())).url.rpartition(":")[2])
+    return next(item for item in aggregators if any(row.laddr.port == port for row in item.net_connections()))
+
+
+def inject_fault(load: Load, aggregators: list[psutil.Process], fault: str) -> None:
+    with open_command_ledger(load.access) as ledger:
+        while not retry_until_available(ledger.read_status).update_count:
+            time.sleep(0.5)
+    time.sleep(load.warm_up_seconds + load.duration_seconds / 2)
+    find_leader(load, aggregators).send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
 
 
 def measure_version_delays(ledger: Ledger, shard_indices: range, shards: list[ShardTimes]) -> list[float]:
@@ -139,6 +169,12 @@ def summarize_receipts(load: Load, shards: list[ShardTimes]) -> dict[str, Any]:
         "acknowledged_tokens_per_second": round(
             len(latencies) * NOMINAL_STEP_TOKEN_COUNT / load.duration_seconds
         ),
+        "update_keys_per_second": round(
+            len(latencies) * (1 + 1 / STEPS_PER_PHONE_UPDATE) / load.duration_seconds
+        ),
+        "longest_gap_seconds": round(
+            float(np.diff(sorted(time for times in shards for time in times.receipt_times)).max()), 2
+        ),
         "acknowledgement_milliseconds": compute_quantiles(latencies),
         "shard_counters": {name: sum(times.counters[name] for times in shards) for name in counter_names},
     }
@@ -157,19 +193,25 @@ def summarize_rounds(ledger: Ledger) -> dict[str, Any]:
     }
 
 
-def run_load(load: Load, shard_indices: range, aggregator_count: int) -> dict[str, Any]:
+def run_load(load: Load, shard_indices: range, aggregator_count: int, fault: str | None) -> dict[str, Any]:
     retry_until_available(create_loaded_run, load)
-    is_postgresql = not load.store.url.startswith(SQLITE_PREFIX)
-    initial_bytes = retry_until_available(read_postgresql_bytes, load.store) if is_postgresql else None
     for stream in Stream:
         create_gradients(load.count_values(stream))
     gc.freeze()
     context = multiprocessing.get_context("fork")
-    for _ in range(aggregator_count):
-        context.Process(target=run_aggregator, args=(load,), daemon=True).start()
+    processes = [
+        context.Process(target=run_aggregator, args=(load,), daemon=True) for _ in range(aggregator_count)
+    ]
+    for process in processes:
+        process.start()
+    aggregators = [psutil.Process(process.pid) for process in processes]
     with ProcessPoolExecutor(max(len(shard_indices), 1), context) as pool:
-        shards = list(pool.map(run_shard, [load] * len(shard_indices), shard_indices))
-    with Ledger(load.store, load.run_id) as ledger:
+        results = pool.map(run_shard, [load] * len(shard_indices), shard_indices)
+        if fault:
+            inject_fault(load, aggregators, fault)
+        shards = list(results)
+    cpu_seconds = [round(sum(item.cpu_times()[:2]), 1) for item in aggregators]
+    with open_command_ledger(load.access) as ledger:
         while (status := retry_until_available(ledger.read_status)).state not in (
             RunState.SEALED,
             RunState.HALTED,
@@ -185,12 +227,9 @@ def run_load(load: Load, shard_indices: range, aggregator_count: int) -> dict[st
             result |= summarize_receipts(load, shards) | {
                 "version_delay_milliseconds": compute_quantiles(delays)
             }
-    if initial_bytes is not None:
-        log_bytes, database_bytes = read_postgresql_bytes(load.store) - initial_bytes
-        loaded_seconds = load.warm_up_seconds + load.duration_seconds
-        result["log_megabytes_per_second"] = round(log_bytes / 1e6 / loaded_seconds, 1)
-        result["database_megabytes"] = round(database_bytes / 1e6)
-    return result
+    for process in processes:
+        process.kill()
+    return result | {"aggregator_cpu_seconds": cpu_seconds}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -207,6 +246,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=sys.maxsize, help="of each shard (default: no limit)")
     parser.add_argument("--aggregators", type=int, default=2, help="on this machine")
     parser.add_argument("--local-shards", type=int, nargs=2, metavar=("START", "END"), help="default: all")
+    parser.add_argument("--store-delay", type=float, default=0, help="seconds added to each store request")
+    parser.add_argument("--fault", choices=["kill", "pause"])
     parser.add_argument("--run-name", default=secrets.token_hex(), help="default: a new run")
     return parser.parse_args()
 
@@ -221,6 +262,8 @@ def main() -> None:
     if arguments.pass_seconds:
         limits = {"computing_token_count": arguments.computing_tokens}
         round_token_count = math.ceil(arguments.computing_tokens / 2)
+    if arguments.store_delay:
+        delay_store_requests(arguments.store_delay)
     configure_allocator()
     raise_open_file_limit()
     with contextlib.ExitStack() as stack:
@@ -248,7 +291,7 @@ def main() -> None:
             duration_seconds=arguments.seconds,
         )
         shard_indices = range(*arguments.local_shards or [arguments.shards])
-        print(json.dumps(run_load(load, shard_indices, arguments.aggregators)))
+        print(json.dumps(run_load(load, shard_indices, arguments.aggregators, arguments.fault)))
 
 
 if __name__ == "__main__":

@@ -18,6 +18,12 @@ from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.errors import RefusalError, StoreUnavailableError
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
+from splittune.protocol import aggregation
+from splittune.protocol.aggregation import Renewal, ShardReport
+from splittune.rpc.access import RunAccess
+from splittune.rpc.watermark import Watermark
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
 from splittune.shard.admission.workers import Job, WorkerScheduler
@@ -27,8 +33,6 @@ from splittune.shard.run_gate import RunGate
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.shard.store_client import StoreClient
-from splittune.store.ledger import Ledger
-from splittune.store.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
 from splittune.training.traffic_plan import plan_traffic
 from splittune.training.update_weight import weigh_update
 
@@ -60,6 +64,10 @@ class Load:
     warm_up_seconds: float
     duration_seconds: float
 
+    @property
+    def access(self) -> RunAccess:
+        return RunAccess(self.store, self.run_id, manifest=b"", signing_key=self.run_id)
+
     def count_values(self, stream: Stream) -> int:
         return sum(map(math.prod, self.shapes[stream]))
 
@@ -71,6 +79,8 @@ class ShardTimes:
     pass_end_times: dict[tuple[bytes, int], float] = field(default_factory=dict)
     acknowledgement_seconds: list[float] = field(default_factory=list)
     """From the end of a pass to its receipt, for the receipts within the measured period."""
+    receipt_times: list[float] = field(default_factory=list)
+    """Of those receipts. All processes of a machine have the same monotonic clock."""
     adoption_times: list[float] = field(default_factory=list)
     """For each shard version, when the shard first held it or a later one."""
     counters: dict[str, float] = field(default_factory=dict)
@@ -100,10 +110,18 @@ class LoadedShard:
             (shard_index * PHONES_PER_SHARD + index).to_bytes(16) for index in range(PHONES_PER_SHARD)
         ]
         self._lease = ShardLease(shard_id=str(shard_index), url="", load=0)
-        self._ledger = ledger = Ledger(load.store, load.run_id)
-        self._client = AggregatorClient(ledger, load.run_id, rounds_weights=True)
-        self._tracker = RunTracker(StoreClient(ledger), self._client, lambda phone_id: None)
-        self._committer = GroupCommitter(ledger, self._lease.shard_id, self._client.commit_submission)
+        self._lease_number = 0
+        self._sequence_numbers = itertools.count()
+        self._leader = leader = load.access.create_leader_client(Watermark())
+        self._store = StoreClient(leader, load.access)
+        self._client = AggregatorClient(leader.transport, leader.timeout_seconds, rounds_weights=True)
+        self._tracker = RunTracker(self._lease.shard_id, self._store, self._client, lambda orders: None)
+        self._committer = GroupCommitter(
+            self._store.get_run_constants,
+            self._lease.shard_id,
+            self._client.commit_submission,
+            leader.timeout_seconds,
+        )
         planner = functools.partial(plan_traffic, RunSettings(), sum(map(load.count_values, Stream)))
         self._gate = RunGate(load.training, planner, self._tracker, DrainState(), Signer(b"", load.run_id))
         self._workers = WorkerScheduler(load.worker_count)
@@ -111,16 +129,17 @@ class LoadedShard:
         self._start_time = self._end_time = math.inf
 
     async def commit_steps(self) -> ShardTimes:
-        for phone_id in self._phone_ids:
-            retry_until_available(self._ledger.enrol_phone, phone_id, False, 2**31)
         async with asyncio.TaskGroup() as group:
-            coroutines = (self._tracker.follow_ledger(lambda: self._lease), self._committer.run())
+            coroutines = (
+                self._tracker.follow_ledger(self._build_report, self._apply_renewal),
+                self._committer.run(),
+            )
             background_tasks = list(map(group.create_task, coroutines))
-            while not (
-                self._client.has_aggregator
-                and self._tracker.has_view
-                and self._tracker.shard_count == self._load.shard_count
-            ):
+            while not self._tracker.has_view:
+                await asyncio.sleep(RETRY_SECONDS)
+            for phone_id in self._phone_ids:
+                await self._store.call_ledger(Ledger.enrol_phone, phone_id, False, 2**31)
+            while self._tracker.view.progress.phone_count < PHONES_PER_SHARD * self._load.shard_count:
                 await asyncio.sleep(RETRY_SECONDS)
             background_tasks.append(group.create_task(self._sample_state()))
             self._start_time = time.monotonic() + self._load.warm_up_seconds
@@ -128,9 +147,19 @@ class LoadedShard:
             await self._start_steps()
             for task in background_tasks:
                 task.cancel()
-        self._tracker.release_lease(self._lease.shard_id)
+        await self._leader.call_method(aggregation.RELEASE_SHARD, self._build_report())
+        await self._leader.close()
         self._times.counters = self._committer.collect_metrics() | self._client.counters
         return self._times
+
+    def _build_report(self) -> ShardReport:
+        sequence_number = next(self._sequence_numbers)
+        return ShardReport(
+            lease=self._lease, lease_number=self._lease_number, sequence_number=sequence_number
+        )
+
+    def _apply_renewal(self, report: ShardReport, renewal: Renewal) -> None:
+        self._lease_number = renewal.lease_number
 
     async def _start_steps(self) -> None:
         step_indices = itertools.count()
@@ -211,6 +240,7 @@ class LoadedShard:
             self._has_capacity.set()
         self._times.pass_end_times[phone_id, step_index] = pass_end_time
         if self._start_time <= time.monotonic() < self._end_time:
+            self._times.receipt_times.append(time.monotonic())
             self._times.acknowledgement_seconds.append(time.monotonic() - pass_end_time)
 
     async def _commit_phone_update(self, phone_id: bytes, steps: dict[int, asyncio.Task[None]]) -> None:

@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("directories", nargs="+", type=Path)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--lost-shards", nargs="+", default=[], metavar="SHARD_ID")
-    parser.add_argument("--store-loss", action="store_true", help="the store's primary failed once at peak")
+    parser.add_argument("--store-loss", action="store_true", help="a member of the store failed once at peak")
     parser.add_argument("--aggregator-loss", type=float, nargs="+", default=[], metavar="UNIX_TIME")
     return parser.parse_args()
 

@@ -12,11 +12,20 @@ groups:
           unless max(max_over_time(splittune_shard_run_halted[1h])) == 1
         labels: {severity: critical}
         annotations: {summary: "The store lacks a record that a phone holds under a retired signing key."}
+      - alert: SplittuneStoreDamaged
+        expr: max(splittune_aggregator_store_damaged) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The store has lost an object that the run needs, and the run has stopped."}
+      - alert: SplittuneLeaderChanges
+        expr: sum(increase(splittune_aggregator_elections_won_total[15m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "The aggregators keep replacing their leader."}
       - alert: SplittuneStoreUnreachable
         expr: splittune_shard_store_contact == 0 or splittune_aggregator_store_contact == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot commit to the store."}
+        annotations: {summary: "{{ $labels.instance }} reaches no leader that can commit to the store."}
       - alert: SplittuneStoreHasNoQuorum
         expr: max(splittune_store_copies) < 2
         for: 1m
@@ -63,10 +72,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Steps queue for admission, or shards refuse more than they acknowledge."}
       - alert: SplittuneSlowSteps
-        expr: histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[5m]))) > 60
+        # A step takes from a second to minutes, by the model and the links, so the run is its own baseline.
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[5m])))
+          > 3 * clamp_min(
+            histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[1d] offset 1h))), 5)
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "More than 1% of admitted steps take over a minute."}
+        annotations: {summary: "The p99 duration of steps is over three times that of the day before."}
       - alert: SplittuneReferencesMissed
         expr: >-
           rate(splittune_shard_reference_mismatches_total[15m])

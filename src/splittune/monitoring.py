@@ -24,7 +24,7 @@ from splittune.errors import ConfigurationError
 METRICS_FILE_NAME = "metrics.jsonl"
 METRICS_FORMAT_VERSION = 1
 MAX_LOG_INTERVAL_SECONDS = 60.0
-DURATION_BOUNDS_SECONDS = (0.1, 0.25, 0.5, 1, 2, 4, 8, 15, 30, 60, 120, math.inf)
+DURATION_BOUNDS_SECONDS = (0.1, 0.25, 0.5, 1, 2, 4, 8, 15, 30, 60, 120, 300, 900, math.inf)
 
 CollectMetrics = Callable[[], dict[str, float]]
 """Names that end in `_total` are counters. `name:value` adds the label `code`, or `le` to a bucket."""

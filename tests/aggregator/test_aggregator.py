@@ -1,7 +1,4 @@
-import asyncio
 import contextlib
-import dataclasses
-import functools
 import threading
 from unittest import mock
 
@@ -9,19 +6,18 @@ import numpy as np
 import pytest
 
 from splittune.aggregator import open_round
-from splittune.aggregator import server as server_module
 from splittune.aggregator import service as aggregator_module
-from splittune.aggregator.service import LEASE_POLL_SECONDS, TAKEOVER_SECONDS, Aggregator
+from splittune.aggregator.retry_hints import RetryHints
+from splittune.aggregator.service import Aggregator
 from splittune.aggregator.state_saver import MIN_INTERVAL_ROUND_COUNT, StateSaver
 from splittune.config.training import TrainingSettings
 from splittune.errors import StoreUnavailableError
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import RunState, ShardLease, Stream
 from splittune.protocol.refusals import compute_max_backoff_seconds, draw_backoff_seconds
-from splittune.store import schema
-from splittune.store.ledger import Ledger
-from splittune.store.records import RunState, ShardLease, Stream
 from splittune.training.round_plan import plan_rounds
 from splittune.training.schedule import MAX_UNDAMPED_STALENESS
-from tests.ledger_fixtures import (
+from tests.ledger.fixtures import (
     OPTIMIZERS,
     PHONE_IDS,
     RUN_ID,
@@ -30,17 +26,18 @@ from tests.ledger_fixtures import (
     VALUE_COUNT,
     assert_applied_exactly_once,
     build_phone_update,
+    build_settings,
     build_update,
     create_aggregator,
     ledger,  # noqa: F401
     open_new_run,
     propose_round,
     quantize,
-    sqlite_ledger,  # noqa: F401
+    resident_ledger,  # noqa: F401
     store_settings,  # noqa: F401
+    treat_streams_as_large,
 )
 from tests.polling import wait_until
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -67,98 +64,80 @@ def list_update_counts(ledger, stream):
     return [record.update_count for record in ledger.list_rounds(stream)]
 
 
-def test_each_stream_closes_its_rounds_on_tokens_or_on_the_deadline(sqlite_ledger):
+def test_each_stream_closes_its_rounds_on_tokens_or_on_the_deadline(resident_ledger):
     clock = ManualClock()
-    aggregator = create_aggregator(sqlite_ledger, clock)
+    aggregator = create_aggregator(resident_ledger, clock)
     assert not aggregator.poll_ledger()
     clock.seconds += 10 * TRAINING.round_timeout_seconds
     results = []
     for step_indices in (range(2), [2], range(3, 7), [7]):
-        commit_steps(sqlite_ledger, step_indices)
+        commit_steps(resident_ledger, step_indices)
         results.append(aggregator.poll_ledger())
     assert results == [False, True, True, False]
-    sqlite_ledger.commit_group("s", [build_update(0, 8, version_number=0)])
+    resident_ledger.commit_group("s", [build_update(0, 8, version_number=0)])
     clock.seconds += TRAINING.round_timeout_seconds
     assert aggregator.poll_ledger()
-    assert list_update_counts(sqlite_ledger, Stream.SHARD) == [3, 4, 2]
-    assert list_update_counts(sqlite_ledger, Stream.PHONE) == [7, 1]
-    assert [record.mean_staleness for record in sqlite_ledger.list_rounds(Stream.SHARD)] == [0, 0, 1]
-    assert_applied_exactly_once(sqlite_ledger)
+    assert list_update_counts(resident_ledger, Stream.SHARD) == [3, 4, 2]
+    assert list_update_counts(resident_ledger, Stream.PHONE) == [7, 1]
+    assert [record.mean_staleness for record in resident_ledger.list_rounds(Stream.SHARD)] == [0, 0, 1]
+    assert_applied_exactly_once(resident_ledger)
 
 
-def test_round_sizes_follow_the_sum_of_the_measurements_in_the_leases(sqlite_ledger):
+def test_round_sizes_follow_the_sum_of_the_measurements_in_the_leases(resident_ledger):
     clock = ManualClock()
     settings = TrainingSettings()
-    aggregator = Aggregator(sqlite_ledger, settings, OPTIMIZERS, quantize, clock)
-    sqlite_ledger.report_plan(PHONE_IDS[0], 10**8)
+    leases = []
+    aggregator = Aggregator(resident_ledger, settings, OPTIMIZERS, quantize, clock, list_shards=leases.copy)
+    resident_ledger.report_plan(PHONE_IDS[0], 10**8)
     aggregator.poll_ledger()
     for shard_id in "ab":
         measurements = {"computing_token_count": 2000, "admitted_token_count": 5000}
-        view = sqlite_ledger.renew_lease(ShardLease(shard_id=shard_id, url="", load=0, **measurements))
-    clock.seconds += LEASE_POLL_SECONDS
+        leases.append(ShardLease(shard_id=shard_id, url="", load=0, **measurements))
+    view = resident_ledger.read_view()
     plan = plan_rounds(settings, view.progress, 4000, 10_000)
     assert plan.shard_round_token_count > plan_rounds(settings, view.progress, 2000).shard_round_token_count
     for step_index in range(plan.phone_round_token_count // TOKEN_COUNT + 1):
-        commit_steps(sqlite_ledger, [step_index])
+        commit_steps(resident_ledger, [step_index])
         aggregator.poll_ledger()
     for stream, expected in zip(
         Stream, (plan.shard_round_token_count, plan.phone_round_token_count), strict=True
     ):
-        assert expected <= sqlite_ledger.list_rounds(stream)[0].token_count < expected + TOKEN_COUNT
+        assert expected <= resident_ledger.list_rounds(stream)[0].token_count < expected + TOKEN_COUNT
 
 
-def test_standby_commits_nothing_until_the_active_aggregator_stalls(sqlite_ledger):
-    clock = ManualClock()
-    active, standby = (create_aggregator(sqlite_ledger, clock) for _ in range(2))
-    commit_steps(sqlite_ledger, range(2))
-    assert not standby.poll_ledger()
-    commit_steps(sqlite_ledger, [2])
-    assert active.poll_ledger()
-    commit_steps(sqlite_ledger, range(3, 6))
-    assert not standby.poll_ledger()
-    clock.seconds += TAKEOVER_SECONDS
-    assert standby.poll_ledger()
-    commit_steps(sqlite_ledger, range(6, 12))
-    assert not active.poll_ledger()
-    assert standby.poll_ledger()
-    assert active.collect_metrics()["is_standby"] == 1
-    assert standby.collect_metrics()["committed_rounds_total"] == 4
-    assert_applied_exactly_once(sqlite_ledger)
-
-
-def test_restart_after_every_round_gives_the_same_versions_and_average(sqlite_ledger, tmp_path):
-    other_settings = dataclasses.replace(sqlite_ledger.settings, url=f"sqlite:///{tmp_path}/other.sqlite")
+def test_restart_after_every_round_gives_the_same_versions_and_average(resident_ledger, tmp_path):
+    other_settings = build_settings(tmp_path / "other")
     with open_new_run(other_settings) as other_ledger:
-        uninterrupted = create_aggregator(sqlite_ledger)
+        uninterrupted = create_aggregator(resident_ledger)
         for start in range(0, 18, 3):
-            for target in (sqlite_ledger, other_ledger):
+            for target in (resident_ledger, other_ledger):
                 commit_steps(target, range(start, start + 3))
             assert uninterrupted.poll_ledger()
             assert create_aggregator(other_ledger).poll_ledger()
         for key in ((Stream.SHARD, 6), (Stream.PHONE, 3)):
-            assert other_ledger.read_version(*key).digest == sqlite_ledger.read_version(*key).digest
+            assert other_ledger.read_version(*key).digest == resident_ledger.read_version(*key).digest
         average = other_ledger.read_adapters().weights
-    np.testing.assert_array_equal(average, sqlite_ledger.read_adapters().weights)
+    np.testing.assert_array_equal(average, resident_ledger.read_adapters().weights)
     assert np.all(average != 0)
 
 
 def test_large_stream_saves_weights_and_average_in_every_round_and_momentum_in_some(
-    sqlite_ledger, monkeypatch
+    resident_ledger, monkeypatch
 ):
-    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
+    treat_streams_as_large(monkeypatch)
     heads = []
-    aggregator = create_aggregator(sqlite_ledger)
+    aggregator = create_aggregator(resident_ledger)
     for start in range(0, 6, 3):
-        commit_steps(sqlite_ledger, range(start, start + 3))
+        commit_steps(resident_ledger, range(start, start + 3))
         assert aggregator.poll_ledger()
         aggregator.state_saver.finish_writes()
-        heads.append(sqlite_ledger.peek_head(Stream.SHARD))
+        heads.append(resident_ledger.peek_head(Stream.SHARD))
     first, second = heads
     assert first.optimizer.momentum.any()
     np.testing.assert_array_equal(first.optimizer.momentum, second.optimizer.momentum)
     assert np.all(first.version.weights != second.version.weights)
     assert np.all(first.optimizer.average != second.optimizer.average)
-    assert_applied_exactly_once(sqlite_ledger)
+    assert_applied_exactly_once(resident_ledger)
 
 
 def test_average_that_is_stored_in_every_fourth_round_is_always_read_exactly(ledger, monkeypatch):
@@ -179,29 +158,29 @@ def test_average_that_is_stored_in_every_fourth_round_is_always_read_exactly(led
             np.testing.assert_array_equal(average, heads[-1].optimizer.average)
 
 
-def test_sum_that_arrives_during_a_round_is_fetched_then_and_applied_once(sqlite_ledger):
+def test_sum_that_arrives_during_a_round_is_fetched_then_and_applied_once(resident_ledger):
     fetched_ids = []
-    peek_gradient_sums = sqlite_ledger.peek_gradient_sums
-    sqlite_ledger.peek_gradient_sums = lambda group_ids: (
+    peek_gradient_sums = resident_ledger.peek_gradient_sums
+    resident_ledger.peek_gradient_sums = lambda group_ids: (
         fetched_ids.extend(group_ids) or peek_gradient_sums(group_ids)
     )
 
     def commit_after_next_fetch(proposal):
-        del sqlite_ledger.commit_round
-        sqlite_ledger.commit_group("s", [build_update(index, 1) for index in range(3)])
+        del resident_ledger.commit_round
+        resident_ledger.commit_group("s", [build_update(index, 1) for index in range(3)])
         wait_until(lambda: len(fetched_ids) == 2)
-        return sqlite_ledger.commit_round(proposal)
+        return resident_ledger.commit_round(proposal)
 
-    sqlite_ledger.commit_round = commit_after_next_fetch
-    sqlite_ledger.commit_group("s", [build_update(index) for index in range(3)])
-    aggregator = create_aggregator(sqlite_ledger)
+    resident_ledger.commit_round = commit_after_next_fetch
+    resident_ledger.commit_group("s", [build_update(index) for index in range(3)])
+    aggregator = create_aggregator(resident_ledger)
     assert aggregator.poll_ledger() and aggregator.poll_ledger()
     assert len(fetched_ids) == 2
-    assert_applied_exactly_once(sqlite_ledger)
+    assert_applied_exactly_once(resident_ledger)
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatch, is_committed):
+def test_round_with_an_unknown_outcome_is_applied_once(resident_ledger, monkeypatch, is_committed):
     failures = iter([True, False, True, True])
 
     class UnreliableLedger(Ledger):
@@ -212,87 +191,63 @@ def test_round_with_an_unknown_outcome_is_applied_once(sqlite_ledger, monkeypatc
                 super().commit_round(proposal)
             raise StoreUnavailableError("no reply")
 
-    monkeypatch.setattr(aggregator_module, "TAKEOVER_SECONDS", 0.01)
     monkeypatch.setattr(aggregator_module, "RETRY_SECONDS", 0.01)
     monkeypatch.setattr("splittune.aggregator.open_round.MAX_GROUP_COUNT", 3)
-    commit_steps(sqlite_ledger, range(14))
-    sqlite_ledger.set_run_state(RunState.DRAINING)
-    with UnreliableLedger(sqlite_ledger.settings, RUN_ID) as unreliable:
-        aggregator = create_aggregator(unreliable)
-        aggregator.run(threading.Event())
+    commit_steps(resident_ledger, range(14))
+    resident_ledger.set_run_state(RunState.DRAINING)
+    aggregator = create_aggregator(UnreliableLedger(resident_ledger.connection, RUN_ID))
+    aggregator.run(threading.Event())
     assert aggregator.collect_metrics()["store_errors_total"] == 3
-    assert sqlite_ledger.read_status().state is RunState.SEALED
+    assert resident_ledger.read_status().state is RunState.SEALED
     for stream in Stream:
-        assert list_update_counts(sqlite_ledger, stream) == [3, 3, 3, 3, 2]
-    assert_applied_exactly_once(sqlite_ledger)
+        assert list_update_counts(resident_ledger, stream) == [3, 3, 3, 3, 2]
+    assert_applied_exactly_once(resident_ledger)
 
 
-def test_store_outage_does_not_lengthen_the_takeover(sqlite_ledger, monkeypatch):
-    clock = ManualClock()
-    stop = threading.Event()
-    commit_round = sqlite_ledger.commit_round
-
-    def commit_without_reply(proposal):
-        commit_round(proposal)
-        clock.seconds += 5
-        stop.set()
-        raise StoreUnavailableError("no reply")
-
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    commit_steps(sqlite_ledger, range(3))
-    with monkeypatch.context() as patch:
-        patch.setattr(sqlite_ledger, "commit_round", commit_without_reply)
-        aggregator.run(stop)
-    commit_steps(sqlite_ledger, range(3, 6))
-    assert not aggregator.poll_ledger()
-    clock.seconds += TAKEOVER_SECONDS
-    assert aggregator.poll_ledger()
+def test_halted_run_gets_no_further_version(resident_ledger):
+    commit_steps(resident_ledger, range(6))
+    resident_ledger.halt_run("test")
+    create_aggregator(resident_ledger).run(threading.Event())
+    assert resident_ledger.read_status().state is RunState.HALTED
+    assert set(resident_ledger.peek_backlog().version_numbers.values()) == {0}
 
 
-def test_halted_run_gets_no_further_version(sqlite_ledger):
-    commit_steps(sqlite_ledger, range(6))
-    sqlite_ledger.halt_run("test")
-    create_aggregator(sqlite_ledger).run(threading.Event())
-    assert sqlite_ledger.read_status().state is RunState.HALTED
-    assert set(sqlite_ledger.peek_backlog().version_numbers.values()) == {0}
-
-
-def test_finished_run_trains_through_a_short_cool_down_at_a_falling_rate(sqlite_ledger):
-    aggregator = create_aggregator(sqlite_ledger)
+def test_finished_run_trains_through_a_short_cool_down_at_a_falling_rate(resident_ledger):
+    aggregator = create_aggregator(resident_ledger)
     for step_index in range(400):
         if step_index >= 240:
-            sqlite_ledger.finish_run()
-        commit_steps(sqlite_ledger, [step_index])
+            resident_ledger.finish_run()
+        commit_steps(resident_ledger, [step_index])
         aggregator.poll_ledger()
-    status = sqlite_ledger.read_status()
+    status = resident_ledger.read_status()
     assert status.state is RunState.SEALED
     assert status.progress.cool_down_start_token_count == 240 * TOKEN_COUNT
     assert 245 < status.update_count < 300
-    rates = [record.learning_rate for record in sqlite_ledger.iterate_rounds(Stream.SHARD, 80)]
+    rates = [record.learning_rate for record in resident_ledger.iterate_rounds(Stream.SHARD, 80)]
     assert rates == sorted(rates, reverse=True)
     assert rates[-1] < rates[0] / 2
-    assert_applied_exactly_once(sqlite_ledger)
+    assert_applied_exactly_once(resident_ledger)
 
 
-def test_cool_down_without_updates_ends_after_the_round_timeout(sqlite_ledger):
+def test_cool_down_without_updates_ends_after_the_round_timeout(resident_ledger):
     clock = ManualClock()
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    commit_steps(sqlite_ledger, range(60))
-    sqlite_ledger.finish_run()
+    aggregator = create_aggregator(resident_ledger, clock)
+    commit_steps(resident_ledger, range(60))
+    resident_ledger.finish_run()
     states = []
     for step_indices in ([], [60], [], [], []):
-        commit_steps(sqlite_ledger, step_indices)
+        commit_steps(resident_ledger, step_indices)
         clock.seconds += 0.6 * TRAINING.round_timeout_seconds
         aggregator.poll_ledger()
-        states.append(sqlite_ledger.read_status().state)
+        states.append(resident_ledger.read_status().state)
     assert states == [RunState.OPEN] * 3 + [RunState.DRAINING, RunState.SEALED]
 
 
-def test_paused_run_and_run_without_planned_tokens_finish_without_a_cool_down(sqlite_ledger, tmp_path):
-    sqlite_ledger.set_run_state(RunState.PAUSED)
-    sqlite_ledger.finish_run()
-    assert sqlite_ledger.read_status().state is RunState.DRAINING
-    other_settings = dataclasses.replace(sqlite_ledger.settings, url=f"sqlite:///{tmp_path}/other.sqlite")
+def test_paused_run_and_run_without_planned_tokens_finish_without_a_cool_down(resident_ledger, tmp_path):
+    resident_ledger.set_run_state(RunState.PAUSED)
+    resident_ledger.finish_run()
+    assert resident_ledger.read_status().state is RunState.DRAINING
+    other_settings = build_settings(tmp_path / "other")
     with open_new_run(other_settings) as other_ledger:
         for phone_id in PHONE_IDS:
             other_ledger.report_plan(phone_id, 0)
@@ -300,29 +255,29 @@ def test_paused_run_and_run_without_planned_tokens_finish_without_a_cool_down(sq
         assert other_ledger.read_status().state is RunState.DRAINING
 
 
-def test_failed_write_of_the_optimizer_state_is_retried(sqlite_ledger, monkeypatch):
-    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
-    saver = StateSaver(sqlite_ledger, lambda: 0.0)
+def test_failed_write_of_the_optimizer_state_is_retried(resident_ledger, monkeypatch):
+    treat_streams_as_large(monkeypatch)
+    saver = StateSaver(resident_ledger, lambda: 0.0)
     outage = mock.patch.object(Ledger, "save_optimizer_state", side_effect=StoreUnavailableError("no reply"))
     for index, context in enumerate([outage, contextlib.nullcontext()]):
-        sqlite_ledger.commit_group("s", [build_update(0, index)])
-        proposal = propose_round(sqlite_ledger)
-        sqlite_ledger.commit_round(proposal)
+        resident_ledger.commit_group("s", [build_update(0, index)])
+        proposal = propose_round(resident_ledger)
+        resident_ledger.commit_round(proposal)
         with context:
             saver.save_when_due(proposal.head)
             saver.finish_writes()
-    assert sqlite_ledger.peek_head(Stream.SHARD).optimizer.momentum.size
+    assert resident_ledger.peek_head(Stream.SHARD).optimizer.momentum.size
 
 
-def start_cool_down(sqlite_ledger, clock):
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    sqlite_ledger.commit_group("s", [build_update()])
-    sqlite_ledger.finish_run()
+def start_cool_down(resident_ledger, clock):
+    aggregator = create_aggregator(resident_ledger, clock)
+    resident_ledger.commit_group("s", [build_update()])
+    resident_ledger.finish_run()
     aggregator.poll_ledger()
     return aggregator
 
 
-def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
+def test_store_outage_does_not_end_the_cool_down(resident_ledger):
     clock = mock.Mock(return_value=0.0)
     stop = threading.Event()
 
@@ -331,47 +286,41 @@ def test_store_outage_does_not_end_the_cool_down(sqlite_ledger):
         stop.set()
         raise StoreUnavailableError("no reply")
 
-    aggregator = start_cool_down(sqlite_ledger, clock)
-    states = [sqlite_ledger.read_status().state]
-    with mock.patch.object(sqlite_ledger, "peek_backlog", fail_after_outage):
+    aggregator = start_cool_down(resident_ledger, clock)
+    states = [resident_ledger.read_status().state]
+    with mock.patch.object(resident_ledger, "peek_backlog", fail_after_outage):
         aggregator.run(stop)
     aggregator.poll_ledger()
-    assert [*states, sqlite_ledger.read_status().state] == [RunState.OPEN] * 2
+    assert [*states, resident_ledger.read_status().state] == [RunState.OPEN] * 2
 
 
 @pytest.fixture
-def poll_cool_down(sqlite_ledger, monkeypatch):
-    """Return a function that advances a server's clock, polls once, and returns the run's state."""
+def poll_cool_down(resident_ledger):
+    """Return a function that advances a leader's clock, polls once, and returns the run's state."""
     clock = ManualClock()
-    monkeypatch.setattr(server_module, "time", mock.Mock(monotonic=clock))
-    monkeypatch.setattr(server_module, "Aggregator", functools.partial(Aggregator, clock=clock))
-    monkeypatch.setattr(sqlite_ledger, "renew_aggregator_lease", lambda lease, last_contact: ({}, 1, clock()))
-
-    async def create_server():
-        return server_module.AggregatorServer(
-            sqlite_ledger, TRAINING, OPTIMIZERS, quantize, threading.Event()
-        )
+    hints = RetryHints(None, clock())
+    aggregator = create_aggregator(
+        resident_ledger, clock, are_phones_waiting=lambda: hints.are_phones_waiting(clock())
+    )
 
     def poll_after(elapsed_seconds, is_renewed=True):
         clock.seconds += elapsed_seconds
         if is_renewed:
-            server._renew_lease(mock.sentinel.lease)
-        server._round_committers[0].poll_ledger()
-        return sqlite_ledger.read_status().state
+            hints.record_contact(False, clock())
+        aggregator.poll_ledger()
+        return resident_ledger.read_status().state
 
-    sqlite_ledger.commit_group("s", [build_update()])
-    sqlite_ledger.finish_run()
-    with contextlib.closing(asyncio.new_event_loop()) as loop:
-        server = loop.run_until_complete(create_server())
-        yield poll_after
+    resident_ledger.commit_group("s", [build_update()])
+    resident_ledger.finish_run()
+    return poll_after
 
 
 @pytest.mark.parametrize("is_cooled_down", [False, True])
 def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(
-    sqlite_ledger, poll_cool_down, is_cooled_down
+    resident_ledger, poll_cool_down, is_cooled_down
 ):
     if is_cooled_down:
-        sqlite_ledger.commit_group("s", [build_update(1)])
+        resident_ledger.commit_group("s", [build_update(1)])
     assert poll_cool_down(0) is RunState.OPEN
     for _ in range(2 * int(TRAINING.round_timeout_seconds)):
         assert poll_cool_down(1, is_renewed=False) is RunState.OPEN
@@ -381,9 +330,9 @@ def test_outage_of_commits_with_a_readable_store_does_not_end_the_cool_down(
 
 
 @pytest.mark.parametrize("is_cooled_down", [False, True])
-def test_outage_between_two_polls_does_not_end_the_cool_down(sqlite_ledger, poll_cool_down, is_cooled_down):
+def test_outage_between_two_polls_does_not_end_the_cool_down(resident_ledger, poll_cool_down, is_cooled_down):
     if is_cooled_down:
-        sqlite_ledger.commit_group("s", [build_update(1)])
+        resident_ledger.commit_group("s", [build_update(1)])
     assert poll_cool_down(0) is RunState.OPEN
     assert poll_cool_down(2 * TRAINING.round_timeout_seconds) is RunState.OPEN
 
@@ -405,9 +354,9 @@ def poll_until_retry_after_outage(poll_cool_down, outage_seconds):
 
 
 def test_last_phone_update_is_awaited_until_the_retry_hint_of_an_outage_expires(
-    sqlite_ledger, poll_cool_down
+    resident_ledger, poll_cool_down
 ):
-    sqlite_ledger.commit_group("s", [build_update(1)])
+    resident_ledger.commit_group("s", [build_update(1)])
     poll_cool_down(0)
     assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN
 
@@ -421,12 +370,12 @@ def test_cool_down_continues_until_the_retry_hint_of_an_outage_expires(
     assert poll_until_retry_after_outage(poll_cool_down, outage_seconds) is RunState.OPEN
 
 
-def test_aggregator_that_starts_during_an_outage_awaits_the_retry_hint(sqlite_ledger, poll_cool_down):
-    sqlite_ledger.commit_group("s", [build_update(1)])
+def test_aggregator_that_starts_during_an_outage_awaits_the_retry_hint(resident_ledger, poll_cool_down):
+    resident_ledger.commit_group("s", [build_update(1)])
     assert poll_until_retry_after_outage(poll_cool_down, 150) is RunState.OPEN
 
 
-def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
+def test_store_error_does_not_restart_the_idle_timeout(resident_ledger):
     clock = ManualClock()
     stop = threading.Event()
 
@@ -434,67 +383,67 @@ def test_store_error_does_not_restart_the_idle_timeout(sqlite_ledger):
         stop.set()
         raise StoreUnavailableError("no reply")
 
-    aggregator = start_cool_down(sqlite_ledger, clock)
+    aggregator = start_cool_down(resident_ledger, clock)
     clock.seconds += TRAINING.round_timeout_seconds / 2
-    with mock.patch.object(sqlite_ledger, "peek_backlog", raise_store_error):
+    with mock.patch.object(resident_ledger, "peek_backlog", raise_store_error):
         aggregator.run(stop)
     clock.seconds += TRAINING.round_timeout_seconds / 2
     aggregator.poll_ledger()
-    assert sqlite_ledger.read_status().state is RunState.DRAINING
+    assert resident_ledger.read_status().state is RunState.DRAINING
 
 
-def test_skipped_write_of_an_outdated_optimizer_state_is_retried(sqlite_ledger, monkeypatch):
-    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", VALUE_COUNT)
+def test_skipped_write_of_an_outdated_optimizer_state_is_retried(resident_ledger, monkeypatch):
+    treat_streams_as_large(monkeypatch)
     heads = []
     for index in range(MIN_INTERVAL_ROUND_COUNT + 1):
-        sqlite_ledger.commit_group("s", [build_update(0, index)])
-        proposal = propose_round(sqlite_ledger)
-        sqlite_ledger.commit_round(proposal)
+        resident_ledger.commit_group("s", [build_update(0, index)])
+        proposal = propose_round(resident_ledger)
+        resident_ledger.commit_round(proposal)
         heads.append(proposal.head)
-    saver = StateSaver(sqlite_ledger, lambda: 0.0)
+    saver = StateSaver(resident_ledger, lambda: 0.0)
     for head in (heads[0], heads[-1]):
         saver.save_when_due(head)
         saver.finish_writes()
-    momentum = sqlite_ledger.peek_head(Stream.SHARD).optimizer.momentum
+    momentum = resident_ledger.peek_head(Stream.SHARD).optimizer.momentum
     np.testing.assert_array_equal(momentum, heads[-1].optimizer.momentum)
 
 
-def test_pause_does_not_end_the_cool_down(sqlite_ledger):
+def test_pause_does_not_end_the_cool_down(resident_ledger):
     clock = ManualClock()
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    commit_steps(sqlite_ledger, [0])
-    sqlite_ledger.finish_run()
+    aggregator = create_aggregator(resident_ledger, clock)
+    commit_steps(resident_ledger, [0])
+    resident_ledger.finish_run()
     for state in (RunState.OPEN, RunState.PAUSED, RunState.PAUSED, RunState.OPEN):
-        sqlite_ledger.set_run_state(state)
+        resident_ledger.set_run_state(state)
         clock.seconds += 2 * TRAINING.round_timeout_seconds * (state is RunState.PAUSED)
         aggregator.poll_ledger()
-        assert sqlite_ledger.read_status().state is state
+        assert resident_ledger.read_status().state is state
 
 
-def test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate(sqlite_ledger):
-    aggregator = create_aggregator(sqlite_ledger)
+def test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate(resident_ledger):
+    aggregator = create_aggregator(resident_ledger)
     for start in range(0, 300, 3):
-        commit_steps(sqlite_ledger, range(start, start + 3))
+        commit_steps(resident_ledger, range(start, start + 3))
         assert aggregator.poll_ledger()
-    number = sqlite_ledger.read_version(Stream.SHARD).number
+    number = resident_ledger.read_version(Stream.SHARD).number
     current_updates = [build_update(1, index, version_number=number) for index in range(19)]
-    sqlite_ledger.commit_group("s", [build_update(2, version_number=0), *current_updates])
-    assert 0 < propose_round(sqlite_ledger).mean_staleness <= MAX_UNDAMPED_STALENESS
+    resident_ledger.commit_group("s", [build_update(2, version_number=0), *current_updates])
+    assert 0 < propose_round(resident_ledger).mean_staleness <= MAX_UNDAMPED_STALENESS
 
 
 @pytest.mark.parametrize("is_update_sent", [True, False])
-def test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down(sqlite_ledger, is_update_sent):
+def test_run_waits_briefly_for_the_last_phone_updates_after_its_cool_down(resident_ledger, is_update_sent):
     clock = ManualClock()
-    aggregator = create_aggregator(sqlite_ledger, clock)
-    commit_steps(sqlite_ledger, [0])
-    sqlite_ledger.finish_run()
-    sqlite_ledger.commit_group("s", [build_update(1)])
+    aggregator = create_aggregator(resident_ledger, clock)
+    commit_steps(resident_ledger, [0])
+    resident_ledger.finish_run()
+    resident_ledger.commit_group("s", [build_update(1)])
     aggregator.poll_ledger()
-    assert sqlite_ledger.read_status().state is RunState.OPEN
+    assert resident_ledger.read_status().state is RunState.OPEN
     if is_update_sent:
-        sqlite_ledger.commit_group("s", [build_phone_update(1)])
+        resident_ledger.commit_group("s", [build_phone_update(1)])
     else:
         clock.seconds += TRAINING.round_timeout_seconds / 2
     aggregator.poll_ledger()
-    status = sqlite_ledger.read_status()
+    status = resident_ledger.read_status()
     assert (status.state, status.phone_stream.update_count) == (RunState.DRAINING, 1 + is_update_sent)

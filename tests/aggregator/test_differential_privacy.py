@@ -4,8 +4,8 @@ import dataclasses
 import itertools
 import math
 import random
-import secrets
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import dp_accounting
@@ -18,32 +18,30 @@ from splittune.audit.findings import Check
 from splittune.audit.verification import verify_run
 from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.config.run import RunSettings
-from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, RefusalCode, StoreUnavailableError
-from splittune.store import schema
-from splittune.store.records import RunState, Stream
+from splittune.ledger.records import RunState, Stream
 from splittune.training.differential_privacy import (
     compute_noise_deviations,
     compute_spent_epsilon,
     derive_noise,
 )
 from tests.aggregator.test_aggregator import ManualClock
-from tests.ledger_fixtures import (
-    LONG_TIMEOUTS,
+from tests.ledger.fixtures import (
     OPTIMIZERS,
     PHONE_IDS,
     TOKEN_COUNT,
     TRAINING,
     build_phone_update,
+    build_settings,
     build_submission,
     build_update,
     open_new_run,
     propose_round,
     quantize,
-    sqlite_ledger,  # noqa: F401
+    resident_ledger,  # noqa: F401
     store_settings,  # noqa: F401
+    treat_streams_as_large,
 )
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -68,7 +66,7 @@ class FaultyRun:
     """A run whose aggregators can be made to crash just before or after a round's transaction."""
 
     def __init__(self, path):
-        self.ledger = open_new_run(StoreSettings(url=f"sqlite:///{path}", **LONG_TIMEOUTS), PRIVACY)
+        self.ledger = open_new_run(build_settings(path), PRIVACY)
         self.optimizers = {stream: RecordingOptimizer(stream) for stream in Stream}
         self.committed_inputs = {stream: [] for stream in Stream}
         self._crash_stage = None
@@ -95,7 +93,9 @@ class FaultyRun:
 
 def run_schedule(path, seed, magnitude, monkeypatch):
     """Phone 0 retries, floods and exceeds its limit with aligned gradients whose values are `magnitude`."""
-    monkeypatch.setattr(secrets, "token_bytes", random.Random(seed).randbytes)
+    seeded_secrets = types.SimpleNamespace(token_bytes=random.Random(seed).randbytes)
+    for module in ("ledger.client", "ledger.reader", "aggregator.open_round"):
+        monkeypatch.setattr(f"splittune.{module}.secrets", seeded_secrets)
     random_source = random.Random(seed)
     run = FaultyRun(path)
 
@@ -134,9 +134,9 @@ def run_schedule(path, seed, magnitude, monkeypatch):
 def test_one_phones_whole_effect_on_the_noised_sums_is_within_the_accounted_bound(
     tmp_path, monkeypatch, seed
 ):
-    monkeypatch.setattr(schema, "LARGE_STREAM_VALUE_COUNT", 1)
-    with_phone = run_schedule(tmp_path / "with.sqlite", seed, 1e12, monkeypatch)
-    without_phone = run_schedule(tmp_path / "without.sqlite", seed, 0.0, monkeypatch)
+    treat_streams_as_large(monkeypatch, 1)
+    with_phone = run_schedule(tmp_path / "with", seed, 1e12, monkeypatch)
+    without_phone = run_schedule(tmp_path / "without", seed, 0.0, monkeypatch)
 
     accountant = dp_accounting.pld.PLDAccountant(value_discretization_interval=1e-3)
     bound = PRIVACY.clip_norm * math.sqrt(PRIVACY.max_phone_token_count)
@@ -157,24 +157,26 @@ def test_one_phones_whole_effect_on_the_noised_sums_is_within_the_accounted_boun
     assert 0.9 * PRIVACY.epsilon < accountant.get_epsilon(PRIVACY.delta) <= PRIVACY.epsilon
 
 
-def test_recomputed_round_repeats_its_noise_and_any_other_round_gets_new_noise(tmp_path):
-    run = FaultyRun(tmp_path / "store.sqlite")
+def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(tmp_path):
+    run = FaultyRun(tmp_path)
     inputs = run.optimizers[Stream.SHARD].inputs
+    heads = []
+    peek_head = run.ledger.peek_head
+    run.ledger.peek_head = lambda stream: heads.append(peek_head(stream)) or heads[-1]
     with run.ledger:
         run.ledger.commit_group("s", [build_update(index) for index in range(3)])
-        first_seed = run.ledger.peek_head(Stream.SHARD).noise_seed
-        assert first_seed != run.ledger.peek_head(Stream.PHONE).noise_seed
-        for _ in range(2):
-            run.run_new_aggregator("before")
-        assert len(inputs) == 1
-        run.ledger.commit_group("s", [build_update(3)])
+        run.run_new_aggregator("before")
+        assert run.ledger.find_version(Stream.SHARD, 1) is None
         run.run_new_aggregator("after")
-        assert run.ledger.peek_head(Stream.SHARD).noise_seed != first_seed
+        run.run_new_aggregator()
+        assert len(inputs) == 2
+        assert run.ledger.read_version(Stream.SHARD).weights.tobytes() == list(inputs)[1]
         run.ledger.commit_group("s", [build_update(index, 1) for index in range(3)])
         run.run_new_aggregator()
     sums = [total.gradient_sum for total, _ in inputs.values()]
-    assert len(sums) == 3
     assert np.abs(np.corrcoef(sums) - np.eye(3)).max() < 0.7
+    stored = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
+    assert PHONE_IDS[0] in stored and not any(head.noise_seed in stored for head in heads)
 
 
 def test_ledger_refuses_a_second_update_in_a_round_and_a_step_past_the_limit(store_settings):
@@ -213,16 +215,16 @@ def test_concurrent_combined_commits_put_one_update_of_a_phone_in_each_round(sto
             assert ledger.commit_round(propose_round(ledger))
 
 
-def test_ledger_that_does_not_limit_phones_is_refused_by_the_aggregator_and_fails_verify(sqlite_ledger):
-    sqlite_ledger.commit_group("s", [build_update(0, index) for index in range(2)])
+def test_ledger_that_does_not_limit_phones_is_refused_by_the_aggregator_and_fails_verify(resident_ledger):
+    resident_ledger.commit_group("s", [build_update(0, index) for index in range(2)])
     for step_index in range(13):
-        sqlite_ledger.commit_group("s", [build_update(1, step_index)])
-        sqlite_ledger.commit_round(propose_round(sqlite_ledger))
-    findings = verify_run(sqlite_ledger, RunSettings(training=SETTINGS), [], allows_subset=True)
+        resident_ledger.commit_group("s", [build_update(1, step_index)])
+        resident_ledger.commit_round(propose_round(resident_ledger))
+    findings = verify_run(resident_ledger, RunSettings(training=SETTINGS), [], allows_subset=True)
     assert findings.violation_counts == {Check.PARTICIPATION_LIMITED: 2}
-    sqlite_ledger.commit_group("s", [build_update(2, index) for index in range(3)])
+    resident_ledger.commit_group("s", [build_update(2, index) for index in range(3)])
     with pytest.raises(ConfigurationError, match="differential_privacy"):
-        Aggregator(sqlite_ledger, SETTINGS, OPTIMIZERS, quantize).poll_ledger()
+        Aggregator(resident_ledger, SETTINGS, OPTIMIZERS, quantize).poll_ledger()
 
 
 def test_noise_is_standard_normal_and_uncorrelated():
@@ -242,7 +244,7 @@ def test_spent_epsilon_reaches_the_target_at_the_participation_limit(epsilon):
 
 def test_phone_update_that_awaits_the_last_private_round_is_saved_before_draining(tmp_path):
     clock = ManualClock()
-    settings = StoreSettings(url=f"sqlite:///{tmp_path / 'store.sqlite'}", **LONG_TIMEOUTS)
+    settings = build_settings(tmp_path)
     with open_new_run(settings, PRIVACY) as ledger:
         aggregator = Aggregator(ledger, SETTINGS, OPTIMIZERS, quantize, clock)
         ledger.commit_group("s", [build_update(index) for index in range(3)])
@@ -261,12 +263,13 @@ def test_phone_update_that_awaits_the_last_private_round_is_saved_before_drainin
 
 def test_short_private_round_closes_while_draining_is_deferred(tmp_path):
     clock = ManualClock()
-    settings = StoreSettings(url=f"sqlite:///{tmp_path / 'store.sqlite'}", **LONG_TIMEOUTS)
+    settings = build_settings(tmp_path)
     with open_new_run(settings, PRIVACY) as ledger:
-        aggregator = Aggregator(ledger, SETTINGS, OPTIMIZERS, quantize, clock)
+        aggregator = Aggregator(
+            ledger, SETTINGS, OPTIMIZERS, quantize, clock, are_phones_waiting=lambda: True
+        )
         ledger.commit_group("s", [build_update()])
         ledger.finish_run()
-        aggregator.defer_draining(3 * SETTINGS.round_timeout_seconds)
         assert not aggregator.poll_ledger()
         clock.seconds += SETTINGS.round_timeout_seconds
         assert aggregator.poll_ledger()

@@ -1,24 +1,21 @@
 """A real ledger and aggregator, and the histories that correct phones would write."""
 
 import json
-import sqlite3
-from contextlib import closing
 
 import msgspec
 
 from splittune.aggregator.service import Aggregator
 from splittune.audit.verification import verify_run
 from splittune.config.run import RunSettings
-from splittune.config.store import StoreSettings
 from splittune.config.training import TrainingSettings
+from splittune.ledger.records import RunState, Stream
 from splittune.phone import history
-from splittune.store.records import RunState, Stream
-from tests.ledger_fixtures import (
-    LONG_TIMEOUTS,
+from tests.ledger.fixtures import (
     OPTIMIZERS,
     PHONE_IDS,
     TOKEN_COUNT,
     build_phone_update,
+    build_settings,
     build_update,
     open_new_run,
     quantize,
@@ -38,7 +35,7 @@ class RecordedRun:
 
     def __init__(self, directory):
         self.directory = directory
-        self.ledger = open_new_run(StoreSettings(url=f"sqlite:///{directory}/store.sqlite", **LONG_TIMEOUTS))
+        self.ledger = open_new_run(build_settings(directory))
         self.restart_aggregator()
         self.step_count = 0
         dataset = history.DatasetEvent(
@@ -153,9 +150,28 @@ class RecordedRun:
         self.append_event(phone_index, sent)
         self.append_event(phone_index, history.PhoneReceiptEvent(update_id=update_id.hex()))
 
-    def execute_sql(self, script):
-        with closing(sqlite3.connect(self.directory / "store.sqlite")) as connection:
-            connection.executescript(script)
+    def edit_rows(self, change_rows):
+        """Make the ledger report `change_rows(rows)` for the first phone."""
+        iterate_rows = self.ledger.iterate_phone_rows
+        self.ledger.iterate_phone_rows = lambda: (
+            change_rows(rows) if rows.phone_id == PHONE_IDS[0] else rows for rows in iterate_rows()
+        )
+
+    def edit_rounds(self, change_rounds):
+        """Make the ledger report `change_rounds(rounds)` for each stream."""
+        iterate_rounds = self.ledger.iterate_rounds
+        self.ledger.iterate_rounds = lambda stream, start_number=0: (
+            record for record in change_rounds(list(iterate_rounds(stream))) if record.number >= start_number
+        )
+
+    def call_leader(self, function):
+        """Call `function(state)`, which may break the ledger's rules."""
+        return self.ledger.connection.run_coroutine(self.ledger.connection.node.call(function))
+
+    def replace_blob(self, select_name, content):
+        """Give the blob `select_name(state)` another content with a valid checksum."""
+        connection = self.ledger.connection
+        connection.run_coroutine(connection.node.stores.write_object(self.call_leader(select_name), content))
 
     def edit_event(self, event_name, index, **changes):
         """Change the `index`-th event of that name in the first phone's history."""

@@ -11,18 +11,18 @@ from msgspec.structs import replace
 from splittune.audit.findings import MAX_EXAMPLE_COUNT, Check
 from splittune.audit.verification import verify_run
 from splittune.errors import ConfigurationError
+from splittune.ledger.blob_formats import encode_version
+from splittune.ledger.records import RunState, Stream
+from splittune.ledger.vectors import encode_compact_vector
 from splittune.phone import history
 from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.report.records import group_record_copies
-from splittune.store import schema
-from splittune.store.records import Stream
 from tests.audit import recorded_run
 from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
-from tests.ledger_fixtures import PHONE_IDS, build_phone_update, build_update, execute_statement
+from tests.ledger.fixtures import PHONE_IDS, build_phone_update, build_update
 
 CHECKS = set(Check) - {Check.PARTICIPATION_LIMITED}
 """Those of a run without differential privacy."""
-FIRST_PHONE = f"phone_id = x'{PHONE_IDS[0].hex()}'"
 
 
 @pytest.fixture
@@ -160,13 +160,13 @@ def test_stray_record_does_not_hide_the_histories_below_it(run):
 
 
 def test_history_that_is_erased_during_the_check_passes(run, monkeypatch):
-    iterate_updates = run.ledger.iterate_updates
+    iterate_updates = run.ledger.iterate_phone_rows
 
     def iterate_after_withdrawal():
         run.get_history_path(0).unlink()
         return iterate_updates()
 
-    monkeypatch.setattr(run.ledger, "iterate_updates", iterate_after_withdrawal)
+    monkeypatch.setattr(run.ledger, "iterate_phone_rows", iterate_after_withdrawal)
     assert not run.verify().violation_counts
 
 
@@ -176,10 +176,9 @@ def test_phone_that_the_operator_stopped_early_passes(open_run):
     assert not open_run.verify().violation_counts
 
 
-@pytest.mark.parametrize("method_name", ["iterate_updates", "iterate_phone_updates"])
 @pytest.mark.parametrize("trains_before_read", [True, False])
-def test_run_that_trains_during_the_check_passes(open_run, monkeypatch, method_name, trains_before_read):
-    iterate_updates = getattr(open_run.ledger, method_name)
+def test_run_that_trains_during_the_check_passes(open_run, monkeypatch, trains_before_read):
+    iterate_updates = open_run.ledger.iterate_phone_rows
 
     def iterate_while_training():
         updates = [] if trains_before_read else list(iterate_updates())
@@ -187,7 +186,7 @@ def test_run_that_trains_during_the_check_passes(open_run, monkeypatch, method_n
         yield from updates or iterate_updates()
 
     assert open_run.ledger.peek_backlog().groups[Stream.SHARD]
-    monkeypatch.setattr(open_run.ledger, method_name, iterate_while_training)
+    monkeypatch.setattr(open_run.ledger, "iterate_phone_rows", iterate_while_training)
     assert not open_run.verify().violation_counts
 
 
@@ -196,62 +195,116 @@ def test_missing_directory_is_an_error(run):
         run.verify(run.directory / "absent")
 
 
-def update_step(assignment, step_index):
-    return f"UPDATE shard_updates SET {assignment} WHERE {FIRST_PHONE} AND step_index = {step_index}"
+def change_updates(field_name, step_indices, /, **changes):
+    """Return a function that changes the first phone's rows of these steps, or deletes them."""
+
+    def change_phone_rows(rows):
+        updates = [
+            dataclasses.replace(update, **changes) if update.step_index in step_indices else update
+            for update in getattr(rows, field_name)
+            if changes or update.step_index not in step_indices
+        ]
+        changed = dataclasses.replace(rows, **{field_name: updates})
+        lowest_indices = {update.step_index for update in changed.phone_updates}
+        covered_indices = [indices for indices in rows.covered_indices if indices[0] in lowest_indices]
+        return dataclasses.replace(changed, covered_indices=covered_indices)
+
+    def plant_violation(run):
+        run.edit_rows(change_phone_rows)
+        rows = next(run.ledger.iterate_phone_rows())
+        list_steps, find_update = run.ledger.list_saved_steps, run.ledger.find_phone_update
+        run.ledger.list_saved_steps = lambda key: rows.steps if key == rows.phone_id else list_steps(key)
+        run.ledger.find_phone_update = lambda key, index: (
+            None if key == rows.phone_id else find_update(key, index)
+        )
+
+    return plant_violation
+
+
+def change_step(index, **changes):
+    return change_updates("steps", [index], **changes)
+
+
+def change_phone_updates(**changes):
+    return change_updates("phone_updates", range(STEP_COUNT), **changes)
+
+
+def change_rows(**changes):
+    return lambda run: run.edit_rows(lambda rows: dataclasses.replace(rows, **changes))
+
+
+def change_round(number, **changes):
+    return lambda run: run.edit_rounds(
+        lambda rounds: [
+            dataclasses.replace(item, **changes) if item.number == number else item for item in rounds
+        ]
+    )
+
+
+def change_version(stream, number, **changes):
+    def plant_violation(run):
+        version = dataclasses.replace(run.ledger.read_version(stream, number), **changes)
+        run.replace_blob(
+            lambda state: state.run.streams[stream].versions[number].blob_name, encode_version(version)
+        )
+
+    return plant_violation
+
+
+def delete_version(stream, number):
+    return lambda run: run.call_leader(lambda state: state.run.streams[stream].versions.pop(number))
+
+
+def claim_group_again(run):
+    first, second = run.ledger.list_rounds(Stream.SHARD)[:2]
+    change_round(2, group_ids=first.group_ids + second.group_ids)(run)
+
+
+def delete_late_rounds(run):
+    def truncate_rounds(state):
+        for stream in state.run.streams.values():
+            del stream.rounds[4:]
+
+    run.call_leader(truncate_rounds)
 
 
 LEDGER_VIOLATIONS = {
-    "lost step": (
-        f"DELETE FROM shard_updates WHERE {FIRST_PHONE} AND step_index = 5",
-        Check.ACKNOWLEDGED_SAVED,
-    ),
-    "lost phone": (f"DELETE FROM shard_updates WHERE {FIRST_PHONE}", Check.ACKNOWLEDGED_SAVED),
-    "other attempt": (update_step("attempt_id = x'ff'", 2), Check.ACKNOWLEDGED_SAVED),
-    "unsent attempt": (update_step("attempt_id = x'ff'", 2), Check.SAVED_WAS_SENT),
-    "unknown phone": (update_step("phone_id = x'ff'", 0), Check.SAVED_WAS_SENT),
-    "halted": ("UPDATE runs SET state = 'halted'", Check.NOT_HALTED),
-    "batch twice": (
-        "CREATE TABLE copy AS SELECT * FROM shard_updates; DROP TABLE shard_updates; "
-        f"ALTER TABLE copy RENAME TO shard_updates; {update_step('epoch_index = 0', 3)}",
-        Check.ONCE_PER_EPOCH,
-    ),
-    "foreign batch": (update_step("batch_id = x'07'", 3), Check.ALL_EPOCHS_SAVED),
-    "other step index": (update_step("step_index = 6", 5), Check.SAVED_WAS_SENT),
-    "older shard version": (update_step("version_number = 0", 5), Check.VERSIONS_INCREASE),
-    "other phone version": ("UPDATE phone_updates SET version_number = 99", Check.SAVED_WAS_SENT),
-    "unsent phone update": ("UPDATE phone_updates SET attempt_id = x'0000'", Check.SAVED_WAS_SENT),
-    "lost phone receipt": ("DELETE FROM phone_updates WHERE step_index = 2", Check.ACKNOWLEDGED_SAVED),
-    "phone update in no round": ("UPDATE phone_updates SET group_id = randomblob(16)", Check.ONE_ROUND),
-    "lost phone version": (
-        "DELETE FROM versions WHERE stream = 'phone' AND number = 0",
-        Check.VERSION_CHAIN,
-    ),
-    "changed canonical form": (
-        "UPDATE versions SET canonical = x'00' WHERE stream = 'phone'",
-        Check.VERSION_CHAIN,
-    ),
-    "extra epoch": (update_step("epoch_index = 3", 5), Check.ONCE_PER_EPOCH),
-    "uncovered step": (update_step("phone_update_index = NULL", 2), Check.STEPS_COVERED_ONCE),
-    "lost phone update": ("DELETE FROM phone_updates WHERE step_index = 2", Check.STEPS_COVERED_ONCE),
-    "update in no round": (update_step("group_id = randomblob(16)", 2), Check.ONE_ROUND),
-    "group in two rounds": (
-        "UPDATE rounds SET group_ids = CAST(group_ids || (SELECT group_ids FROM rounds WHERE number = 1) "
-        "AS BLOB) WHERE number = 2",
-        Check.ONE_ROUND,
-    ),
-    "wrong total": ("UPDATE rounds SET total_token_count = 1 WHERE number = 9", Check.ONE_ROUND),
-    "broken chain": ("UPDATE rounds SET content_digest = x'00' WHERE number = 1", Check.VERSION_CHAIN),
-    "missing round": ("DELETE FROM rounds WHERE number = 4", Check.VERSION_CHAIN),
-    "changed weights": ("UPDATE versions SET weights = zeroblob(2000) WHERE number = 9", Check.VERSION_CHAIN),
-    "missing weights": ("DELETE FROM versions WHERE number = 9", Check.VERSION_CHAIN),
-    "lost versions": ("DELETE FROM rounds WHERE number > 3", Check.VERSIONS_MATCH),
+    "lost step": (change_step(5), Check.ACKNOWLEDGED_SAVED),
+    "lost phone": (change_updates("steps", range(STEP_COUNT)), Check.ACKNOWLEDGED_SAVED),
+    "other attempt": (change_step(2, attempt_id=b"\xff"), Check.ACKNOWLEDGED_SAVED),
+    "unsent attempt": (change_step(2, attempt_id=b"\xff"), Check.SAVED_WAS_SENT),
+    "unknown phone": (change_rows(phone_id=b"\xff"), Check.SAVED_WAS_SENT),
+    "halted": (lambda run: run.ledger.halt_run("test"), Check.NOT_HALTED),
+    "batch twice": (change_step(3, epoch_index=0), Check.ONCE_PER_EPOCH),
+    "step index twice": (change_step(3, step_index=2), Check.ONCE_PER_EPOCH),
+    "foreign batch": (change_step(3, batch_id=b"\7"), Check.ALL_EPOCHS_SAVED),
+    "other step index": (change_step(5, step_index=6), Check.SAVED_WAS_SENT),
+    "older shard version": (change_step(5, version_number=0), Check.VERSIONS_INCREASE),
+    "other phone version": (change_phone_updates(version_number=99), Check.SAVED_WAS_SENT),
+    "unsent phone update": (change_phone_updates(attempt_id=bytes(2)), Check.SAVED_WAS_SENT),
+    "lost phone receipt": (change_updates("phone_updates", [2]), Check.ACKNOWLEDGED_SAVED),
+    "phone update in no round": (change_phone_updates(group_id=b"g" * 16), Check.ONE_ROUND),
+    "lost phone version": (delete_version(Stream.PHONE, 0), Check.VERSION_CHAIN),
+    "changed canonical form": (change_version(Stream.PHONE, 1, canonical=b"\0"), Check.VERSION_CHAIN),
+    "extra epoch": (change_step(5, epoch_index=3), Check.ONCE_PER_EPOCH),
+    "uncovered step": (change_rows(covered_indices=[(0, 1), (3,), (4, 5)]), Check.STEPS_COVERED_ONCE),
+    "step covered twice": (change_rows(covered_indices=[(0, 1), (1, 2), (4, 5)]), Check.STEPS_COVERED_ONCE),
+    "lost phone update": (change_updates("phone_updates", [2]), Check.ONE_ROUND),
+    "update in no round": (change_step(2, group_id=b"g" * 16), Check.ONE_ROUND),
+    "group in two rounds": (claim_group_again, Check.ONE_ROUND),
+    "wrong total": (change_round(9, total_token_count=1), Check.ONE_ROUND),
+    "broken chain": (change_round(1, content_digest=b"\0"), Check.VERSION_CHAIN),
+    "missing round": (lambda run: run.edit_rounds(lambda items: items[:4] + items[5:]), Check.VERSION_CHAIN),
+    "changed weights": (change_version(Stream.SHARD, 9, weights=np.zeros(500)), Check.VERSION_CHAIN),
+    "missing weights": (delete_version(Stream.SHARD, 9), Check.VERSION_CHAIN),
+    "lost versions": (delete_late_rounds, Check.VERSIONS_MATCH),
 }
 
 
 @pytest.mark.parametrize("name", LEDGER_VIOLATIONS)
 def test_violation_in_the_ledger_is_caught(run, name):
-    script, check = LEDGER_VIOLATIONS[name]
-    run.execute_sql(script)
+    plant_violation, check = LEDGER_VIOLATIONS[name]
+    plant_violation(run)
     assert check in run.verify().violation_counts
 
 
@@ -318,17 +371,25 @@ def test_violation_in_a_record_is_caught_by_its_check_alone(run, name):
 def test_sketches_alone_catch_an_update_that_is_applied_with_another_weight(open_run, stream, factor):
     (group,) = open_run.ledger.peek_backlog().groups[stream]
     gradient_sum = open_run.ledger.peek_gradient_sums([group.group_id])[group.group_id] * np.float32(factor)
-    statement = schema.unclaimed_groups.update().filter_by(stream=stream).values(gradient_sum=gradient_sum)
-    execute_statement(open_run.ledger.settings, statement)
+    open_run.replace_blob(
+        lambda state: state.run.streams[stream].groups[group.group_id].blob_name,
+        encode_compact_vector(gradient_sum, is_rounded=False),
+    )
     assert open_run.verify().violation_counts == {Check.SKETCHES_MATCH: 1}
     open_run.restart_aggregator()
     open_run.finish_run()
     assert open_run.verify().violation_counts == {Check.SKETCHES_MATCH: 1}
 
 
-@pytest.mark.parametrize("script", ["UPDATE runs SET state = 'sealed'", "DELETE FROM unclaimed_groups"])
-def test_unclaimed_update_that_no_round_will_apply_is_caught(open_run, script):
-    open_run.execute_sql(script)
+@pytest.mark.parametrize(
+    "change_state",
+    [
+        lambda state: state.change_lifecycle(state=RunState.SEALED),
+        lambda state: [stream.groups.clear() for stream in state.run.streams.values()],
+    ],
+)
+def test_unclaimed_update_that_no_round_will_apply_is_caught(open_run, change_state):
+    open_run.call_leader(change_state)
     assert open_run.verify().violation_counts == {Check.ONE_ROUND: len(Stream)}
 
 
@@ -338,7 +399,8 @@ def test_every_check_has_a_planted_violation():
 
 
 def test_report_lists_a_bounded_number_of_examples(run):
-    run.execute_sql("DELETE FROM shard_updates")
+    run.ledger.iterate_phone_rows = list
+    run.ledger.list_saved_steps = lambda phone_id: []
     findings = run.verify()
     assert findings.violation_counts[Check.ACKNOWLEDGED_SAVED] == 18
     assert len(findings.examples[Check.ACKNOWLEDGED_SAVED]) == MAX_EXAMPLE_COUNT

@@ -17,7 +17,7 @@ def test_ledger_load_commits_rounds_of_both_streams(tmp_path):
         "--seconds",
         "4",
     ]
-    store_url = f"sqlite:///{tmp_path}/store.sqlite"
+    store_url = f"file:{tmp_path}/store"
     command = [sys.executable, "-m", "benchmarks.scale.ledger_load", "--store", store_url, *options]
     result = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
     assert result["step_count"] > 100

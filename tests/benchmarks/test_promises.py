@@ -1,9 +1,7 @@
 import ast
 import dataclasses
 import fcntl
-import shutil
 import tarfile
-import tempfile
 from pathlib import Path
 
 import pytest
@@ -20,7 +18,7 @@ from tests.tiny_models import create_tiny_model
 EPISODES = [
     [Fault("pause", ("shard1",))],
     [Fault("snapshot", ROLES, 0, 0)],
-    [Fault("revoke-phone", (), 0, 0), Fault("old_disk", ("primary", "shard0", "aggregator0"), 2, 2)],
+    [Fault("revoke-phone", (), 0, 0), Fault("old_disk", ("primary", "shard0", "store1"), 2, 2)],
     [Fault("pause-run", (), 0, 3), Fault("rotate-key", (), 0, 0)],
     [Fault("pause", ("aggregator1",))],
     [Fault("drain-shard", ("shard1",), 6, 6)],
@@ -40,11 +38,7 @@ def record_rehearsal(output_directory):
         in_flight_token_count=2000,
         round_token_count=512,
     )
-    # The store's unprivileged user cannot enter `tmp_path`.
-    with tempfile.TemporaryDirectory() as directory:
-        Path(directory).chmod(0o755)
-        run_rehearsal(Path(directory), deployment)
-        shutil.move(Path(directory, "records"), output_directory)
+    run_rehearsal(output_directory, deployment)
 
 
 @pytest.fixture(scope="module")
@@ -161,7 +155,8 @@ def test_token_count_of_a_step_that_join_listed_before_its_replay_is_known(tmp_p
 
 def test_checks_import_nothing_from_the_package():
     directory = Path(check.__file__).parent
-    names = ("check", "deployment", "disk_scan", "json_lines", "machine", "mutations", "record", "wire")
+    names = ("check", "deployment", "disk_scan", "json_lines", "log_files", "machine", "mutations")
+    names += ("record", "wire")
     for path in [*directory.glob("checks/*.py"), *(directory / f"{name}.py" for name in names)]:
         nodes = ast.walk(ast.parse(path.read_text()))
         imports = [ast.unparse(node) for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]

@@ -1,25 +1,18 @@
 import json
 
-import pytest
-
 from tests.benchmarks.commands import run_benchmark
 from tests.cluster_harness import write_data_file
 from tests.tiny_models import create_tiny_model
 
-pytestmark = pytest.mark.replicated_store
-
 
 def test_failover_benchmark_measures_an_outage():
-    output = run_benchmark("promises.store_failover", "--faults", "kill", "--repeats", 1, "--row-bytes", 100)
+    output = run_benchmark("promises.store_failover", "--faults", "kill", "--repeats", 1, "--blob-bytes", 100)
     assert output.startswith("kill: outage")
     assert ", 0 of " in output
 
 
-def test_election_campaign_interrupts_a_timeline_switch():
-    options = ["--stages", "segment-started", "--victims", "leader", "--disks", "empty"]
-    result = json.loads(run_benchmark("promises.store_elections", *options))
-    assert result["commit_count"] > result["lost_count"] == 0
-    assert result["total_election_count"] >= 1
+def test_random_faults_lose_no_commit():
+    assert ", 0 of " in run_benchmark("promises.store_failover", "--faults", "random", "--repeats", 1)
 
 
 def test_run_loses_no_receipt_to_an_old_disk(tmp_path):

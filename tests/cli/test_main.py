@@ -14,7 +14,7 @@ print(*sys.modules)
 def test_help_imports_no_heavy_library():
     modules = set(subprocess.check_output([sys.executable, "-c", LIST_IMPORTS], text=True).split())
     assert "splittune.cli.report" in modules
-    assert not modules & {"torch", "numpy", "sqlalchemy", "rich", "aiohttp", "cryptography", "matplotlib"}
+    assert not modules & {"torch", "numpy", "psycopg", "rich", "aiohttp", "cryptography", "matplotlib"}
 
 
 def test_every_public_name_resolves():

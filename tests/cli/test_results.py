@@ -19,13 +19,14 @@ from splittune.cli.main import main
 from splittune.cli.progress import describe_summary
 from splittune.config.data import SampleSettings
 from splittune.config.model import ModelSettings
+from splittune.ledger.records import Stream
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
 from splittune.model.spec import inspect_model
 from splittune.report.held_out import build_evaluation_batches
 from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
-from splittune.store.records import RunProgress, Stream
+from splittune.training.progress import RunProgress
 from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
 from tests.tiny_models import create_tiny_model
 
@@ -113,8 +114,7 @@ def operator_directory(simulation, tmp_path):
     """What an operator of several machines has: no histories, metrics or held-out text."""
     for name in ("phone", "server"):
         shutil.copytree(simulation.path / name, tmp_path / "run" / name)
-    for path in simulation.path.glob("store.sqlite*"):
-        shutil.copy(path, tmp_path / "run")
+    shutil.copytree(simulation.path / "store", tmp_path / "run" / "store")
     return tmp_path / "run"
 
 
@@ -339,12 +339,12 @@ def test_errors_name_their_cause(simulation, run_cli, tmp_path):
 
 def test_set_store_accepts_only_a_store_that_holds_the_run(operator_directory, run_cli, tmp_path):
     configuration = (operator_directory / "server" / "server.json").read_text()
-    url = f"sqlite:///{tmp_path}/store.sqlite"
+    url = f"file://{tmp_path}/store"
+    (operator_directory / "store").rename(tmp_path / "renamed")
     run_cli("admin", operator_directory, "set-store", url, expected_status=2)
     assert (operator_directory / "server" / "server.json").read_text() == configuration
 
-    for path in operator_directory.glob("store.sqlite*"):
-        path.rename(tmp_path / path.name)
+    (tmp_path / "renamed").rename(tmp_path / "store")
     run_cli("admin", operator_directory, "set-store", url)
 
     assert json.loads(run_cli("status", operator_directory, "--json"))["state"] == "sealed"

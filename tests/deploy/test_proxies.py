@@ -18,7 +18,7 @@ from splittune.run.initialization import renew_certificate
 from splittune.simulation.local_cluster import LocalCluster, reserve_shard_urls
 from tests.cluster_harness import Harness, create_messages, run_command
 from tests.end_to_end.manual_phone import ManualPhone
-from tests.pausing import hold_write_lock, pause_process
+from tests.pausing import pause_process
 from tests.phone.harness_phone import HarnessPhone, assert_run_verifies
 from tests.polling import wait_until
 
@@ -140,8 +140,7 @@ def test_first_join_through_nginx_passes_over_a_paused_shard(tmp_path):
     with start_proxied_run(tmp_path, prepare_nginx) as harness:
         join_phones()
         process = harness.cluster.processes["shard-0"]
-        with hold_write_lock(harness.run):
-            pause_process(process.pid)
+        pause_process(process.pid)
         try:
             join_phones()
         finally:

@@ -3,9 +3,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from splittune.errors import RefusalError
+from splittune.ledger.records import RunState
 from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
 from splittune.simulation.local_cluster import reserve_shard_urls
-from splittune.store.records import RunState
 from tests.cluster_harness import create_messages, list_files, read_events, run_command, start_harness
 from tests.polling import wait_until
 
@@ -61,18 +61,20 @@ def test_a_new_shard_moves_nobody_and_draining_moves_phones_to_it(tmp_path):
 
 
 def test_restart_ends_the_drain_of_a_killed_shard(tmp_path):
-    with start_harness(tmp_path, has_aggregator=False) as harness:
+    def list_draining_shards():
+        return [lease.shard_id for lease in harness.ledger.read_status().shards if lease.is_draining]
+
+    with start_harness(tmp_path, {"store.lease_seconds": 600}, shard_count=2) as harness:
         process = harness.cluster.processes["shard-0"]
         process.kill()
         process.wait()
-        # The same rows as after a kill during the drain, without a race with the shard's exit.
-        harness.ledger.drain_shard("shard-0")
-        killed_renewal_ids = harness.ledger.renew_lease(None).lease_urls
-        assert [lease.is_draining for lease in harness.ledger.read_status().shards] == [True]
+        # The same state as after a kill during the drain, without a race with the shard's exit.
+        harness.drain_shard("shard-0")
+        assert list_draining_shards() == ["shard-0"]
 
         harness.start_shard(0)
-        wait_until(lambda: harness.ledger.renew_lease(None).lease_urls.keys() - killed_renewal_ids)
-        assert [lease.is_draining for lease in harness.ledger.read_status().shards] == [False]
+        wait_until(lambda: not list_draining_shards())
+        harness.stop_shard(1)
         assert harness.train_phone(0, MESSAGES[:1], max_epochs=1).acknowledged_step_count == 1
 
 

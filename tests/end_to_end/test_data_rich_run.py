@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from splittune.ledger.records import Stream
 from splittune.phone.history import CommitEvent, StepEndEvent
-from splittune.store.records import Stream
 from tests.cluster_harness import create_messages, start_harness
 from tests.phone.harness_phone import HarnessPhone, assert_run_verifies
 from tests.polling import wait_until

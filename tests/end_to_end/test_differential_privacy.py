@@ -2,8 +2,6 @@ import itertools
 import json
 from contextlib import nullcontext
 
-import pytest
-
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.history import CommitEvent, RefusalEvent
 from splittune.phone.step.updates import UpdateOutbox
@@ -88,7 +86,6 @@ def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tm
     assert 0 < status.phone_stream.token_count == status.token_count <= 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round holds one step of a phone")
 def test_waves_of_phones_that_do_not_overlap_stay_near_round_count(tmp_path):
     """Each wave is one phone with `round_count` steps. The hint is too high to fill any round."""
     round_count = 2

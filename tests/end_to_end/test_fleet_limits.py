@@ -13,10 +13,9 @@ import pytest
 
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.records import RunState
 from splittune.phone.history import CommitEvent, JoinEvent
 from splittune.simulation.local_cluster import reserve_shard_urls
-from splittune.store.database import Access
-from splittune.store.records import RunState
 from tests.cluster_harness import create_messages, read_events, start_harness
 from tests.end_to_end.manual_phone import (
     SHAPE,
@@ -54,8 +53,7 @@ save_shard_update = UpdateService.save_shard_update
 
 
 async def pause_and_save(service, *arguments):
-    # The tracker's thread sends the signal, so that no renewal holds SQLite's write lock.
-    await service.tracker._call_ledger(os.kill, os.getpid(), signal.SIGSTOP)
+    os.kill(os.getpid(), signal.SIGSTOP)
     return await save_shard_update(service, *arguments)
 
 
@@ -169,7 +167,7 @@ def test_drained_shard_outlasts_the_delay_in_a_grant(tmp_path):
         with ManualPhone(harness, url) as phone:
             request_time = time.monotonic()
             assert retry_refused(phone.admit).next_step_delay_milliseconds == 1000 * DELAY_SECONDS
-        harness.ledger.drain_shard("shard-1")
+        harness.drain_shard("shard-1")
 
         assert process.wait() == 0
         assert time.monotonic() >= request_time + DELAY_SECONDS
@@ -208,10 +206,8 @@ def test_step_of_a_shard_that_was_paused_past_its_lease_is_refused(tmp_path, wai
         phone = stack.enter_context(ManualPhone(harness, harness.shard_urls[1]))
         reply = retry_refused(phone.start_step, RefusalCode.OVERLOADED, RefusalCode.ATTEMPT_EXPIRED)
         process = harness.cluster.processes["shard-1"]
-        with harness.ledger._open_transaction(Access.WRITE):
-            # The paused process must not hold SQLite's write lock.
-            process.send_signal(signal.SIGSTOP)
-            os.waitpid(process.pid, os.WUNTRACED)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
         try:
             admit_phones(stack, harness, 4, RefusalCode.OVERLOADED)
         finally:

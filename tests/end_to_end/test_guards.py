@@ -9,10 +9,10 @@ from splittune.codec.frames import AdapterKind, build_frame
 from splittune.codec.half_precision import encode_half_precision
 from splittune.codec.interface import Reference, TensorKind
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
+from splittune.ledger.records import RunState, Stream
 from splittune.phone.client.transport import Connection, Link, create_client_context
 from splittune.protocol import messages
 from splittune.run.certificates import create_authority
-from splittune.store.records import RunState, Stream
 from tests.cluster_harness import start_harness
 from tests.end_to_end.manual_phone import SHAPE, TOKEN_COUNT, ManualPhone, assert_refused, build_offer
 from tests.polling import wait_until

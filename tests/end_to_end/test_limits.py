@@ -100,7 +100,7 @@ def test_phone_that_holds_its_grants_does_not_stall_the_others(tmp_path):
         assert metrics["in_flight_tokens"] >= 384 * len(reply.grants)
 
 
-def test_steps_are_refused_while_no_aggregator_runs(tmp_path):
+def test_steps_are_refused_while_no_round_is_committed(tmp_path):
     values = {"training.computing_token_count": 600}
     with start_harness(tmp_path, values, has_aggregator=False) as harness, ThreadPoolExecutor(1) as executor:
         future = executor.submit(harness.train_phone, 0, create_messages(200))
@@ -109,7 +109,7 @@ def test_steps_are_refused_while_no_aggregator_runs(tmp_path):
         )
         assert not future.done()
 
-        harness.cluster.start_process("aggregator", ["aggregator", harness.run.path])
+        harness.start_aggregator()
         assert_all_finished([future.result()])
 
 

@@ -2,8 +2,8 @@ import time
 
 import pytest
 
+from splittune.ledger.records import RunState
 from splittune.phone.history import RefusalEvent
-from splittune.store.records import RunState
 from tests.cluster_harness import create_messages, read_events, start_harness
 from tests.phone.harness_phone import HarnessPhone
 

@@ -109,11 +109,11 @@ def test_every_shard_deletes_and_refuses_a_phone_that_withdraws(phone, harness):
     assert_refused(RefusalCode.UNAUTHORIZED, phone.join, enrolment_key=phone.enrolment_key)
 
 
-def test_unknown_former_shards_add_no_revocation(phone, harness):
+def test_former_shards_add_no_revocation(phone, harness):
     start_index = len(harness.ledger.list_revocations())
     shard_ids = tuple(f"shard-{index}" for index in range(1, 100))
     phone.leave(LeaveReason.SESSION_ENDED, former_shard_ids=shard_ids)
-    assert [entry.shard_id for entry in harness.ledger.list_revocations(start_index)] == ["shard-1"]
+    assert not harness.ledger.list_revocations(start_index)
 
 
 def test_restart_applies_only_the_orders_that_the_shard_has_missed(phone, harness):

@@ -10,17 +10,19 @@ import pytest
 import splittune
 from splittune.cli.admin_client import send_admin_request
 from splittune.errors import DownloadError, RefusalCode, RefusalError
+from splittune.ledger.records import RunState, Stream
+from splittune.ledger.rotations import SecretKind
 from splittune.phone.history import RefusalEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import AdminRequest, StepStage
+from splittune.rpc.watermark import WATERMARK_FILE_NAME
 from splittune.run.credentials import Signer
 from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
-from splittune.store.records import RunState, Stream
-from splittune.store.rotations import SecretKind
 from tests.cluster_harness import create_messages, run_command, start_harness, write_data_file
 from tests.end_to_end.manual_phone import ManualPhone, assert_refused, build_offer
-from tests.faults.test_store_rollback import copy_database
+from tests.ledger.fixtures import copy_store
 from tests.phone.harness_phone import HarnessPhone, assert_run_verifies
+from tests.run.test_succession import get_store_path
 
 MESSAGES = create_messages(100)
 
@@ -129,17 +131,24 @@ def test_retired_signing_key_and_admin_secret_stop_working_on_every_shard(tmp_pa
 
 def test_phone_halts_a_run_whose_store_was_rolled_back_to_before_a_rotation(tmp_path):
     with start_harness(tmp_path, has_aggregator=False) as harness:
-        store_path = harness.run.path / "store.sqlite"
+        store_path = get_store_path(harness.run)
         phone = HarnessPhone(harness)
         phone.train(["see you soon"], max_epochs=1)
-        copy_database(store_path, tmp_path / "backup")
+        copy_store(store_path, tmp_path / "backup")
         rotate_secret(harness.run, SecretKind.SIGNING_KEY)
         phone.train(None, max_epochs=1)
         harness.stop_shard(0)
-        copy_database(tmp_path / "backup", store_path)
+        harness.cluster.processes["aggregator"].terminate()
+        harness.cluster.processes["aggregator"].wait()
+        copy_store(tmp_path / "backup", store_path)
+        # Only the phone may know of the rotation.
+        for path in harness.run.path.rglob(WATERMARK_FILE_NAME):
+            path.unlink()
+        harness.start_aggregator(commits_rounds=False)
         harness.start_shard(0)
         assert_refused(RefusalCode.LEDGER_ROLLBACK, phone.train, None)
-        assert harness.ledger.read_status().state is RunState.HALTED
+        with harness.run.open_ledger() as ledger:
+            assert ledger.read_status().state is RunState.HALTED
 
 
 def test_previous_enrolment_secret_enrols_phones_until_it_is_retired(tmp_path):

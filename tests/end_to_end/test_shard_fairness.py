@@ -1,7 +1,9 @@
 """Shards alternate if one step exhausts the fleet's limit on admitted tokens."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+from splittune.aggregator.shares import TURN_SECONDS
 from splittune.errors import RefusalCode
 from tests.cluster_harness import start_harness
 from tests.end_to_end.manual_phone import (
@@ -12,11 +14,10 @@ from tests.end_to_end.manual_phone import (
     retry_refused,
 )
 from tests.end_to_end.test_fleet_limits import SETTINGS
-from tests.polling import wait_until
 
 
 def test_steps_above_the_whole_limit_do_not_starve_another_shard(tmp_path):
-    # An expiry of the holder's lease would also end its claim.
+    # An expiry of the holder's lease would also end its share.
     values = SETTINGS | {"training.in_flight_token_count": TOKEN_COUNT - 1, "store.lease_seconds": 600}
     with (
         ThreadPoolExecutor(1) as executor,
@@ -24,19 +25,14 @@ def test_steps_above_the_whole_limit_do_not_starve_another_shard(tmp_path):
         ManualPhone(harness) as holder,
         ManualPhone(harness, harness.shard_urls[1]) as waiting_phone,
     ):
-
-        def wait_for_renewals():
-            for _ in range(3):
-                old_ids = set(harness.ledger.renew_lease(None).lease_urls)
-                wait_until(lambda ids=old_ids: ids.isdisjoint(harness.ledger.renew_lease(None).lease_urls))
-
         retry_refused(holder.admit, RefusalCode.OVERLOADED)
         forward_reply = holder.forward()
-        wait_for_renewals()
         grant = executor.submit(retry_refused, waiting_phone.admit, RefusalCode.OVERLOADED)
-        wait_until(lambda: harness.ledger.read_status().shards[1].claimed_phone_count)
-        wait_until(lambda: harness.ledger.read_status().shards[1].demanded_phone_count)
-        wait_for_renewals()
+        harness.wait_for_metric(1, "waiting_steps")
+        # The holder's turn ends meanwhile. Each join makes its shard renew its lease.
+        for _ in range(4):
+            time.sleep(2 * TURN_SECONDS)
+            retry_refused(holder.join)
         assert not grant.done()
 
         reply = holder.backward(forward_reply, admission=build_admission(build_offer(1)))

@@ -1,6 +1,7 @@
 import contextlib
 import json
 import signal
+import socket
 import subprocess
 import sys
 from collections import Counter
@@ -137,12 +138,20 @@ import fcntl, json, socket, struct, subprocess, sys, psutil
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
 shard_command, fleet_command = json.loads(sys.argv[1])
-with subprocess.Popen(shard_command, stdout=sys.stderr) as shard:
+with subprocess.Popen(shard_command, stdout=sys.stderr, close_fds=False) as shard:
     try:
         subprocess.run(fleet_command, check=True, stdout=sys.stderr)
     finally:
         shard.terminate()
 print(psutil.net_io_counters(pernic=True)["lo"].bytes_sent)
+"""
+SHARD_WITH_OUTER_SOCKETS = """
+import functools, json, socket, sys, aiohttp
+from splittune.cli.main import main
+descriptors = json.loads(sys.argv.pop(1))
+create_socket = lambda _: socket.socket(fileno=descriptors.pop())
+aiohttp.TCPConnector = functools.partial(aiohttp.TCPConnector, socket_factory=create_socket)
+main()
 """
 
 
@@ -157,14 +166,19 @@ def test_reported_bytes_match_the_kernel_count(tmp_path):
     url = "https://127.0.0.1:8443"
     config = ["--config", write_config_file(tmp_path / "settings.toml", {})]
     run_command("init", run_path, *config, "--model", wide_model, "--codec", "svd", "--shard-url", url)
-    shard = build_command("shard", run_path, *config, "--url", url, "--state-dir", run_path / "shard")
+    shard_options = [run_path, *config, "--url", url, "--state-dir", run_path / "shard"]
     fleet_options = ["--data", data_path, "--link", "4g", "--state-dir", run_path / "phones"]
-    commands = json.dumps([shard, build_command("fleet", run_path / "phone", *config, *fleet_options)])
 
-    with LocalCluster(tmp_path / "logs") as cluster:
-        # The shard cannot reach it from the namespace, and commits directly. So only phones' bytes count.
+    with LocalCluster(tmp_path / "logs") as cluster, contextlib.ExitStack() as stack:
         cluster.start_process("aggregator", ["aggregator", run_path])
-        output = subprocess.check_output([*isolate, sys.executable, "-c", COUNT_LOOPBACK_BYTES, commands])
+        # The shard reaches it through sockets of this namespace, so the inner one counts only phones' bytes.
+        descriptors = [stack.enter_context(socket.socket()).fileno() for _ in range(200)]
+        shard = [sys.executable, "-c", SHARD_WITH_OUTER_SOCKETS, descriptors, "shard", *shard_options]
+        fleet = build_command("fleet", run_path / "phone", *config, *fleet_options)
+        commands = json.dumps([list(map(str, shard)), fleet])
+        output = subprocess.check_output(
+            [*isolate, sys.executable, "-c", COUNT_LOOPBACK_BYTES, commands], pass_fds=descriptors
+        )
 
     run_command("report", run_path)
     assert_each_sample_once_per_epoch(run_path)

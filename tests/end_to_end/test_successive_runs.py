@@ -13,13 +13,13 @@ import pytest
 import splittune
 from examples.keyboard_app import KeyboardApp, Message
 from splittune.config.phone import PhoneSettings
+from splittune.ledger.rotations import SecretKind
 from splittune.phone import app
 from splittune.phone.history import AnyEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.run.rotation import require_tokens, rotate_secret
-from splittune.store.rotations import SecretKind
 from tests.cluster_harness import create_messages, run_command, start_harness
 from tests.phone.harness_phone import HarnessPhone
 from tests.phone.test_download import count_package_bytes

@@ -7,10 +7,10 @@ from splittune.codec.frames import open_frame
 from splittune.codec.half_precision import decode_half_precision
 from splittune.codec.interface import TensorKind
 from splittune.errors import RefusalCode
+from splittune.ledger.records import Stream
 from splittune.model.batch import BatchLayout
 from splittune.model.parts import ShardModel
 from splittune.protocol.messages import LeaveReason
-from splittune.store.records import Stream
 from tests.cluster_harness import start_harness
 from tests.end_to_end.manual_phone import ROW_COUNTS, SHAPE, TOKEN_COUNT, ManualPhone, assert_refused
 from tests.polling import wait_until

@@ -6,7 +6,7 @@ from splittune.config.evaluation import EvaluationSettings
 from splittune.evaluation.results import combine_reports
 from splittune.evaluation.schedule import select_candidate
 from splittune.evaluation.sums import MAX_MEAN_LOSS, EvaluationSums
-from splittune.store.evaluations import Candidate, EvaluationReport
+from splittune.ledger.records import Candidate, EvaluationReport
 
 
 def create_report(phone_index, candidate_index, loss=1.0, batch_id=b"batch"):

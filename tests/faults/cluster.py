@@ -7,8 +7,10 @@ import time
 
 from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.verification import verify_run
+from splittune.commitlog import read_tip
 from splittune.config.loading import build_settings
 from splittune.errors import StoreUnavailableError
+from splittune.ledger.records import RunState, Stream
 from splittune.phone.history import (
     HISTORY_FILE_NAME,
     AnyEvent,
@@ -21,14 +23,12 @@ from splittune.phone.history import (
     StepEndEvent,
     read_history,
 )
+from splittune.protocol.aggregation import decode_address
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LOOPBACK_HOST
-from splittune.store.ledger import Ledger
-from splittune.store.records import RunState, Stream
 from tests.cluster_harness import create_messages
 from tests.faults import processes, recording
 from tests.faults.proxy import TcpProxy, reserve_port
-from tests.pausing import hold_write_lock
 from tests.tiny_models import create_tiny_model
 
 TIMEOUT_SECONDS = 240
@@ -50,8 +50,15 @@ SETTINGS = {
 }
 
 
+def _format_url(proxy):
+    return f"https://{LOOPBACK_HOST}:{proxy.port}"
+
+
 class FaultCluster(contextlib.ExitStack):
-    """Shards and aggregators are reached through proxies. With `store`, so is each of its members."""
+    """Shards and aggregators are reached through proxies. With `store`, so is each of its members.
+
+    With an `aggregator_count` of 0, one aggregator holds the ledger but commits no rounds.
+    """
 
     def __init__(
         self, directory, values=None, *, shard_count=2, aggregator_count=2, store=None, model_sizes=None
@@ -61,19 +68,21 @@ class FaultCluster(contextlib.ExitStack):
         self.aggregator_count = aggregator_count
         self.shards = {}
         self.aggregators = {}
-        self.aggregator_proxies = {}
         self.phones = {}
         self.running_phone_count = 0
         """While the test waits, new phones are started to keep this many running."""
         self._directory = directory
         self.store = store
         self._store_proxies = {}
+        self._route_proxies = {}
         self._recording_directory = directory / "recording"
         self._log_directory = directory / "logs"
         for path in (self._recording_directory, self._log_directory):
             path.mkdir(parents=True)
         self._shard_ports = [self.enter_context(reserve_port()) for _ in range(shard_count)]
         self.shard_proxies = [self._open_proxy(port) for port in self._shard_ports]
+        self._aggregator_ports = [self.enter_context(reserve_port()) for _ in range(max(aggregator_count, 2))]
+        self.aggregator_proxies = [self._open_proxy(port) for port in self._aggregator_ports]
         values = (
             SETTINGS
             | {"model.name": str(create_tiny_model("gpt_neox", directory / "model", **model_sizes or {}))}
@@ -84,7 +93,7 @@ class FaultCluster(contextlib.ExitStack):
             directory / "run",
             self.settings.get_run_settings(),
             self.settings.store,
-            shard_urls=[f"https://{LOOPBACK_HOST}:{proxy.port}" for proxy in self.shard_proxies],
+            shard_urls=list(map(_format_url, self.shard_proxies)),
         )
         self.ledger = self.enter_context(self.run.open_ledger())
         self._initial_heads = {stream: self.ledger.peek_head(stream) for stream in Stream}
@@ -99,6 +108,8 @@ class FaultCluster(contextlib.ExitStack):
             self.start_shard(index)
         for index in range(self.aggregator_count):
             self.start_aggregator(index)
+        if not self.aggregator_count:
+            self.start_aggregator(0, commits_rounds=False)
 
     def kill_processes(self):
         for group in (self.phones, self.shards, self.aggregators):
@@ -121,15 +132,35 @@ class FaultCluster(contextlib.ExitStack):
         }
         self.shards[index] = self._start_process(name, function, self._route_run(name), options)
 
-    def start_aggregator(self, index):
+    def start_aggregator(self, index, *, commits_rounds=True):
         name = f"aggregator-{index}"
         if index in self.aggregators:
             self.aggregators[index].kill()
-        port = self.enter_context(reserve_port())
-        proxy = self.aggregator_proxies[index] = self._open_proxy(port)
         self.aggregators[index] = self._start_process(
-            name, processes.serve_aggregator, self._route_run(name), port, proxy.port
+            name,
+            processes.serve_aggregator,
+            self._route_run(name),
+            self.run.path / "aggregators" / name,
+            self._aggregator_ports[index],
+            _format_url(self.aggregator_proxies[index]),
+            commits_rounds,
         )
+
+    def find_leader(self):
+        """Return the index of the aggregator that has claimed the log last, or None."""
+        connection = self.ledger.connection
+        if address := connection.run_coroutine(read_tip(connection.node.stores)).address:
+            return list(map(_format_url, self.aggregator_proxies)).index(decode_address(address).url)
+        return None
+
+    def wait_for_leader(self):
+        """Return the index of a leader that answers, and has all shards."""
+        self.wait_until(lambda: len(self.ledger.read_status().shards) >= len(self.shards))
+        return self.find_leader()
+
+    def reopen_ledger(self):
+        """A client remembers the log, and so refuses an older copy."""
+        self.ledger = self.enter_context(self.run.open_ledger())
 
     def start_phone(self, index, *, max_epochs=None, breakpoint_at=None, link_name="wifi"):
         if index in self.phones:
@@ -159,10 +190,11 @@ class FaultCluster(contextlib.ExitStack):
             self._store_proxies[name] = [self._open_proxy(item.address.port) for item in self.store.members]
         return self._store_proxies[name]
 
-    def pause_process(self, process):
-        """Pause a server outside its transactions of the embedded store."""
-        with contextlib.nullcontext() if self.store else hold_write_lock(self.run):
-            process.pause()
+    def get_route_proxies(self, name):
+        """With a `store`, the named server reaches the aggregators through these proxies."""
+        if name not in self._route_proxies:
+            self._route_proxies[name] = [self._open_proxy(proxy.port) for proxy in self.aggregator_proxies]
+        return self._route_proxies[name]
 
     def read_events(self, phone_index, event_type):
         path = self.get_phone_directory(phone_index) / HISTORY_FILE_NAME
@@ -241,9 +273,6 @@ class FaultCluster(contextlib.ExitStack):
         self.wait_for_phones()
         self.wait_until(lambda: self.ledger.set_run_state(RunState.DRAINING) is None)
         self.wait_until(lambda: self.ledger.read_status().state is RunState.SEALED)
-        # The checks do not retry, and the store ends a transaction that is idle for half of its timeout.
-        store_settings = dataclasses.replace(self.ledger.settings, timeout_seconds=TIMEOUT_SECONDS)
-        self.ledger = self.enter_context(Ledger(store_settings, self.ledger.run_id))
         findings = self.verify_run()
         assert not findings.violation_counts, findings.format_report()
         assert findings.covered_phone_count == len(self.phones)
@@ -284,12 +313,16 @@ class FaultCluster(contextlib.ExitStack):
         return self.enter_context(contextlib.closing(TcpProxy(target_port)))
 
     def _route_run(self, name):
-        url = self.settings.store.url
-        if self.store:
-            hosts = ",".join(f"{LOOPBACK_HOST}:{proxy.port}" for proxy in self.get_store_proxies(name))
-            url, replacement_count = re.subn("@[^/]+/", f"@{hosts}/", url)
-            assert replacement_count == 1
-        return processes.RoutedRun(self.run.path, dataclasses.replace(self.settings.store, url=url))
+        if not self.store:
+            return processes.RoutedRun(self.run.path, self.settings.store)
+        hosts = ",".join(f"{LOOPBACK_HOST}:{proxy.port}" for proxy in self.get_store_proxies(name))
+        url, replacement_count = re.subn("@[^/]+", f"@{hosts}", self.settings.store.url)
+        assert replacement_count == 1
+        routes = zip(self.aggregator_proxies, self.get_route_proxies(name), strict=True)
+        aggregator_urls = {_format_url(public): _format_url(own) for public, own in routes}
+        return processes.RoutedRun(
+            self.run.path, dataclasses.replace(self.settings.store, url=url), aggregator_urls
+        )
 
     def _start_process(self, name, *arguments, **keywords):
         return processes.HeldProcess(

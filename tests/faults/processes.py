@@ -1,5 +1,6 @@
 """Shards, aggregators and phones as processes that a test can hold at a named point."""
 
+import contextlib
 import dataclasses
 import enum
 import faulthandler
@@ -11,23 +12,27 @@ import signal
 import sys
 import threading
 
+import msgspec
 import psutil
 import torch
 
+from splittune.aggregator.api import AggregatorApi
 from splittune.aggregator.combiner import CommitCombiner
-from splittune.aggregator.process import AggregatorAddress, run_aggregator
+from splittune.aggregator.process import AggregatorAddress, run_aggregator, serve_run
 from splittune.config.store import StoreSettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.client import Ledger
+from splittune.ledger.connection import NodeConnection
+from splittune.ledger.operations import rounds, updates
+from splittune.ledger.writer import StateWriter
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.processes import exit_with_parent
+from splittune.rpc.transport import Transport
 from splittune.run.directory import RunDirectory
 from splittune.shard.process import ShardOptions, run_shard
 from splittune.simulation.link import create_link
-from splittune.simulation.local_cluster import LOOPBACK_HOST
-from splittune.store import ledger
-from splittune.store.groups import GroupCommit
 from tests.faults.recording import install_recorders
 from tests.pausing import pause_process
 
@@ -41,6 +46,7 @@ _CONTEXT.set_forkserver_preload([__name__, "tests.faults.preload"])
 class RoundStage(enum.StrEnum):
     BEFORE_TRANSACTION = "before_transaction"
     IN_TRANSACTION = "in_transaction"
+    """The leader has applied the round in memory, and the log lacks it."""
     AFTER_TRANSACTION = "after_transaction"
 
 
@@ -49,8 +55,8 @@ class CommitStage(enum.StrEnum):
 
     RECEIVED = "submission_received"
     SUMMED = "sums_combined"
-    READ = "keys_read"
-    WRITTEN = "updates_written"
+    STORED = "sums_stored"
+    APPLIED = "updates_applied"
     CONFIRMED = "commit_confirmed"
 
 
@@ -59,9 +65,12 @@ class RoutedRun(RunDirectory):
     """A run whose store is reached through `store`, which may name proxies."""
 
     store: StoreSettings
+    aggregator_urls: dict[str, str] = dataclasses.field(default_factory=dict)
+    """Maps the URLs that aggregators publish to those of this server's own proxies."""
 
-    def open_ledger(self):
-        return ledger.Ledger(self.resolve_store(self.store), self.bundle.run_id)
+    @property
+    def ledger_access(self):
+        return dataclasses.replace(super().ledger_access, store=self.resolve_store(self.store))
 
 
 class HeldProcess:
@@ -118,7 +127,7 @@ class _Breakpoint:
         self._skip_count = 0
 
     def observe_stage(self, stage):
-        # Another thread may be inside a transaction, whose lock on the embedded store would stop all servers.
+        # Only the thread at the breakpoint is held, so the rest of an aggregator keeps running.
         while not self._lock.acquire(timeout=0.01):
             if self._skip_count < 0 and isinstance(stage, RoundStage | CommitStage):
                 return
@@ -146,39 +155,62 @@ def _run_child(pipe, log_path, recording_directory, function, arguments):
     function(_Breakpoint(pipe).observe_stage, *arguments)
 
 
+def _route_requests(run):
+    send_request = Transport.send_request
+
+    def send_through_proxy(transport, contact, *arguments, **keywords):
+        contact = msgspec.structs.replace(contact, url=run.aggregator_urls.get(contact.url, contact.url))
+        return send_request(transport, contact, *arguments, **keywords)
+
+    Transport.send_request = send_through_proxy
+
+
 def serve_shard(observe_stage, run, options):
+    _route_requests(run)
     run_shard(run, ShardOptions(**options, observe_stage=observe_stage))
 
 
-def serve_aggregator(observe_stage, run, port, proxy_port):
-    def observe_call(owner, name, before=None, after=None):
+def serve_aggregator(observe_stage, run, state_directory, port, public_url, commits_rounds):
+    def observe_call(owner, name, before=None, after=None, is_selected=lambda *arguments: True):
         function = getattr(owner, name)
 
         def call_and_observe(*arguments, **keywords):
-            if before:
+            if before and is_selected(*arguments):
                 observe_stage(before)
             result = function(*arguments, **keywords)
-            for transaction in (item for item in arguments if isinstance(item, ledger.RunTransaction)):
-                # This sends the deferred statements.
-                transaction.connection.exec_driver_sql("SELECT 1")
-            if after:
+            if after and is_selected(*arguments):
                 observe_stage(after)
             return result
 
         setattr(owner, name, call_and_observe)
 
-    observe_call(ledger.Ledger, "commit_round", RoundStage.BEFORE_TRANSACTION, RoundStage.AFTER_TRANSACTION)
-    observe_call(ledger, "commit_round", after=RoundStage.IN_TRANSACTION)
+    def is_combiner(*arguments):
+        return threading.current_thread().name.startswith("group-commit")
+
+    observe_call(Ledger, "commit_round", RoundStage.BEFORE_TRANSACTION, RoundStage.AFTER_TRANSACTION)
     observe_call(CommitCombiner, "commit_submission", before=CommitStage.RECEIVED)
-    observe_call(GroupCommit, "__init__", after=CommitStage.SUMMED)
-    observe_call(GroupCommit, "_read_excerpt", after=CommitStage.READ)
-    observe_call(GroupCommit, "write_updates", after=CommitStage.WRITTEN)
-    observe_call(ledger.Ledger, "commit_submissions", after=CommitStage.CONFIRMED)
-    renew_lease = ledger.Ledger.renew_aggregator_lease
-    ledger.Ledger.renew_aggregator_lease = lambda self, lease, last_contact: renew_lease(
-        self, dataclasses.replace(lease, url=f"https://{LOOPBACK_HOST}:{proxy_port}"), last_contact
-    )
-    run_aggregator(run, address=AggregatorAddress(port=port))
+    observe_call(NodeConnection, "write_blobs", CommitStage.SUMMED, CommitStage.STORED, is_combiner)
+    observe_call(Ledger, "commit_submissions", after=CommitStage.CONFIRMED)
+    for operation, stage in (
+        (rounds.save_round, RoundStage.IN_TRANSACTION),
+        (updates.commit_updates, CommitStage.APPLIED),
+    ):
+        observe_call(StateWriter, "apply", None, stage, lambda *arguments, key=operation: arguments[1] is key)
+    serve_clients = AggregatorApi.serve_clients
+
+    @contextlib.asynccontextmanager
+    async def serve_behind_proxy(*arguments):
+        async with serve_clients(*arguments) as contact:
+            yield msgspec.structs.replace(contact, url=public_url)
+
+    AggregatorApi.serve_clients = serve_behind_proxy
+    _route_requests(run)
+    logging.getLogger("splittune.aggregator").setLevel(logging.INFO)
+    options = {"address": AggregatorAddress(port=port), "state_directory": state_directory}
+    if commits_rounds:
+        run_aggregator(run, **options)
+    else:
+        serve_run(run, lambda ledger, **keywords: [], **options)
 
 
 def run_phone(observe_stage, run, messages, directory, settings, max_epochs, link_name):

@@ -18,11 +18,11 @@ import numpy as np
 from splittune.aggregator.open_round import OpenRound
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import TensorKind
+from splittune.ledger.records import Stream
+from splittune.ledger.vectors import LARGE_STREAM_VALUE_COUNT
 from splittune.phone.history import JoinEvent, PhoneReceiptEvent, PhoneUpdateEvent, ReceiptEvent, read_history
 from splittune.protocol.manifest import PhoneBundle
-from splittune.store.ledger import Ledger
-from splittune.store.records import Stream
-from splittune.store.schema import LARGE_STREAM_VALUE_COUNT
+from splittune.shard.step import group_commit
 from splittune.training.stream_optimizer import RoundSum
 
 SAMPLE_STRIDE = 101
@@ -30,9 +30,9 @@ BFLOAT16_ERROR = 2**-8
 
 
 def install_recorders(directory):
-    """Patch the codec and the ledger of this process to save their tensors under `directory`."""
+    """Patch the codec and the commits of this process to save their tensors under `directory`."""
     create_codec = PhoneBundle.create_codec
-    commit_group = Ledger.commit_group
+    plan_submissions = group_commit.plan_submissions
     build_proposal = OpenRound.build_proposal
 
     def create_recorded_codec(bundle, *arguments):
@@ -41,11 +41,11 @@ def install_recorders(directory):
         codec.open_step = lambda context: _open_recorded_step(open_step, context, directory)
         return codec
 
-    def commit_recorded_group(ledger, shard_id, updates, submit):
+    def plan_recorded_submissions(run, shard_id, updates):
         for update in updates:
             name = f"{update.stream}-{update.attempt_id.hex()}"
             _save_arrays(directory, name, gradient=_sample_values(update.gradient))
-        return commit_group(ledger, shard_id, updates, submit)
+        return plan_submissions(run, shard_id, updates)
 
     def build_recorded_proposal(open_round, *arguments):
         proposal = build_proposal(open_round, *arguments)
@@ -58,7 +58,7 @@ def install_recorders(directory):
         return proposal
 
     PhoneBundle.create_codec = create_recorded_codec
-    Ledger.commit_group = commit_recorded_group
+    group_commit.plan_submissions = plan_recorded_submissions
     OpenRound.build_proposal = build_recorded_proposal
 
 

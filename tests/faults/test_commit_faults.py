@@ -2,11 +2,11 @@
 
 import pytest
 
-from splittune.store.records import Stream
+from splittune.ledger.records import Stream
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import CommitStage
 from tests.faults.random_faults import kill_aggregator, partition_aggregator, pause_aggregator
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.store_servers import replicas  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -26,7 +26,12 @@ PRIVACY = {
 
 def isolate_aggregator(cluster, index):
     """Cut the aggregator off from its shards and from the store."""
-    proxies = [cluster.aggregator_proxies[index], *cluster.get_store_proxies(f"aggregator-{index}")]
+    name = f"aggregator-{index}"
+    proxies = [
+        cluster.aggregator_proxies[index],
+        *cluster.get_store_proxies(name),
+        *cluster.get_route_proxies(name),
+    ]
     for proxy in proxies:
         proxy.start_partition()
     return lambda: [proxy.heal_partition() for proxy in proxies]
@@ -48,13 +53,12 @@ def inject_at_every_stage(cluster, fault):
     cluster.finish_and_check()
 
 
-@pytest.mark.replicated_store
 @pytest.mark.parametrize(
     "fault", [kill_aggregator, pause_aggregator, partition_aggregator, isolate_aggregator]
 )
-def test_aggregator_fails_at_every_stage_of_a_commit_of_large_sums(tmp_path, replicated_store, fault):
+def test_aggregator_fails_at_every_stage_of_a_commit_of_large_sums(tmp_path, replicas, fault):
     with FaultCluster(
-        tmp_path, LARGE_ADAPTERS, aggregator_count=1, store=replicated_store, model_sizes=MODEL_SIZES
+        tmp_path, LARGE_ADAPTERS, aggregator_count=1, store=replicas, model_sizes=MODEL_SIZES
     ) as cluster:
         assert cluster.ledger.run_constants.value_counts == {Stream.SHARD: 917_504, Stream.PHONE: 131_072}
         inject_at_every_stage(cluster, fault)

@@ -50,6 +50,6 @@ def test_shard_with_a_hung_metrics_file_serves_current_metrics_and_drains(tmp_pa
                 return re.search(rb"\nsplittune_shard_acknowledged_steps_total [1-9]", reply.read())
 
         wait_until(reports_steps, timeout_seconds=30)
-        harness.ledger.drain_shard("shard-0")
+        harness.drain_shard("shard-0")
         assert harness.cluster.processes["shard-0"].wait(120) == 0
         assert not harness.ledger.read_status().shards

@@ -1,4 +1,4 @@
-"""Random faults under load, on the embedded store."""
+"""Random faults under load, on the store of one machine."""
 
 import pytest
 

@@ -79,7 +79,7 @@ def test_shard_silent_at_each_request_then_returns(tmp_path, fault, codec, audit
         for stage in iterate_stages():
             cluster.wait_for_breakpoint(shard, stage)
             if fault == "pause":
-                cluster.pause_process(shard)
+                shard.pause()
             else:
                 proxy.start_partition()
             shard.release()
@@ -103,7 +103,7 @@ def test_shard_silent_at_a_commit_within_the_forward_request(tmp_path, stage):
         shard.set_breakpoint(stage)
         cluster.start_phone(0)
         cluster.wait_until(shard.is_held)
-        cluster.pause_process(shard)
+        shard.pause()
         shard.release()
         cluster.wait_for_progress()
         shard.resume()
@@ -183,9 +183,9 @@ def test_two_attempts_of_one_step_on_two_shards(tmp_path, winner):
 def test_second_attempt_wins_if_the_first_commits_after_its_lease_has_expired(tmp_path):
     with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME) as cluster:
         phone, first_shard, _ = hold_first_attempt(cluster)
-        cluster.wait_until(lambda: len(cluster.ledger.observe_leases()) < 2)
+        cluster.wait_until(lambda: len(cluster.ledger.read_status().shards) < 2)
         first_shard.release()
-        cluster.wait_until(lambda: len(cluster.ledger.observe_leases()) == 2)
+        cluster.wait_until(lambda: len(cluster.ledger.read_status().shards) == 2)
         phone.release()
         cluster.finish_and_check()
         assert list_attempt_ids(cluster, ReceiptEvent) == list_attempt_ids(cluster, CommitEvent)[1:]
@@ -249,7 +249,7 @@ def test_aggregator_killed_or_paused_at_every_stage(tmp_path):
         cluster.finish_and_check()
 
 
-def test_shards_refuse_with_a_hint_while_no_aggregator_runs(tmp_path):
+def test_shards_refuse_with_a_hint_while_no_round_is_committed(tmp_path):
     with FaultCluster(tmp_path, {"training.computing_token_count": 512}, aggregator_count=0) as cluster:
         # Together, they have about twice the limit's tokens.
         for index in range(3):

@@ -10,55 +10,54 @@ from tests.faults.cluster import FaultCluster
 from tests.faults.processes import RoundStage
 from tests.faults.random_faults import PROCESS_FAULTS, run_random_faults
 from tests.faults.test_step_faults import LONG_LEASES, ONE_STEP_AT_A_TIME, check_two_attempts
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
+from tests.store_servers import replicas  # noqa: F401
 
 MAX_REROUTE_SECONDS = 10
 PARTITION_STAGES = [StepStage.ADMITTED, StepStage.BEFORE_COMMIT]
 
-pytestmark = pytest.mark.replicated_store
-
 
 @pytest.fixture
-def store(replicated_store):  # noqa: F811
-    return replicated_store
+def store(replicas):  # noqa: F811
+    return replicas
 
 
 @pytest.mark.parametrize(
     ("fault", "stage"), [("wipe_member", StepStage.COMMITTED), ("pause_member", StepStage.BEFORE_COMMIT)]
 )
-def test_primary_lost_during_a_commit(tmp_path, store, fault, stage):
+def test_replica_lost_during_a_commit(tmp_path, store, fault, stage):
     with FaultCluster(tmp_path, store=store) as cluster:
         cluster.running_phone_count = 3
         cluster.wait_for_rounds(3)
-        primary_index = store.find_primary()
         cluster.wait_for_breakpoint(cluster.shards[0], stage)
-        getattr(store, fault)(primary_index)
+        getattr(store, fault)(0)
         cluster.shards[0].release()
         cluster.wait_for_progress()
         cluster.wait_for_rounds(3)
-        assert store.find_primary() != primary_index
         store.restore_members()
         cluster.wait_for_progress()
         cluster.finish_and_check()
 
 
-def test_primary_without_standbys_acknowledges_nothing_that_a_failover_loses(tmp_path, store):
+def test_write_to_one_replica_is_not_acknowledged_and_may_be_lost(tmp_path, store):
     with FaultCluster(tmp_path, store=store) as cluster:
         cluster.running_phone_count = 3
         cluster.wait_for_rounds(3)
-        primary_index = store.find_primary()
-        standby_indices = [index for index in range(3) if index != primary_index]
         cluster.wait_for_breakpoint(cluster.shards[0], StepStage.BEFORE_COMMIT)
-        store.kill_member(*standby_indices)
+        store.kill_member(1, 2)
         cluster.shards[0].release()
-        # The commit times out with its rows on the primary alone, and the phones ask for their outcome.
+        # The commit times out with its objects on one replica, and the phones ask for their outcome.
         cluster.wait_for_duration(1.5 * cluster.settings.store.timeout_seconds)
-        store.wipe_member(primary_index)
-        # Two restarted members are no quorum, so the primary returns too, with its empty disk.
+        store.wipe_member(0)
+        # Two restarted members are no quorum, so the third returns too, with its empty disk.
         for index in range(3):
             store.restart_member(index)
         cluster.wait_for_progress()
         cluster.finish_and_check()
+
+
+def list_ledger_proxies(cluster, name):
+    """Return the proxies of all connections that a server opens."""
+    return [*cluster.get_store_proxies(name), *cluster.get_route_proxies(name)]
 
 
 def test_servers_partitioned_from_the_store(tmp_path, store):
@@ -69,14 +68,15 @@ def test_servers_partitioned_from_the_store(tmp_path, store):
             (cluster.aggregators[0], RoundStage.IN_TRANSACTION),
         ):
             cluster.wait_for_breakpoint(process, stage)
-            for proxy in cluster.get_store_proxies(process.name):
+            proxies = list_ledger_proxies(cluster, process.name)
+            for proxy in proxies:
                 proxy.start_partition()
             process.release()
             if process is cluster.aggregators[0]:
                 cluster.start_aggregator(1)
             cluster.wait_for_rounds(3)
             cluster.wait_for_progress()
-            for proxy in cluster.get_store_proxies(process.name):
+            for proxy in proxies:
                 proxy.heal_partition()
         cluster.aggregators.pop(1).kill()
         cluster.wait_for_rounds(3)
@@ -97,7 +97,7 @@ def is_interrupted(cluster, phone_index, partition_time):
 
 
 def measure_reroute_seconds(tmp_path, store, stage):
-    """Partition shard 0 from the store, and return the time until each phone has a receipt of shard 1."""
+    """Partition shard 0 from the ledger, and return the time until each phone has a receipt of shard 1."""
     with FaultCluster(tmp_path, {"training.epochs": 12}, store=store) as cluster:
         cluster.shards.pop(1).kill()
         for index in range(4):
@@ -109,7 +109,7 @@ def measure_reroute_seconds(tmp_path, store, stage):
             cluster.start_phone(index, link_name="4g")
         cluster.wait_for_progress()
         cluster.wait_for_breakpoint(cluster.shards[0], stage)
-        proxies = cluster.get_store_proxies("shard-0")
+        proxies = list_ledger_proxies(cluster, "shard-0")
         for proxy in proxies:
             proxy.start_partition()
         partition_time = time.time()
@@ -156,12 +156,9 @@ def test_two_attempts_commit_concurrently(tmp_path, store):
         check_two_attempts(cluster, "either")
 
 
-def partition_primary(cluster, index):
-    """Cut the primary off from one shard and one aggregator."""
-    primary_index = cluster.store.find_primary()
-    proxies = [
-        cluster.get_store_proxies(f"{role}-{index}")[primary_index] for role in ("shard", "aggregator")
-    ]
+def partition_replica(cluster, index):
+    """Cut a replica off from one shard and one aggregator."""
+    proxies = [cluster.get_store_proxies(f"{role}-{index}")[index] for role in ("shard", "aggregator")]
     for proxy in proxies:
         proxy.start_partition()
     return lambda: [proxy.heal_partition() for proxy in proxies]
@@ -169,13 +166,13 @@ def partition_primary(cluster, index):
 
 def reset_store(cluster, index):
     for role in ("shard", "aggregator"):
-        for proxy in cluster.get_store_proxies(f"{role}-{index}"):
+        for proxy in list_ledger_proxies(cluster, f"{role}-{index}"):
             proxy.reset_connections()
     return lambda: None
 
 
-def restart_primary(cluster, index):
-    cluster.store.restart_member(cluster.store.find_primary())
+def restart_replica(cluster, index):
+    cluster.store.restart_member(index)
     return cluster.store.restore_members
 
 
@@ -183,6 +180,6 @@ def test_random_faults(tmp_path, store):
     with FaultCluster(tmp_path, store=store) as cluster:
         cluster.running_phone_count = 4
         cluster.wait_for_progress()
-        faults = [*PROCESS_FAULTS, partition_primary, reset_store, restart_primary]
+        faults = [*PROCESS_FAULTS, partition_replica, reset_store, restart_replica]
         run_random_faults(cluster, seed=3, faults=faults, repeat_count=1)
         cluster.finish_and_check()

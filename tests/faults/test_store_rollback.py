@@ -1,58 +1,82 @@
-"""A store that comes back old or empty halts the run."""
+"""A store that comes back old, empty or damaged stops the run."""
 
-import sqlite3
-from contextlib import closing
+import shutil
 
 import pytest
 
 from splittune.audit.findings import Check
-from splittune.phone.history import ReceiptEvent
-from splittune.shard.watermark import WATERMARK_FILE_NAME, WatermarkFile
-from splittune.store.records import RunState
-from splittune.store.rotations import Rotation, SecretKind
+from splittune.config.store_url import get_store_directory
+from splittune.errors import ObjectLostError
+from splittune.ledger.records import RunState
+from splittune.ledger.rotations import Rotation, SecretKind
+from splittune.phone.history import ReceiptEvent, RefusalEvent
+from splittune.rpc.watermark import WATERMARK_FILE_NAME, read_watermark
 from tests.cluster_harness import run_command
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import ROLLBACK_EXIT_CODE
 
+EXIT_CODES = (None, 0, ROLLBACK_EXIT_CODE)
 
-def copy_database(source_path, target_path):
-    with closing(sqlite3.connect(source_path)) as source, closing(sqlite3.connect(target_path)) as target:
-        source.backup(target)
+
+def get_store_path(cluster):
+    return get_store_directory(cluster.run.ledger_access.store.url)
+
+
+def back_up_store(cluster, backup_path):
+    for aggregator in cluster.aggregators.values():
+        aggregator.pause()
+    shutil.copytree(get_store_path(cluster), backup_path)
+    for aggregator in cluster.aggregators.values():
+        aggregator.resume()
+
+
+def replace_store(cluster, backup_path):
+    """Return where the replaced contents are. A running server never sees a partly copied store."""
+    path = get_store_path(cluster)
+    copy_path = shutil.copytree(backup_path, path.with_name("copy"))
+    replaced_path = path.with_name("replaced")
+    shutil.rmtree(replaced_path, ignore_errors=True)
+    path.rename(replaced_path)
+    copy_path.rename(path)
+    cluster.reopen_ledger()
+    return replaced_path
 
 
 def train_past_backup(cluster, backup_path):
     """Train one epoch, back up the store, and train another."""
     cluster.start_phone(0, max_epochs=1)
     cluster.wait_for_phones()
-    copy_database(cluster.run.path / "store.sqlite", backup_path)
+    back_up_store(cluster, backup_path)
     cluster.start_phone(0, max_epochs=1)
     cluster.wait_for_phones()
 
 
-def get_watermark_path(cluster):
-    return cluster.run.path / "shards" / "shard-0" / WATERMARK_FILE_NAME
-
-
-def restore_store_and_shard(cluster, backup_path):
-    """Afterwards, only phones know of the lost steps."""
+def stop_servers(cluster, surviving_roles=()):
+    """Kill all processes, and delete the state directories of the roles that are not listed."""
+    index = cluster.ledger.connection.read_position().index
+    for role in surviving_roles:
+        path = cluster.run.path / f"{role}s" / f"{role}-0" / WATERMARK_FILE_NAME
+        cluster.wait_until(lambda path=path: read_watermark(path, cluster.ledger.run_id).index >= index)
     cluster.kill_processes()
-    copy_database(backup_path, cluster.run.path / "store.sqlite")
-    get_watermark_path(cluster).unlink(missing_ok=True)
+    for role in {"shard", "aggregator"}.difference(surviving_roles):
+        shutil.rmtree(cluster.run.path / f"{role}s")
 
 
 def assert_phone_is_refused(cluster, index):
     receipt_count = len(cluster.read_events(index, ReceiptEvent))
     phone = cluster.start_phone(index)
-    cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=(None, 0, ROLLBACK_EXIT_CODE))
+    cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=EXIT_CODES)
     assert phone.exit_code == ROLLBACK_EXIT_CODE
     assert len(cluster.read_events(index, ReceiptEvent)) == receipt_count
+    del cluster.phones[index]
 
 
 @pytest.mark.parametrize("aggregator_count", [0, 1], ids=["updates lost", "versions lost"])
 def test_phone_halts_a_run_that_restarts_on_an_old_store(tmp_path, aggregator_count):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=aggregator_count) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
-        restore_store_and_shard(cluster, tmp_path / "backup")
+        stop_servers(cluster)
+        replace_store(cluster, tmp_path / "backup")
         update_count = cluster.ledger.read_status().update_count
         cluster.start_servers()
         assert_phone_is_refused(cluster, 0)
@@ -63,52 +87,125 @@ def test_phone_halts_a_run_that_restarts_on_an_old_store(tmp_path, aggregator_co
         assert Check.ACKNOWLEDGED_SAVED in cluster.verify_run().violation_counts
 
 
-def test_running_shard_halts_a_run_whose_store_is_replaced(tmp_path):
-    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+@pytest.mark.parametrize("aggregator_count", [1, 2])
+def test_running_servers_stop_a_run_whose_store_is_replaced(tmp_path, aggregator_count):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=aggregator_count) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
         cluster.start_phone(0, max_epochs=1)
         cluster.wait_for_phones()
         result = run_command("verify", cluster.run.path)
         assert (result.returncode, "1 of 1 phones" in result.stdout) == (0, True), result
-        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
-        cluster.wait_until(lambda: cluster.ledger.read_status().state is RunState.HALTED)
+        replace_store(cluster, tmp_path / "backup")
+
+        def has_stopped():
+            """A leader may append an entry before it notices. The log then has a gap, and does not load."""
+            try:
+                return cluster.ledger.read_status().state is RunState.HALTED
+            except ObjectLostError:
+                return True
+
+        cluster.wait_until(has_stopped)
         assert_phone_is_refused(cluster, 1)
         result = run_command("verify", cluster.run.path)
-        assert (result.returncode, "FAILED  every acknowledged step" in result.stdout) == (1, True), result
+        if "missing or damaged" in result.stderr:
+            assert result.returncode, result
+        else:
+            assert (result.returncode, "FAILED  every acknowledged step" in result.stdout) == (1, True), (
+                result
+            )
 
 
-@pytest.mark.parametrize("leaves_empty_file", [True, False])
-def test_no_run_starts_on_an_empty_store(tmp_path, leaves_empty_file):
+@pytest.mark.parametrize("leaves_empty_directory", [True, False])
+def test_no_run_starts_on_an_empty_store(tmp_path, leaves_empty_directory):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
         cluster.start_phone(0, max_epochs=1)
         cluster.wait_for_phones()
         cluster.kill_processes()
-        cluster.ledger.close()
-        for path in cluster.run.path.glob("store.sqlite*"):
-            path.unlink()
-        if leaves_empty_file:
-            (cluster.run.path / "store.sqlite").touch()
+        shutil.rmtree(get_store_path(cluster))
+        if leaves_empty_directory:
+            get_store_path(cluster).mkdir()
         cluster.start_servers()
         assert_phone_is_refused(cluster, 0)
         assert_phone_is_refused(cluster, 1)
         assert run_command("verify", cluster.run.path).returncode == 1
+        assert not list(get_store_path(cluster).glob("*"))
 
 
-def test_restarted_shard_halts_an_old_store_before_any_phone_trains_on_it(tmp_path):
+@pytest.mark.parametrize("role", ["shard", "aggregator"])
+def test_one_watermark_halts_an_old_store_before_any_phone_trains_on_it(tmp_path, role):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
-        token_count = cluster.ledger.read_status().token_count
-
-        def is_watermark_saved():
-            watermark = WatermarkFile(get_watermark_path(cluster), cluster.ledger.run_id).latest
-            return watermark.counts.get("acknowledged tokens") == token_count
-
-        cluster.wait_until(is_watermark_saved)
-        cluster.kill_processes()
-        copy_database(tmp_path / "backup", cluster.run.path / "store.sqlite")
+        stop_servers(cluster, [role])
+        replace_store(cluster, tmp_path / "backup")
         cluster.start_servers()
         assert_phone_is_refused(cluster, 1)
-        assert "acknowledged tokens" in cluster.ledger.read_status().halt_reason
+        assert "which it had confirmed" in cluster.ledger.read_status().halt_reason
+
+
+def test_watermark_halts_an_old_store_that_has_since_grown_past_it(tmp_path):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        stop_servers(cluster, ["aggregator"])
+        watermark_path = cluster.run.path / "aggregators" / "aggregator-0" / WATERMARK_FILE_NAME
+        index = read_watermark(watermark_path, cluster.ledger.run_id).index
+        replace_store(cluster, tmp_path / "backup")
+        cluster.start_aggregator(1)
+        while cluster.ledger.connection.read_position().index <= index:
+            cluster.ledger.announce_next_run("")
+        cluster.start_aggregator(0)
+        cluster.wait_until(lambda: cluster.ledger.read_status().state is RunState.HALTED)
+
+
+@pytest.mark.parametrize("old_copy_is_mounted", [False, True])
+def test_run_continues_once_its_store_returns_intact(tmp_path, old_copy_is_mounted):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        (tmp_path / "empty").mkdir()
+        stop_servers(cluster, ["shard", "aggregator"])
+        intact_path = replace_store(cluster, tmp_path / ("backup" if old_copy_is_mounted else "empty"))
+        intact_path = intact_path.rename(tmp_path / "intact")
+        cluster.start_servers()
+        assert_phone_is_refused(cluster, 1)
+        shutil.rmtree(cluster.get_phone_directory(1))
+        if old_copy_is_mounted:
+            cluster.kill_processes()
+        replace_store(cluster, intact_path)
+        if old_copy_is_mounted:
+            cluster.start_servers()
+        cluster.wait_for_leader()
+        cluster.start_phone(0)
+        cluster.finish_and_check()
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", "deleted"])
+@pytest.mark.parametrize("entry_index", [-1, 10], ids=["last entry", "earlier entry"])
+def test_damaged_entry_stops_a_run_that_has_only_new_shards(tmp_path, damage, entry_index):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_for_phones()
+        stop_servers(cluster, ["aggregator"])
+        watermark_path = cluster.run.path / "aggregators" / "aggregator-0" / WATERMARK_FILE_NAME
+        last_index = read_watermark(watermark_path, cluster.ledger.run_id).index
+        paths = sorted(get_store_path(cluster).rglob("*.entry"), key=lambda path: path.name)
+        for path in paths[last_index + 1 :]:
+            path.unlink()
+        path = paths[: last_index + 1][entry_index]
+        size_bytes = path.stat().st_size
+        if damage == "deleted":
+            path.unlink()
+        else:
+            path.write_bytes(
+                bytes(size_bytes) if damage == "zeroed" else path.read_bytes()[: size_bytes // 2]
+            )
+        cluster.start_servers()
+        cluster.wait_until(lambda: "ledger_rollback" in (tmp_path / "logs" / "aggregator-0.log").read_text())
+        phone = cluster.start_phone(1)
+        cluster.wait_until(
+            lambda: phone.exit_code is not None or cluster.read_events(1, RefusalEvent),
+            allowed_exit_codes=EXIT_CODES,
+        )
+        assert not cluster.read_events(1, ReceiptEvent)
+        assert run_command("verify", cluster.run.path).returncode != 0
 
 
 @pytest.mark.parametrize("loses_rotation", [False, True])
@@ -119,7 +216,8 @@ def test_phone_with_a_receipt_of_a_retired_key_does_not_train_on_an_old_store(tm
             cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"lost salt"))
             cluster.start_phone(0, max_epochs=1)
             cluster.wait_for_phones()
-        restore_store_and_shard(cluster, tmp_path / "backup")
+        stop_servers(cluster)
+        replace_store(cluster, tmp_path / "backup")
         cluster.ledger.append_rotation(Rotation(SecretKind.SIGNING_KEY, b"salt"))
         cluster.start_servers()
         for _ in range(2):
@@ -132,13 +230,12 @@ def test_phone_with_a_receipt_of_a_retired_key_does_not_train_on_an_old_store(tm
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record contradicts the old store")
-def test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost(tmp_path):
+def test_no_phone_trains_on_an_old_store_after_every_watermark_is_lost(tmp_path):
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
-        restore_store_and_shard(cluster, tmp_path / "backup")
+        stop_servers(cluster)
+        replace_store(cluster, tmp_path / "backup")
         cluster.start_servers()
         phone = cluster.start_phone(1, max_epochs=1)
-        cluster.wait_until(
-            lambda: phone.exit_code is not None, allowed_exit_codes=(None, 0, ROLLBACK_EXIT_CODE)
-        )
+        cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=EXIT_CODES)
         assert phone.exit_code == ROLLBACK_EXIT_CODE

@@ -1,12 +1,14 @@
 """A small run, and builders of its updates. Import the fixtures to use them."""
 
 import asyncio
+import shutil
 
 import msgspec
 import numpy as np
 import pytest
 
 from splittune.aggregator.open_round import OpenRound
+from splittune.aggregator.service import Aggregator
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import get_store_directory
 from splittune.config.training import TrainingSettings
@@ -58,6 +60,21 @@ def open_new_run(settings, privacy=None, **options):
     for phone_id in PHONE_IDS:
         ledger.enrol_phone(phone_id, False, PLANNED_TOKEN_COUNT)
     return ledger
+
+
+def create_aggregator(ledger, *clock, **options):
+    return Aggregator(ledger, TRAINING, OPTIMIZERS, quantize, *clock, **options)
+
+
+def treat_streams_as_large(monkeypatch, value_count=VALUE_COUNT):
+    for module in ("ledger.submissions", "ledger.client", "aggregator.state_saver"):
+        monkeypatch.setattr(f"splittune.{module}.LARGE_STREAM_VALUE_COUNT", value_count)
+
+
+def copy_store(source_directory, target_directory):
+    """Replace `target_directory`, as the restore of a backup does."""
+    shutil.rmtree(target_directory, ignore_errors=True)
+    shutil.copytree(source_directory, target_directory)
 
 
 def build_settings(directory):
@@ -217,3 +234,13 @@ def assert_applied_exactly_once(ledger):
             members = [update for update in updates if update.group_id in record.group_ids]
             assert record.update_count == len(members)
             np.testing.assert_allclose(record.sketch, sum(update.sketch for update in members), atol=1e-3)
+
+
+class LocalStoreClient:
+    """The `call_ledger` of a shard's `StoreClient`, without an aggregator."""
+
+    def __init__(self, ledger):
+        self._connection = ledger.connection
+
+    async def call_ledger(self, operation, *arguments):
+        return self._connection.call(operation, *arguments)

@@ -169,3 +169,12 @@ def test_next_run_inherits_the_policy_and_can_revoke_a_former_phone(ledger, tmp_
         assert owners == {b"token former": b"former", b"token replaced": b"new", b"token revoked": b"revoked"}
         with pytest.raises(RefusalError, match="already enrolled"):
             successor.enrol_phone(b"other", token_id=b"token former")
+
+
+def test_retirement_keeps_the_newest_value_at_the_time_of_its_commit(ledger, store_settings):
+    kind = SecretKind.ENROLMENT_SECRET
+    ledger.append_rotation(Rotation(kind, b"old"))
+    with open_ledger(store_settings, RUN_ID) as other:
+        other.append_rotation(Rotation(kind, b"new", keeps_previous=True))
+    ledger.retire_previous_values(kind)
+    assert ledger.list_rotations()[-1] == Rotation(kind, b"new")

@@ -16,12 +16,12 @@ from examples import keyboard_app
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
 from splittune.errors import ShardUnreachableError
 from splittune.files import get_partial_path
+from splittune.ledger.records import RunState
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, HandshakeError
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepStage
 from splittune.run.certificates import create_authority
-from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks

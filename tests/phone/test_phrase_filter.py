@@ -10,6 +10,7 @@ import pytest
 
 from splittune import withdraw_phone
 from splittune.audit.canaries import SECRET_GENERATORS, WORDS
+from splittune.ledger.records import RunState
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT
 from splittune.phone.data.phrase_filter import (
     PhraseFilter,
@@ -21,7 +22,6 @@ from splittune.phone.data.repetition import RepetitionCounter
 from splittune.phone.runtime import PhoneRuntime
 from splittune.run.initialization import initialize_run
 from splittune.run.keyring import Keyring
-from splittune.store.records import RunState
 from tests.cluster_harness import list_files, run_command, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone

@@ -2,10 +2,10 @@
 
 import pytest
 
+from splittune.ledger.records import RunState
 from splittune.phone.step.plan import StepPlan
 from splittune.protocol.messages import StepStage
 from splittune.run.keyring import Keyring
-from splittune.store.records import RunState
 from tests.cluster_harness import list_files, start_harness
 from tests.end_to_end.manual_phone import ManualPhone
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks

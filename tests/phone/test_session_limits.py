@@ -9,13 +9,13 @@ import psutil
 import pytest
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.records import RunState
 from splittune.phone.client.shard_client import ShardClient
 from splittune.phone.client.transport import Connection, Link
 from splittune.phone.data import batches
 from splittune.phone.history import AnyEvent, ExitEvent, GrantEvent, ReceiptEvent, StepEndEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.step.scheduler import StepScheduler
-from splittune.store.records import RunState
 from tests.cluster_harness import create_messages, run_command, start_harness, write_data_file
 from tests.phone.harness_phone import HarnessPhone
 from tests.polling import wait_until

@@ -12,7 +12,7 @@ from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session import training
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import list_files, start_harness
-from tests.pausing import hold_write_lock, pause_process
+from tests.pausing import pause_process
 from tests.phone.harness_phone import EPOCH_COUNT
 from tests.polling import wait_until
 
@@ -36,8 +36,7 @@ def test_phone_leaves_a_paused_shard_which_later_deletes_its_references(phone):
 
     def pause_shard(stage):
         if stage is StepStage.ADMITTED:
-            with hold_write_lock(phone.harness.run):
-                pause_process(process.pid)
+            pause_process(process.pid)
 
     try:
         result = phone.train(None, max_epochs=1, hooks=PhoneHooks(observe_stage=pause_shard))
@@ -101,8 +100,7 @@ def test_shard_that_was_silent_for_an_update_gets_no_further_request(phone, monk
         if path != "admit" or silent_process or not context.run.saved_step_count:
             return await call_shard(context, path, *arguments, **options)
         silent_process = phone.harness.cluster.processes[context.run.progress.shards[0].shard_id]
-        with hold_write_lock(phone.harness.run):
-            pause_process(silent_process.pid)
+        pause_process(silent_process.pid)
         raise RefusalError(RefusalCode.AHEAD_OF_RUN, retry_after_seconds=6)
 
     monkeypatch.setattr(SessionContext, "call_shard", pause_shard_after_first_step)

@@ -10,11 +10,11 @@ import torch
 
 from splittune.config.model import ModelSettings
 from splittune.errors import RefusalCode
+from splittune.ledger.records import Stream
 from splittune.model.spec import inspect_model
 from splittune.protocol import messages
 from splittune.protocol.messages import Receipt, Refusal, encode_message
 from splittune.protocol.refusals import REFUSAL_RULES
-from splittune.store.records import Stream
 from tests.cluster_harness import create_messages, start_harness
 from tests.polling import wait_until
 from tests.protocol import minimal_client

@@ -15,8 +15,7 @@ from splittune.run.directory import RunDirectory
 from splittune.run.initialization import OperatorCertificates
 from splittune.shard import process
 from splittune.shard.api.admin_service import apply_admin_action
-from splittune.shard.store_client import StoreClient
-from tests.ledger_fixtures import sqlite_ledger  # noqa: F401
+from tests.ledger.fixtures import LocalStoreClient, resident_ledger, store_settings  # noqa: F401
 from tests.run.test_operator_commands import initialize_next_run, run, seal_run  # noqa: F401
 
 # ruff: noqa: F811
@@ -164,15 +163,17 @@ def test_existing_run_ignores_a_certificate_in_a_comment(run):
 @pytest.mark.parametrize(
     "url", ["https://runs.test/e?a b", "https://runs.test/e?\u00e9", "https://user:password@runs.test/e"]
 )
-def test_next_run_url_that_phones_cannot_request_is_refused(sqlite_ledger, url):
+def test_next_run_url_that_phones_cannot_request_is_refused(resident_ledger, url):
     with pytest.raises(FrameError, match="URL"):
-        asyncio.run(apply_admin_action(StoreClient(sqlite_ledger), AdminRequest("announce-next-run", url)))
+        asyncio.run(
+            apply_admin_action(LocalStoreClient(resident_ledger), AdminRequest("announce-next-run", url))
+        )
 
 
-def test_next_run_url_may_have_an_encoded_query(sqlite_ledger):
+def test_next_run_url_may_have_an_encoded_query(resident_ledger):
     url = "https://runs.test/e?name=a%20b&mail=a@b"
-    asyncio.run(apply_admin_action(StoreClient(sqlite_ledger), AdminRequest("announce-next-run", url)))
-    assert sqlite_ledger.read_next_run_url() == url
+    asyncio.run(apply_admin_action(LocalStoreClient(resident_ledger), AdminRequest("announce-next-run", url)))
+    assert resident_ledger.read_next_run_url() == url
 
 
 def test_package_url_with_a_password_is_refused(run):

@@ -1,6 +1,6 @@
+from splittune.ledger.records import Stream
 from splittune.protocol.messages import Receipt, VersionStamp
 from splittune.run.credentials import Signer
-from splittune.store.records import Stream
 
 PHONE_ID = bytes(range(16))
 

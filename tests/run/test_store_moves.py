@@ -1,110 +1,236 @@
-"""`set-store` loses nothing silently, and leaves the run open in one store."""
+"""Backups are consistent, and `set-store` loses nothing and leaves the run open in one store."""
 
-import contextlib
-import sqlite3
-import types
+import itertools
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from splittune.errors import ConfigurationError
-from splittune.run.directory import RunDirectory
-from splittune.store.records import RunState, ShardLease
-from tests.run.test_operator_commands import copy_database, run  # noqa: F401
+from splittune.config.store import StoreSettings
+from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
+from splittune.ledger.opening import open_ledger
+from splittune.ledger.records import RunState
+from splittune.objects.files import ObjectDirectory
+from splittune.rpc.access import RunAccess
+from splittune.run.store_copies import back_up_run, describe_store, move_run, restore_run
+from tests.ledger.fixtures import (
+    RUN_ID,
+    assert_applied_exactly_once,
+    build_update,
+    open_new_run,
+    propose_round,
+)
+from tests.store_servers import object_store_url, postgresql_server, replicas, s3_server  # noqa: F401
 
 # ruff: noqa: F811
 
 
-def move_store(run, source_name, target_name, **options):
-    if source_name:
-        copy_database(run.path / source_name, run.path / target_name)
-    return RunDirectory(run.path).replace_store_url(f"sqlite:///{target_name}", **options)
+class Stores:
+    """Stores by name, of which "first" starts with a run that has one step."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.urls = {}
+        with open_new_run(self.get_settings("first")) as ledger:
+            ledger.commit_group("s", [build_update()])
+
+    def get_settings(self, name):
+        return StoreSettings(url=self.urls.get(name, f"file:{self.directory / name}"), timeout_seconds=60)
+
+    def get_access(self, name):
+        return RunAccess(self.get_settings(name), RUN_ID, b"manifest", bytes(32))
+
+    def open_ledger(self, name):
+        return open_ledger(self.get_settings(name), RUN_ID)
+
+    def back_up(self, source, target):
+        back_up_run(self.get_access(source), self.get_settings(target))
+
+    def move(self, source, target, **options):
+        return move_run(self.get_access(source), self.get_settings(target), **options)
+
+    def add_step(self, name):
+        with self.open_ledger(name) as ledger:
+            ledger.commit_group("s", [build_update(step_index=ledger.read_status().update_count)])
+
+    def count_steps(self, *names):
+        """Return None for a store in which the run is closed."""
+        counts = []
+        for name in names:
+            with self.open_ledger(name) as ledger:
+                counts.append(None if ledger.read_moved_to() else ledger.read_status().update_count)
+        return counts
 
 
-def read_state(run):
-    with RunDirectory(run.path).open_ledger() as ledger:
-        return ledger.read_status().state
+@pytest.fixture
+def stores(tmp_path):
+    return Stores(tmp_path)
 
 
-def test_unreadable_old_store_needs_the_operators_statement(run):
-    copy_database(run.path / "store.sqlite", run.path / "copy")
-    configuration = run.server_configuration_path.read_bytes()
-    for path in run.path.glob("store.sqlite*"):
-        path.write_bytes(b"not a database" * 100)
+def fail_after_writes(patch, write_count):
+    remaining_writes, write_object = iter(range(write_count)), ObjectDirectory.write_object
+
+    def write_until_crash(*arguments):
+        if next(remaining_writes, None) is None:
+            raise RuntimeError("crash")
+        write_object(*arguments)
+
+    patch.setattr(ObjectDirectory, "write_object", write_until_crash)
+
+
+def test_run_moves_to_each_kind_of_store_and_back(stores, object_store_url):
+    stores.urls["second"] = object_store_url
+    for _ in range(2):
+        assert stores.move("first", "second") is None
+    stores.add_step("second")
+    stores.move("first", "second")
+    assert stores.count_steps("first", "second") == [None, 2]
+    with pytest.raises(StoreUnavailableError, match="has moved"):
+        stores.add_step("first")
+    stores.move("second", "first")
+    assert stores.count_steps("first", "second") == [2, None]
+
+
+def test_outdated_copy_is_completed(stores):
+    stores.back_up("first", "copy")
+    stores.add_step("first")
+    stores.move("first", "copy")
+    assert stores.count_steps("first", "copy") == [None, 2]
+
+
+def test_other_url_of_the_same_store_leaves_the_run_open(stores):
+    (stores.directory / "link").symlink_to("first")
+    stores.move("first", "link")
+    assert stores.count_steps("first", "link") == [1, 1]
+
+
+def test_move_that_crashes_at_any_write_is_repeated(tmp_path, monkeypatch):
+    for write_count in itertools.count():
+        stores = Stores(tmp_path / str(write_count))
+        with monkeypatch.context() as patch:
+            fail_after_writes(patch, write_count)
+            try:
+                stores.move("first", "second")
+                break
+            except RuntimeError:
+                pass
+        stores.move("first", "second")
+        assert stores.count_steps("first", "second") == [None, 1]
+    assert write_count > 10
+
+
+def test_unreadable_old_store_needs_the_operators_statement(stores):
+    stores.back_up("first", "copy")
+    for path in (stores.directory / "first").rglob("*.entry"):
+        path.write_bytes(b"damaged")
     with pytest.raises(ConfigurationError, match="add --old-store-lost"):
-        move_store(run, None, "copy")
-    assert run.server_configuration_path.read_bytes() == configuration
-    assert "not a database" in move_store(run, None, "copy", is_old_store_lost=True)
-    assert read_state(run) is RunState.OPEN
+        stores.move("first", "copy")
+    assert "damaged" in stores.move("first", "copy", is_source_lost=True)
+    assert stores.count_steps("copy") == [1]
 
 
-def test_run_returns_to_its_old_store_if_the_new_one_is_lost(run):
-    move_store(run, "store.sqlite", "second")
-    for path in run.path.glob("second*"):
-        path.unlink()
+def test_run_returns_to_its_old_store_if_the_new_one_is_lost(stores):
+    stores.move("first", "second")
+    shutil.rmtree(stores.directory / "second")
     with pytest.raises(ConfigurationError, match="add --old-store-lost"):
-        move_store(run, None, "store.sqlite")
-    move_store(run, None, "store.sqlite", is_old_store_lost=True)
-    assert read_state(run) is RunState.OPEN
+        stores.move("second", "first")
+    stores.move("second", "first", is_source_lost=True)
+    assert stores.count_steps("first") == [1]
 
 
-@pytest.mark.parametrize("name", ["store.sqlite", "second"])
-def test_outdated_run_directory_reopens_no_store(run, name):
-    configuration = run.server_configuration_path.read_bytes()
-    move_store(run, "store.sqlite", "second")
-    move_store(run, "second", "third")
-    run.server_configuration_path.write_bytes(configuration)
-    with pytest.raises(ConfigurationError, match="may be open in another"):
-        move_store(run, None, name)
-    move_store(run, None, "third")
-    assert read_state(run) is RunState.OPEN
+@pytest.mark.parametrize("name", ["first", "second", "empty"])
+def test_outdated_run_directory_opens_no_second_store(stores, name):
+    stores.move("first", "second")
+    stores.move("second", "third")
+    with pytest.raises(SplittuneError, match=r"may be open there|holds no run"):
+        stores.move("first", name)
+    stores.move("first", "third")
+    assert stores.count_steps("first", "second", "third") == [None, None, 1]
+
+
+def test_copy_that_is_ahead_needs_the_statement_that_the_old_store_has_rolled_back(stores):
+    stores.back_up("first", "copy")
+    stores.add_step("copy")
+    with pytest.raises(ConfigurationError, match=r"rolled back.*--old-store-lost"):
+        stores.move("first", "copy")
+    assert stores.count_steps("first") == [1]
+    stores.move("first", "copy", is_source_lost=True)
+    assert stores.count_steps("first", "copy") == [None, 2]
+
+
+def test_intact_store_that_is_called_lost_loses_nothing(stores):
+    stores.back_up("first", "copy")
+    stores.add_step("first")
+    stores.move("first", "copy", is_source_lost=True)
+    assert stores.count_steps("first", "copy") == [None, 2]
+
+
+def test_halted_store_gives_way_to_an_older_backup(stores):
+    stores.back_up("first", "copy")
+    with stores.open_ledger("first") as ledger:
+        ledger.halt_run("test")
+    with pytest.raises(ConfigurationError, match="add --old-store-lost"):
+        stores.move("first", "copy")
+    stores.move("first", "copy", is_source_lost=True)
+    with stores.open_ledger("copy") as ledger:
+        assert ledger.read_status().state is RunState.OPEN
+
+
+def test_backups_beside_rounds_and_garbage_collection_are_whole(stores):
+    acknowledged_counts, is_done = [1], threading.Event()
+
+    def train(ledger):
+        connection = ledger.connection
+        while not is_done.is_set():
+            ledger.commit_group("s", [build_update(step_index=acknowledged_counts[-1])])
+            acknowledged_counts.append(acknowledged_counts[-1] + 1)
+            ledger.commit_round(propose_round(ledger))
+            connection.run_coroutine(connection.node.leader.collect_garbage(immediately=True))
+            is_done.wait(0.05)
+
+    with stores.open_ledger("first") as ledger, ThreadPoolExecutor() as executor:
+        training = executor.submit(train, ledger)
+        try:
+            for index in range(5):
+                min_count = acknowledged_counts[-1]
+                stores.back_up("first", f"backup{index}")
+                restore_run(stores.get_access(f"restored{index}"), stores.get_settings(f"backup{index}"))
+                with stores.open_ledger(f"restored{index}") as restored:
+                    assert restored.read_status().update_count >= min_count
+                    restored.commit_group("s", [build_update(1)])
+                    restored.commit_round(propose_round(restored))
+                    assert_applied_exactly_once(restored)
+        finally:
+            is_done.set()
+        training.result()
+    assert len(acknowledged_counts) > 5
+
+
+def test_only_an_incomplete_backup_is_written_again_and_only_a_complete_one_is_restored(stores, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(RuntimeError):
+        fail_after_writes(patch, 8)
+        stores.back_up("first", "backup")
+    with pytest.raises(ConfigurationError, match="no complete backup"):
+        restore_run(stores.get_access("restored"), stores.get_settings("backup"))
+    stores.back_up("first", "backup")
+    with pytest.raises(ConfigurationError, match="choose a new location"):
+        stores.back_up("first", "backup")
+    stores.add_step("first")
+    with pytest.raises(ConfigurationError, match="commits that the backup lacks"):
+        restore_run(stores.get_access("first"), stores.get_settings("backup"))
+    assert stores.count_steps("first", "backup") == [2, 1]
 
 
 @pytest.mark.parametrize(
-    ("script", "message"),
+    ("url", "expected"),
     [
-        ("DELETE FROM versions", "row count of versions is 0"),
-        (
-            "CREATE TABLE t AS SELECT * FROM rounds; DROP TABLE rounds; ALTER TABLE t RENAME TO rounds",
-            "rounds or one of its keys",
-        ),
+        ("file:/a?b@c", "file:/a?b@c"),
+        ("sqlite:////a@b", "sqlite:////a@b"),
+        ("postgresql://u:se?cret@a,b/name?password=secret&port=1", "postgresql://a,b/name?port=1"),
+        ("s3://b/p?secret_access_key=secret&endpoint=http://h:1", "s3://b/p?endpoint=http://h:1"),
+        (f"splittune://{'0' * 48}@a,b,c", "splittune://a,b,c"),
     ],
 )
-def test_incomplete_restore_is_refused(run, script, message):
-    copy_database(run.path / "store.sqlite", run.path / "copy")
-    with contextlib.closing(sqlite3.connect(run.path / "copy")) as connection:
-        connection.executescript(script)
-    with pytest.raises(ConfigurationError, match=message):
-        move_store(run, None, "copy")
-    assert read_state(run) is RunState.OPEN
-
-
-def test_copy_that_is_newer_than_a_rolled_back_store_is_not_called_outdated(run):
-    with run.open_ledger() as ledger:
-        ledger.enrol_phone(b"phone")
-    copy_database(run.path / "store.sqlite", run.path / "copy")
-    with contextlib.closing(sqlite3.connect(run.path / "copy")) as connection:
-        connection.executescript("UPDATE phones SET acknowledged_token_count = 100")
-    with pytest.raises(ConfigurationError, match=r"rolled back.*--old-store-lost"):
-        move_store(run, None, "copy")
-    move_store(run, None, "copy", is_old_store_lost=True)
-    assert read_state(run) is RunState.OPEN
-
-
-def test_store_that_servers_use_is_not_closed_as_lost(run, monkeypatch):
-    with run.open_ledger() as ledger:
-        lease = ShardLease(shard_id="a", url="", load=0)
-        clock = types.SimpleNamespace(sleep=lambda seconds: ledger.renew_lease(lease))
-        monkeypatch.setattr("splittune.store.migrations.clients.time", clock)
-        with pytest.raises(ConfigurationError, match="still use the old store"):
-            move_store(run, "store.sqlite", "copy", is_old_store_lost=True)
-    assert read_state(run) is RunState.OPEN
-
-
-def test_halted_store_gives_way_to_an_older_backup(run):
-    copy_database(run.path / "store.sqlite", run.path / "copy")
-    with run.open_ledger() as ledger:
-        ledger.halt_run("test")
-    with pytest.raises(ConfigurationError, match="not a current copy"):
-        move_store(run, None, "copy")
-    move_store(run, None, "copy", is_old_store_lost=True)
-    assert read_state(run) is RunState.OPEN
+def test_name_of_a_store_has_no_secret(url, expected):
+    assert describe_store(url) == expected

@@ -5,35 +5,43 @@ import torch
 
 from splittune.cli.init import _read_previous_run
 from splittune.cli.main import build_parser
-from splittune.config.store import StoreSettings
+from splittune.config.store_url import get_store_directory
 from splittune.errors import ConfigurationError, RefusalError, SplittuneError
 from splittune.files import lock_directory
+from splittune.ledger.opening import open_ledger
+from splittune.ledger.records import EnrolmentPolicy, Revocation, RevokedPhone, RunState
+from splittune.ledger.rotations import SecretKind
 from splittune.run import rotation
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
 from splittune.run.keyring import list_valid_values
 from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
-from splittune.store.ledger import Ledger
-from splittune.store.records import Revocation, RunState
-from splittune.store.rotations import SecretKind
-from splittune.store.schema import stream_heads
-from splittune.store.succession import EnrolmentPolicy, RevokedPhone
-from tests.faults.test_store_rollback import copy_database
-from tests.ledger_fixtures import RUN_ID, create_small_run, execute_statement, ledger, store_settings  # noqa: F401
+from tests.ledger.fixtures import RUN_ID, build_settings, copy_store, create_small_run
 from tests.model.test_tokenizer import create_run
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 from tests.tiny_models import create_tiny_model
 
-# ruff: noqa: F811
-
 KIND = SecretKind.ENROLMENT_SECRET
+ABSENT = RevokedPhone(phone_id=b"absent", token_id=b"token")
 
 
 @pytest.fixture
 def run(tmp_path):
     create_tiny_model("gpt2", tmp_path / "model")
     return create_run(tmp_path)
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    """That of a run which follows one with the phone `ABSENT`."""
+    policy = EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[ABSENT])
+    create_small_run(build_settings(tmp_path), policy=policy)
+    with open_ledger(build_settings(tmp_path), RUN_ID) as opened:
+        yield opened
+
+
+def get_store_path(run):
+    return get_store_directory(run.ledger_access.store.url)
 
 
 def seal_run(run):
@@ -51,22 +59,21 @@ def assert_only_the_stored_secret_is_valid(run):
 @pytest.mark.parametrize("change_secret", [require_tokens, lambda run: rotate_secret(run, KIND)])
 def test_next_run_is_refused_until_a_lost_rotation_is_repeated(run, change_secret):
     seal_run(run)
-    copy_database(run.path / "store.sqlite", run.path / "backup")
+    copy_store(get_store_path(run), run.path / "backup")
     change_secret(run)
-    copy_database(run.path / "backup", run.path / "store.sqlite")
+    copy_store(run.path / "backup", get_store_path(run))
     with pytest.raises(ConfigurationError, match="old copy"):
         _read_previous_run(run.path)
     change_secret(RunDirectory(run.path))
     assert len(_read_previous_run(run.path).policy.rotations) == 1
 
 
-def test_next_run_with_an_initial_adapter_does_not_read_a_damaged_average(run, monkeypatch):
+def test_next_run_with_an_initial_adapter_does_not_read_damaged_weights(run, monkeypatch):
     seal_run(run)
     weights = torch.tensor(_read_previous_run(run.path).weights)
+    for path in get_store_path(run).glob("*/blobs/*"):
+        path.write_bytes(bytes(path.stat().st_size))
     monkeypatch.setattr("splittune.run.initialization.load_initial_adapter", lambda spec, path: weights)
-    with run.open_ledger() as ledger:
-        changes = {"average": weights.numpy(), "average_digest": b"damaged"}
-        execute_statement(ledger.settings, stream_heads.update().values(changes))
     with pytest.raises(SplittuneError, match="damaged"):
         _read_previous_run(run.path)
 
@@ -90,30 +97,14 @@ def test_next_run_is_refused_after_a_halt(run):
         _read_previous_run(run.path)
 
 
-def test_revocations_of_a_whole_fleet_are_carried_over(ledger):
+def test_revocations_of_a_whole_fleet_are_carried_over(tmp_path):
     revoked = [
         RevokedPhone(phone_id=index.to_bytes(16), token_id=index.to_bytes(16) if index % 2 else None)
         for index in range(40_000)
     ]
-    with Ledger(StoreSettings(url=ledger.settings.url), ledger.run_id) as default_ledger:
-        default_ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=revoked))
-    assert set(ledger.read_enrolment_policy().revoked_phones) == set(revoked)
-
-
-def test_rotation_during_a_retirement_stays_valid(run, monkeypatch):
-    """The rotation happens just before the retirement's write transaction."""
-    rotate_secret(run, KIND)
-    open_transaction = Ledger._open_transaction
-
-    def rotate_before_write(ledger, *arguments, **keywords):
-        if keywords.get("shared_lock") is False:
-            monkeypatch.undo()
-            rotate_secret(run, KIND, keeps_previous=True)
-        return open_transaction(ledger, *arguments, **keywords)
-
-    monkeypatch.setattr(Ledger, "_open_transaction", rotate_before_write)
-    retire_previous_values(run, KIND)
-    assert_only_the_stored_secret_is_valid(run)
+    create_small_run(build_settings(tmp_path), policy=EnrolmentPolicy(rotations=(), revoked_phones=revoked))
+    with open_ledger(build_settings(tmp_path), RUN_ID) as ledger:
+        assert set(ledger.read_enrolment_policy().revoked_phones) == set(revoked)
 
 
 def test_rotation_during_another_is_refused(run, monkeypatch):
@@ -133,8 +124,6 @@ def test_rotation_during_another_is_refused(run, monkeypatch):
 
 @pytest.mark.parametrize("is_token_taken", [False, True])
 def test_phone_of_an_earlier_run_can_be_revoked_before_it_returns(ledger, is_token_taken):
-    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
-    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
     if is_token_taken:
         ledger.enrol_phone(b"reinstalled", token_id=b"token")
     for _ in range(2):
@@ -143,46 +132,14 @@ def test_phone_of_an_earlier_run_can_be_revoked_before_it_returns(ledger, is_tok
     assert policy.revoked_phones == [
         RevokedPhone(phone_id=b"absent", token_id=None if is_token_taken else b"token")
     ]
-    assert absent not in policy.former_phones
+    assert ABSENT not in policy.former_phones
     assert ledger.enrol_phone(b"absent").is_revoked
     with pytest.raises(ConfigurationError, match="no such phone"):
         ledger.revoke_phone(b"misspelled")
 
 
-@pytest.mark.parametrize(
-    "is_same_store",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="0.3.0 copied no phone IDs to the new store")
-        ),
-    ],
-)
-def test_phone_can_be_revoked_before_it_returns_to_a_run_without_former_phones(
-    ledger, store_settings, tmp_path, is_same_store
-):
-    """`init --after` of 0.3.0 wrote no `former_phones`."""
-    ledger.enrol_phone(b"absent", token_id=b"token")
-    settings = store_settings if is_same_store else StoreSettings(url=f"sqlite:///{tmp_path}/next.sqlite")
-    next_run_id = b"next".ljust(16)
-    create_small_run(settings, next_run_id)
-    with Ledger(settings, next_run_id) as next_ledger:
-        # An unrelated run must not confirm it, since the phone would keep training.
-        with pytest.raises(ConfigurationError, match="no such phone"):
-            next_ledger.revoke_phone(b"absent", [b"unrelated".ljust(16)])
-        next_ledger.revoke_phone(b"absent", [RUN_ID])
-        assert next_ledger.read_enrolment_policy().revoked_phones == [
-            RevokedPhone(phone_id=b"absent", token_id=b"token")
-        ]
-        with pytest.raises(ConfigurationError, match="no such phone"):
-            next_ledger.revoke_phone(b"misspelled", [RUN_ID])
-    assert not ledger.is_phone_revoked(b"absent")
-
-
 @pytest.mark.parametrize("phone_id", [b"absent", b"unknown"])
 def test_withdrawal_revokes_a_phone_that_has_not_enrolled(ledger, phone_id):
-    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
-    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
     progress = ledger.read_status().progress
     for _ in range(2):
         ledger.withdraw_phone(phone_id)
@@ -194,17 +151,13 @@ def test_withdrawal_revokes_a_phone_that_has_not_enrolled(ledger, phone_id):
 
 
 def test_withdrawal_before_enrolment_does_not_protect_a_token_from_revocation(ledger):
-    absent = RevokedPhone(phone_id=b"absent", token_id=b"token")
-    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
     ledger.withdraw_phone(b"absent")
     ledger.revoke_phone(b"absent")
-    assert ledger.read_enrolment_policy().revoked_phones == [absent]
+    assert ledger.read_enrolment_policy().revoked_phones == [ABSENT]
 
 
 def test_withdrawal_limit_refuses_only_unknown_phones(ledger, monkeypatch):
-    monkeypatch.setattr("splittune.store.succession.MAX_WITHDRAWN_PHONE_COUNT", 1)
-    absent = RevokedPhone(phone_id=b"absent", token_id=None)
-    ledger.write_enrolment_policy(EnrolmentPolicy(rotations=(), revoked_phones=[], former_phones=[absent]))
+    monkeypatch.setattr("splittune.ledger.operations.enrolment.MAX_WITHDRAWN_PHONE_COUNT", 1)
     ledger.enrol_phone(b"enrolled")
     for phone_id in (b"unknown", b"absent", b"enrolled", b"unknown"):
         ledger.withdraw_phone(phone_id)
@@ -258,10 +211,10 @@ def test_next_run_is_refused_after_a_restore_that_readmits_phones(run, lost_chan
     with run.open_ledger() as ledger:
         ledger.enrol_phone(b"phone")
     seal_run(run)
-    copy_database(run.path / "store.sqlite", run.path / "backup")
+    copy_store(get_store_path(run), run.path / "backup")
     apply_change()
     expected_policy = _read_previous_run(run.path).policy
-    copy_database(run.path / "backup", run.path / "store.sqlite")
+    copy_store(run.path / "backup", get_store_path(run))
     with pytest.raises(ConfigurationError, match="old copy"):
         _read_previous_run(run.path)
     apply_change()

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
+from splittune.ledger.records import Stream
 from splittune.protocol.messages import AdmitRequest
 from splittune.run.credentials import Signer
 from splittune.shard.step.adapter_sync import SyncEncoder
-from splittune.store.records import Stream
 
 NEWEST_NUMBER = 10
 

@@ -3,13 +3,12 @@ from types import SimpleNamespace
 
 from splittune.config.store import StoreSettings
 from splittune.errors import RefusalCode
+from splittune.ledger.rotations import SecretKind
 from splittune.run.credentials import hash_secret
 from splittune.run.directory import ServerConfiguration
 from splittune.run.keyring import Keyring
 from splittune.shard.api.authentication import Authenticator
 from splittune.shard.run_tracker import RunTracker
-from splittune.shard.store_client import StoreClient
-from splittune.store.rotations import SecretKind
 from tests.end_to_end.manual_phone import assert_refused
 
 
@@ -26,8 +25,7 @@ def test_shard_accepts_no_secret_of_its_files_before_it_has_read_the_store():
         store=StoreSettings(),
     )
     keyring = Keyring(configuration, b"run")
-    store = StoreClient(SimpleNamespace(run_id=b"run"))
-    authenticator = Authenticator(keyring, RunTracker(store, None, print))
+    authenticator = Authenticator(keyring, RunTracker("a", None, None, print))
     for authenticate in (
         lambda: authenticator.require_secret(build_request("secret"), SecretKind.ADMIN_SECRET),
         lambda: authenticator.authenticate_phone(build_request(keyring.signer.issue_credential(bytes(16)))),

@@ -9,16 +9,13 @@ from splittune.references.directory import CacheDirectory
 from splittune.shard import reference_storage
 from splittune.shard.reference_collector import ReferenceCollector
 from splittune.shard.reference_storage import ReferenceStorage
-from splittune.shard.store_client import StoreClient
-from tests.ledger_fixtures import (
+from tests.ledger.fixtures import (
     PLANNED_TOKEN_COUNT,
     TRAINING,
-    build_phone_update,
     build_update,
     ledger,  # noqa: F401
     store_settings,  # noqa: F401
 )
-from tests.replicated_store_fixture import replicated_store, running_store  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -29,9 +26,12 @@ class CollectorHarness:
     def __init__(self, ledger, storage):
         self.ledger = ledger
         self.storage = storage
-        tracker = SimpleNamespace(store=StoreClient(ledger))
-        self.gate = SimpleNamespace(tracker=tracker, is_run_closed=False, needs_phone_updates=lambda: True)
-        self.collector = ReferenceCollector(self.gate, storage)
+
+        async def call_ledger(operation, *arguments):
+            return ledger.connection.call(operation, *arguments)
+
+        tracker = SimpleNamespace(store=SimpleNamespace(call_ledger=call_ledger))
+        self.collector = ReferenceCollector(tracker, storage, "s")
 
     def save_step(self, step_index, batch_id, epoch_index=0):
         update = build_update(0, step_index, phone_id=PHONE_ID, batch_id=batch_id, epoch_index=epoch_index)
@@ -65,19 +65,23 @@ def test_only_references_from_before_a_completion_are_deleted(harness, ledger):
     assert not harness.collect_references()
 
 
-@pytest.mark.parametrize("cause", ["phone update", "complete schedule", "closed run"])
-def test_phone_that_exceeds_its_plan_keeps_the_batches_with_an_epoch_left(harness, ledger, cause):
+def test_phone_that_exceeds_its_plan_keeps_the_batches_with_an_epoch_left(harness, ledger):
     ledger.report_plan(PHONE_ID, 0)
     harness.save_step(0, b"active")
     harness.save_step(1, b"complete", epoch_index=TRAINING.epochs - 1)
     ledger.report_plan(PHONE_ID, 0)
     for _ in range(2):
-        assert harness.collect_references() == {b"active", b"complete"}
-    if cause == "phone update":
-        ledger.commit_group("s", [build_phone_update(0, (0, 1), phone_id=PHONE_ID)])
-    harness.gate.needs_phone_updates = lambda: cause != "complete schedule"
-    harness.gate.is_run_closed = cause == "closed run"
-    assert harness.collect_references() == {b"active"}
+        assert harness.collect_references() == {b"active"}
+
+
+def test_references_of_a_phone_that_has_left_this_shard_are_deleted_until_it_returns(harness, ledger):
+    harness.save_step(0, b"old")
+    ledger.record_former_shards(PHONE_ID, ["another"])
+    assert harness.collect_references() == {b"old"}
+    ledger.record_former_shards(PHONE_ID, ["s"])
+    assert not harness.collect_references()
+    harness.save_step(1, b"new")
+    assert harness.collect_references() == {b"new"}
 
 
 def test_failed_deletion_and_late_write_are_collected_later(harness, ledger, monkeypatch):

@@ -4,10 +4,10 @@ import threading
 import pytest
 
 from splittune.codec.interface import Reference
+from splittune.ledger.records import Revocation
 from splittune.references.directory import CacheDirectory
 from splittune.shard import reference_storage
 from splittune.shard.reference_storage import ReferenceStorage
-from splittune.store.records import Revocation
 from tests.cluster_harness import list_files
 
 PHONE_ID = bytes(16)

@@ -3,9 +3,9 @@ from collections import Counter
 
 import pytest
 
+from splittune.ledger.records import ShardLease
 from splittune.protocol.messages import JoinRequest
 from splittune.shard.routing import Router, estimate_keyframe_fraction
-from splittune.store.records import ShardLease
 
 
 def build_leases(loads, draining_index=None):

@@ -6,10 +6,10 @@ import pytest
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.records import RunState, Stream
 from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, REFUSAL_RULES, RefusalKind
 from splittune.shard.drain import DrainState
 from splittune.shard.run_gate import MIN_PAUSE_HINT_SECONDS, RunGate
-from splittune.store.records import RunState, Stream
 from splittune.training.progress import RunProgress
 from splittune.training.traffic_plan import TrafficPlan
 
@@ -19,11 +19,11 @@ OUTAGE_CODES = [code for code in RefusalCode if REFUSAL_RULES[code].kind is Refu
 def set_outage(tracker, drain, code):
     tracker.is_current = code is not RefusalCode.STORE_UNAVAILABLE
     drain.is_draining = code is RefusalCode.SHARD_DRAINING
+    tracker.shards = ()
     tracker.view = SimpleNamespace(
         run_state=RunState.PAUSED if code is RefusalCode.RUN_PAUSED else RunState.OPEN,
         unclaimed_token_counts={Stream.SHARD: 10**9 if code is RefusalCode.AGGREGATION_BACKLOG else 0},
         progress=RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0),
-        shards=(),
     )
 
 

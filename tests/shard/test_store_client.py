@@ -1,35 +1,35 @@
 import asyncio
 import dataclasses
-import threading
 
-from splittune.errors import RefusalCode
-from splittune.shard.store_client import MAX_PENDING_CALLS, THREAD_COUNT, StoreClient
-from tests.ledger_fixtures import sqlite_ledger  # noqa: F401
+import pytest
 
-# ruff: noqa: F811
+from splittune.errors import ConfigurationError, RefusalCode
+from splittune.ledger.client import Ledger
+from splittune.shard.store_client import MAX_PENDING_CALLS, StoreClient
+from tests.aggregator.local_servers import create_access, run_with_servers
 
 
-def test_calls_to_a_silent_store_are_refused_on_a_deadline_and_leave_no_queue(sqlite_ledger):
-    long_timeout_settings = sqlite_ledger.settings
-    sqlite_ledger.settings = dataclasses.replace(long_timeout_settings, timeout_seconds=0.1)
-    may_return = threading.Event()
-    started_indices = []
-
-    def block_call(index):
-        started_indices.append(index)
-        assert may_return.wait(60)
-
-    async def run_scenario():
-        store = StoreClient(sqlite_ledger)
-        calls = [store.call_ledger(block_call, index) for index in range(MAX_PENDING_CALLS + 1)]
+def test_calls_without_a_leader_are_refused_on_a_deadline_and_never_run(tmp_path):
+    async def scenario(servers):
+        servers.leader.timeout_seconds = 0.1
+        calls = [servers.store.call_ledger(Ledger.finish_run) for _ in range(MAX_PENDING_CALLS + 1)]
         refusals = await asyncio.gather(*calls, return_exceptions=True)
-        may_return.set()
-        sqlite_ledger.settings = long_timeout_settings
-        assert await store.call_ledger(sqlite_ledger.read_manifest) == b"manifest"
+        servers.leader.timeout_seconds = 60
+        await servers.start_aggregators()
+        status = await servers.store.call_ledger(Ledger.read_status)
+        assert status.progress.cool_down_start_token_count is None
         return refusals
 
-    refusals = asyncio.run(run_scenario())
+    refusals = run_with_servers(create_access(tmp_path), scenario, 0)
     expected_codes = [RefusalCode.STORE_UNAVAILABLE] * MAX_PENDING_CALLS + [RefusalCode.OVERLOADED]
     assert [refusal.code for refusal in refusals] == expected_codes
     assert all(refusal.retry_after_seconds > 0 for refusal in refusals)
-    assert sorted(started_indices) == list(range(THREAD_COUNT))
+
+
+def test_shard_with_another_manifest_is_refused(tmp_path):
+    async def scenario(servers):
+        store = StoreClient(servers.leader, dataclasses.replace(servers.access, manifest=b"edited"))
+        with pytest.raises(ConfigurationError, match="differs from the manifest"):
+            await store.load_run_constants()
+
+    run_with_servers(create_access(tmp_path), scenario)

@@ -7,9 +7,9 @@ import numpy as np
 import psutil
 import pytest
 
+from splittune.ledger.records import RunState
 from splittune.phone.history import JoinEvent, RefusalEvent
 from splittune.simulation.fleet_status import FleetStatus, read_fleet_status, write_fleet_status
-from splittune.store.records import RunState
 from tests.cluster_harness import read_events, run_command, start_harness, write_config_file, write_data_file
 from tests.polling import wait_until
 

@@ -6,9 +6,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from splittune.replication.local_store import _reserve_ports
-from splittune.replication.settings import MEMBER_COUNT, PORTS_PER_MEMBER
+from splittune.config.replicated_store import MEMBER_COUNT, PORTS_PER_MEMBER
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
+from splittune.simulation.replicated_store import _reserve_ports
 
 
 def test_child_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):

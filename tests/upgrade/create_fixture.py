@@ -14,9 +14,9 @@ from pathlib import Path
 
 import psutil
 import sqlalchemy as sa
+from splittune.store import schema
 
 from splittune.phone.history import ReceiptEvent
-from splittune.store import schema
 from tests.cluster_harness import build_command, read_events, write_data_file
 from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model

@@ -1,4 +1,4 @@
-"""The HTTPS interface through which shards submit sums and receive versions."""
+"""An aggregator's HTTPS interface."""
 
 import asyncio
 import contextlib
@@ -7,50 +7,47 @@ import hmac
 import secrets
 import ssl
 import tempfile
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
-from splittune.aggregator.combiner import CommitCombiner
-from splittune.aggregator.version_feed import VersionFeed
-from splittune.errors import ConfigurationError, FrameError, LedgerRollbackError, StoreUnavailableError
+from splittune.commitlog import LogPosition
+from splittune.errors import ConfigurationError, FrameError, SplittuneError
+from splittune.files import DECODE_ERRORS
 from splittune.protocol import aggregation
+from splittune.protocol.aggregation import AggregatorContact
+from splittune.rpc.transport import ERROR_STATUS, encode_error
+from splittune.rpc.watermark import decode_position, encode_position
 from splittune.run.certificates import create_authority, create_server_context
 from splittune.shard.api import listener
-from splittune.store.records import AggregatorLease, Stream
-from splittune.store.submissions import RunConstants, Submission, require_valid_submission
 
 MAX_PENDING_BYTES = 2**30
-"""The limit on the submissions that are being received, queued or committed."""
+"""The limit on the bodies of the requests that are being received, queued or answered."""
+MIN_REQUEST_BYTES = 2**16
+"""A smaller request counts as this large, which bounds their number too."""
+RESERVED_BYTES = 2**28
+"""The part of the limit that only such small requests may use, so that sums cannot displace renewals."""
+
+HandleRequest = Callable[[str, bytes, LogPosition | None], Awaitable[tuple[bytes, LogPosition | None]]]
+"""Maps a request's path, body and watermark to the reply's body and watermark."""
 
 
 class AggregatorApi:
-    def __init__(
-        self,
-        run: RunConstants,
-        combiner: CommitCombiner,
-        feeds: Mapping[Stream, VersionFeed],
-        has_store_contact: Callable[[], bool],
-        upload_timeout_seconds: float,
-    ) -> None:
+    """Authenticates and bounds requests, and encodes the errors of `handle_request`."""
+
+    def __init__(self, handle_request: HandleRequest, upload_timeout_seconds: float) -> None:
+        self._handle_request = handle_request
         self._upload_timeout_seconds = upload_timeout_seconds
-        self.pending_bytes = 0
-        self._run = run
-        self._combiner = combiner
-        self._feeds = feeds
-        self._has_store_contact = has_store_contact
+        self._pending_bytes = 0
         self._authorization = secrets.token_bytes()
 
     @contextlib.asynccontextmanager
-    async def serve_shards(
+    async def serve_clients(
         self, host: str, port: int, listen_host: str | None, signing_key: bytes
-    ) -> AsyncIterator[AggregatorLease]:
-        """Listen with a new certificate and token, and yield the lease from which shards learn both."""
-        application = web.Application(middlewares=[self._guard_request])
-        application.router.add_post(aggregation.COMMIT_PATH, self._handle_commit)
-        application.router.add_post(aggregation.VERSION_PATH, self._handle_version)
-        application.router.add_post(aggregation.HEALTH_PATH, self._handle_health)
+    ) -> AsyncIterator[AggregatorContact]:
+        """Listen with a new certificate and token, and yield the contact from which clients learn both."""
+        application = web.Application()
+        application.router.add_post("/{path:.*}", self._answer_request)
         context, certificate_digest = _create_tls_context()
         try:
             runner = await listener.start_listener(
@@ -66,62 +63,52 @@ class AggregatorApi:
             raise ConfigurationError(f"{error}; change --address, or add --listen") from None
         limits_task = asyncio.create_task(listener.enforce_connection_limits(runner))
         try:
-            lease = AggregatorLease(
+            contact = AggregatorContact(
                 url=f"https://{f'[{host}]' if ':' in host else host}:{application[listener.PORT_KEY]}",
                 certificate_digest=certificate_digest,
-                access_token=secrets.token_hex(),
+                access_token=secrets.token_bytes(),
             )
-            self._authorization = aggregation.build_authorization(signing_key, lease).encode()
-            yield lease
+            self._authorization = aggregation.build_authorization(signing_key, contact).encode()
+            yield contact
         finally:
             limits_task.cancel()
             await runner.cleanup()
 
-    @web.middleware
-    async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def _answer_request(self, request: web.Request) -> web.Response:
         authorization = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(authorization, self._authorization):
             response = web.Response(status=401, text="the Authorization header is not this aggregator's")
             response.force_close()
             return response
-        listener.mark_authenticated(request)
+        listener.mark_authenticated(request, is_trusted=True)
+        if request.content_length is None:
+            return web.Response(status=411, text="the request needs a Content-Length header")
+        byte_count = max(request.content_length, MIN_REQUEST_BYTES)
+        if self._pending_bytes + byte_count > MAX_PENDING_BYTES - RESERVED_BYTES * (
+            byte_count > MIN_REQUEST_BYTES
+        ):
+            return web.Response(status=429, text=f"requests of {self._pending_bytes} bytes are in progress")
+        self._pending_bytes += byte_count
         try:
-            if not self._has_store_contact():
-                raise StoreUnavailableError("the aggregator has no contact with the store")
-            return await handler(request)
-        except FrameError as error:
-            return web.Response(status=400, text=str(error))
-        except LedgerRollbackError as error:
-            return web.Response(status=409, text=str(error))
-        except StoreUnavailableError as error:
-            return web.Response(status=503, text=str(error))
-
-    async def _handle_commit(self, request: web.Request) -> web.Response:
-        byte_count = request.content_length
-        if byte_count is None:
-            raise FrameError("a submission needs a Content-Length header")
-        if self.pending_bytes + byte_count > MAX_PENDING_BYTES:
-            return web.Response(status=429, text=f"{self.pending_bytes} bytes await their commit")
-        self.pending_bytes += byte_count
-        try:
-            async with asyncio.timeout(self._upload_timeout_seconds):
-                submission = aggregation.decode_message(await request.content.read(), Submission)
-            require_valid_submission(self._run, submission)
-            outcomes = await self._combiner.commit_submission(submission)
-        except TimeoutError:
-            detail = f"the submission did not arrive within timeout_seconds={self._upload_timeout_seconds:g}"
-            return web.Response(status=408, text=detail)
+            try:
+                async with asyncio.timeout(self._upload_timeout_seconds):
+                    body = await request.content.read()
+            except TimeoutError:
+                detail = f"the body did not arrive within timeout_seconds={self._upload_timeout_seconds:g}"
+                return web.Response(status=408, text=detail)
+            reply, position = await self._handle_request(request.path, body, _read_position(request))
+            return web.Response(body=reply, headers={aggregation.POSITION_HEADER: encode_position(position)})
+        except SplittuneError as error:
+            return web.Response(status=ERROR_STATUS, body=encode_error(error))
         finally:
-            self.pending_bytes -= byte_count
-        return web.Response(body=aggregation.encode_outcomes(outcomes))
+            self._pending_bytes -= byte_count
 
-    async def _handle_version(self, request: web.Request) -> web.Response:
-        message = aggregation.decode_message(await request.read(), aggregation.VersionRequest)
-        body = await self._feeds[message.stream].wait_for_descendant(message)
-        return web.Response(status=200 if body else 204, body=body)
 
-    async def _handle_health(self, request: web.Request) -> web.Response:
-        return web.Response(status=204)
+def _read_position(request: web.Request) -> LogPosition | None:
+    try:
+        return decode_position(request.headers.get(aggregation.POSITION_HEADER, ""))
+    except DECODE_ERRORS as error:
+        raise FrameError(f"the {aggregation.POSITION_HEADER} header is malformed: {error}") from None
 
 
 def _create_tls_context() -> tuple[ssl.SSLContext, bytes]:

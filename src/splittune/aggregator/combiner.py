@@ -8,20 +8,27 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
+from splittune.config.store import StoreSettings
 from splittune.errors import LedgerRollbackError, StoreUnavailableError
+from splittune.ledger.client import GroupCommit, Ledger
+from splittune.ledger.records import Outcome
+from splittune.ledger.submissions import Submission, compute_commit_interval
 from splittune.monitoring import create_counters
-from splittune.store.groups import GroupCommit
-from splittune.store.ledger import Ledger
-from splittune.store.submissions import Submission, compute_commit_interval
-from splittune.store.update_rules import Outcome
 
 
 class CommitCombiner:
-    """Commits at once when idle. Under load, one transaction takes all submissions since the previous one."""
+    """Commits at once when idle. Under load, one commit takes all submissions since the previous one."""
 
-    def __init__(self, ledger: Ledger, on_commit: Callable[[GroupCommit], None]) -> None:
-        self.aggregator_count = 1
-        """The aggregators that share `write_budget_bytes_per_second`."""
+    def __init__(
+        self,
+        ledger: Ledger,
+        settings: StoreSettings,
+        on_commit: Callable[[GroupCommit], None],
+        count_aggregators: Callable[[], int],
+    ) -> None:
+        """The aggregators share `settings.write_budget_bytes_per_second`."""
+        self._settings = settings
+        self._count_aggregators = count_aggregators
         self.counters = create_counters(["group_commits_total", "submissions_total"])
         self._ledger = ledger
         self._on_commit = on_commit
@@ -33,7 +40,7 @@ class CommitCombiner:
         """By shard ID, the time from a reply to the shard's next submission."""
 
     async def commit_submission(self, submission: Submission) -> list[Outcome | None]:
-        """Return once the transaction is confirmed. Cancelling drops a submission that is still queued."""
+        """Return once the commit is confirmed. Cancelling drops a submission that is still queued."""
         future = asyncio.get_running_loop().create_future()
         self._queued[future] = submission
         reply_time = self._reply_times.get(submission.shard_id, -math.inf)
@@ -68,9 +75,9 @@ class CommitCombiner:
             self._reply_times |= dict.fromkeys(shard_ids, time.monotonic())
             self.counters.update(group_commits_total=1, submissions_total=len(batch))
             byte_count = sum(len(total) for _, total in commit.groups.values())
-            budget_seconds = compute_commit_interval(self._ledger.settings, byte_count, self.aggregator_count)
+            budget_seconds = compute_commit_interval(self._settings, byte_count, self._count_aggregators())
             await asyncio.sleep(start_time + budget_seconds - loop.time())
-            # A busy shard submits again at once. If it missed the next transaction, it would wait for two.
+            # A busy shard submits again at once. If it missed the next commit, it would wait for two.
             busy_ids = {key for key in shard_ids if self._turnaround_seconds[key] < self._commit_seconds}
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(start_time + 2 * self._commit_seconds):

@@ -7,9 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splittune.store.records import AdapterVersion, GroupRecord, RoundProposal, Stream, StreamHead
-from splittune.store.rounds import compute_version_digest
-from splittune.store.versions import compute_content_digest
+from splittune.ledger.records import AdapterVersion, GroupRecord, RoundProposal, Stream, StreamHead
+from splittune.ledger.vectors import compute_content_digest, compute_version_digest
 from splittune.training.differential_privacy import NOISE_SEED_BYTES, add_noise, derive_noise
 from splittune.training.optimizer_state import update_average
 from splittune.training.progress import RunProgress

@@ -1,23 +1,42 @@
 """An aggregator process."""
 
+import asyncio
+import contextlib
 import gc
+import logging
 import signal
-import threading
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
 
-import numpy as np
 import torch
 
+from splittune.aggregator.leadership import CreateCommitters
+from splittune.aggregator.open_round import Quantize
 from splittune.aggregator.optimizer_process import move_to_child_process
-from splittune.aggregator.server import AggregatorAddress, AggregatorServer
+from splittune.aggregator.server import RETRY_SECONDS, AggregatorAddress, AggregatorServer
+from splittune.aggregator.service import Aggregator
 from splittune.codec.registry import create_adapter_codec
+from splittune.config.training import TrainingSettings
+from splittune.errors import StoreUnavailableError
 from splittune.event_loop import run_server_loop
+from splittune.futures import run_until_first_ends
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import Stream
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import collect_process_metrics, serve_monitoring
+from splittune.processes import schedule_exit
 from splittune.protocol.manifest import predates_size_rules
+from splittune.rpc.watermark import WATERMARK_FILE_NAME, Watermark
 from splittune.run.directory import RunDirectory
-from splittune.store.records import Stream
 from splittune.training.stream_optimizer import StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import create_traffic_planner
+
+EXIT_TIMEOUT_SECONDS = 5.0
+"""After a signal, the process ends then, even if a call to the store has not returned."""
+
+logger = logging.getLogger(__name__)
 
 
 def create_run_optimizers(run: RunDirectory, spec: ModelSpec) -> dict[Stream, StreamOptimizer]:
@@ -32,13 +51,18 @@ def create_run_optimizers(run: RunDirectory, spec: ModelSpec) -> dict[Stream, St
     return {Stream.SHARD: optimizers.shard, Stream.PHONE: optimizers.phone}
 
 
-def install_stop_handlers() -> threading.Event:
-    """Return an event that SIGTERM and SIGINT set."""
-    stop = threading.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        # A handler can interrupt `stop.wait` while that holds the event's lock, which `set` needs too.
-        signal.signal(signal_number, lambda number, frame: threading.Thread(target=stop.set).start())
-    return stop
+def bind_committers(
+    settings: TrainingSettings, optimizers: Mapping[Stream, StreamOptimizer], quantize: Quantize
+) -> CreateCommitters:
+    """Each stream gets its own thread. With differential privacy, the rounds of both close together."""
+    parts = [dict([item]) for item in optimizers.items()]
+    if settings.differential_privacy.is_enabled and optimizers:
+        parts = [dict(optimizers)]
+
+    def create_committers(ledger: Ledger, **keywords: Any) -> list[Aggregator]:
+        return [Aggregator(ledger, settings, part, quantize, **keywords) for part in parts]
+
+    return create_committers
 
 
 def run_aggregator(
@@ -46,32 +70,62 @@ def run_aggregator(
     model_name: str | None = None,
     monitoring_address: tuple[str, int] | None = None,
     address: AggregatorAddress | None = None,
+    state_directory: Path | None = None,
 ) -> None:
-    """Serve shards and commit rounds until the run is sealed or halted, or until SIGTERM or SIGINT."""
+    """Serve until SIGTERM or SIGINT."""
     torch.set_num_threads(1)
     spec = run.bundle.inspect_model(model_name)
     settings = run.bundle.manifest.settings
-    adapter_codec = create_adapter_codec(settings.codec, spec)
+    quantize = create_adapter_codec(settings.codec, spec).quantize
     optimizers = create_run_optimizers(run, spec)
-    stop = install_stop_handlers()
     for optimizer in optimizers.values():
         move_to_child_process(optimizer)
+    _upgrade_store(run)
+    # A full collection of the objects that torch creates on import would stall every commit for 0.1 s.
+    gc.freeze()
+    create_committers = bind_committers(settings.training, optimizers, quantize)
+    serve_run(run, create_committers, monitoring_address, address, state_directory)
 
-    def quantize_phone_adapters(weights: np.ndarray, previous: bytes) -> bytes:
-        return adapter_codec.quantize(weights, previous)
 
-    async def serve() -> None:
-        server = AggregatorServer(
-            run.open_ledger(), settings.training, optimizers, quantize_phone_adapters, stop
-        )
+def _upgrade_store(run: RunDirectory) -> None:
+    """Wait for a store that starts later than this process."""
+    has_warned = False
+    while True:
+        try:
+            return run.upgrade_store()
+        except StoreUnavailableError as error:
+            if not has_warned:
+                logger.warning("no contact with the store: %s", error)
+            has_warned = True
+            time.sleep(RETRY_SECONDS)
+
+
+def serve_run(
+    run: RunDirectory,
+    create_committers: CreateCommitters,
+    monitoring_address: tuple[str, int] | None = None,
+    address: AggregatorAddress | None = None,
+    state_directory: Path | None = None,
+) -> None:
+    watermark_path = (state_directory or run.aggregator_state_path) / WATERMARK_FILE_NAME
+
+    async def serve(watermark: Watermark) -> None:
+        stop = asyncio.Event()
+
+        def request_stop() -> None:
+            stop.set()
+            schedule_exit(EXIT_TIMEOUT_SECONDS)
+
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
+        server = AggregatorServer(run.ledger_access, watermark, create_committers)
         with serve_monitoring(
             monitoring_address,
             "aggregator",
             lambda: collect_process_metrics() | server.collect_metrics(),
             server.has_store_contact,
         ):
-            await server.serve(address or AggregatorAddress(), run.server_configuration.signing_key)
+            await run_until_first_ends(server.serve(address or AggregatorAddress()), stop.wait())
 
-    # A full collection of the objects that torch creates on import would stall every commit for 0.1 s.
-    gc.freeze()
-    run_server_loop(serve())
+    with contextlib.closing(Watermark(watermark_path, run.bundle.run_id)) as watermark:
+        run_server_loop(serve(watermark))

@@ -1,189 +1,220 @@
-"""One aggregator: its interface for shards, its lease, and the threads that commit rounds."""
+"""One aggregator: it follows the leader or leads, and answers shards in either role."""
 
 import asyncio
 import contextlib
 import logging
-import math
-import threading
+import random
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, NoReturn
 
 from splittune.aggregator.api import AggregatorApi
 from splittune.aggregator.combiner import CommitCombiner
-from splittune.aggregator.open_round import Quantize
-from splittune.aggregator.service import RETRY_SECONDS, Aggregator
+from splittune.aggregator.following import Following
+from splittune.aggregator.leadership import CreateCommitters, Leadership
+from splittune.aggregator.service import BACKLOG_METRIC_NAMES, COUNTER_NAMES
 from splittune.aggregator.version_feed import VersionFeed
-from splittune.config.training import TrainingSettings
-from splittune.errors import SplittuneError, StoreUnavailableError
-from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, compute_max_backoff_seconds
-from splittune.store.groups import GroupCommit
-from splittune.store.leases import MAX_OBSERVATION_GAP_SECONDS
-from splittune.store.ledger import Ledger
-from splittune.store.records import AggregatorContact, AggregatorLease, Stream
-from splittune.training.stream_optimizer import StreamOptimizer
+from splittune.commitlog import LogPosition
+from splittune.errors import LedgerRollbackError, NotLeaderError, ObjectLostError, StoreUnavailableError
+from splittune.futures import run_until_first_ends
+from splittune.ledger.client import GroupCommit, Ledger
+from splittune.ledger.connection import NodeConnection
+from splittune.ledger.node import LedgerNode
+from splittune.ledger.operations import Operation, lifecycle
+from splittune.ledger.records import Stream
+from splittune.ledger.submissions import Submission, require_valid_submission
+from splittune.objects.opening import find_local_address
+from splittune.protocol import aggregation
+from splittune.protocol.aggregation import AggregatorContact
+from splittune.rpc.access import RunAccess
+from splittune.rpc.leader import LeaderClient
+from splittune.rpc.watermark import Watermark
 
-RENEWAL_SECONDS = 0.5
-MAX_RENEWAL_AGE_SECONDS = 2.5
-"""With an older renewal, the aggregator refuses all requests, so that its shards move to another."""
+RETRY_SECONDS = 0.25
+MAX_CONTACT_AGE_SECONDS = 2.5
+MIN_STALL_TIMEOUT_SECONDS = 10.0
+MAX_STALL_TIMEOUT_SECONDS = 600.0
+STALL_TIMEOUT_RATIO = 4
+"""To the longest stall that has ended, so that aggregators with slow rounds do not take turns forever."""
 
 logger = logging.getLogger(__name__)
-
-Result = TypeVar("Result")
 
 
 @dataclass(frozen=True, kw_only=True)
 class AggregatorAddress:
     host: str | None = None
-    """Where shards reach this aggregator. Default: the address from which it reaches the store."""
+    """Where other servers reach this aggregator. Default: the address from which it reaches the store."""
     port: int = 0
     """Default: a free port."""
     listen_host: str | None = None
     """Default: `host`."""
 
 
-def _compute_outage_backoff_seconds(renewal_gap_seconds: float) -> float:
-    """Return the longest retry hint that a phone can have received between two renewals."""
-    is_outage = renewal_gap_seconds > MAX_RENEWAL_AGE_SECONDS
-    return compute_max_backoff_seconds(renewal_gap_seconds) if is_outage else 0.0
+class _RoutedConnection(NodeConnection):
+    """Sends operations to whichever aggregator leads, and vectors to the store."""
+
+    def __init__(self, node: LedgerNode, leader: LeaderClient) -> None:
+        super().__init__(node, asyncio.get_running_loop())
+        self._leader = leader
+
+    async def call_operation(self, operation: Operation[..., Any], args: Sequence[Any]) -> Any:
+        if self.node.is_leader:
+            with contextlib.suppress(NotLeaderError):
+                return await self.node.call(operation, *args)
+        return await self._leader.call_operation(operation, *args)
 
 
 class AggregatorServer:
     """Construct it inside the event loop that runs `serve`."""
 
-    def __init__(
-        self,
-        ledger: Ledger,
-        settings: TrainingSettings,
-        optimizers: Mapping[Stream, StreamOptimizer],
-        quantize: Quantize,
-        stop: threading.Event,
-    ) -> None:
-        self._ledger = ledger
-        self._stop = stop
-        self._feeds = {stream: VersionFeed(ledger, stream) for stream in Stream}
-        # With differential privacy, the rounds of both streams close together.
-        parts = (
-            [optimizers]
-            if settings.differential_privacy.is_enabled
-            else [dict([item]) for item in optimizers.items()]
+    def __init__(self, access: RunAccess, watermark: Watermark, create_committers: CreateCommitters) -> None:
+        self.leadership: Leadership | None = None
+        self._access = access
+        self._watermark = watermark
+        self._create_committers = create_committers
+        self._stores = access.open_stores()
+        self._leader = access.create_leader_client(watermark)
+        self._connection = _RoutedConnection(self._create_node(), self._leader)
+        self._ledger = Ledger(self._connection, access.run_id)
+        self._feeds = {stream: VersionFeed() for stream in Stream}
+        self._combiner = CommitCombiner(
+            self._ledger, access.store, self._announce_groups, self._count_aggregators
         )
-        self._round_committers = [
-            Aggregator(
-                ledger, settings, part, quantize, feeds=self._feeds, contact_clock=self._get_contact_seconds
-            )
-            for part in parts
-        ]
-        self._combiner = CommitCombiner(ledger, self._announce_groups)
-        self._start_time = time.monotonic()
-        self._renewal_time = -math.inf
-        self._last_contact: AggregatorContact | None = None
-        self._contact_seconds = 0.0
-        self._hint_expiry_time = -math.inf
-        """Until then, phones may wait for a retry hint from the last outage."""
-        self._renewal_lock = threading.RLock()
+        self._following = Following(self._leader, self._feeds, random.Random())
+        self._loss: Exception | None = None
+        """Why the log cannot be loaded, if it is missing or damaged."""
+        self._stall_timeout_seconds = MIN_STALL_TIMEOUT_SECONDS
+        self._counters = Counter(dict.fromkeys([*COUNTER_NAMES, "elections_won_total"], 0))
 
-    def _get_contact_seconds(self) -> float:
-        """Return a monotonic time that advances by at most `MAX_OBSERVATION_GAP_SECONDS` per renewal."""
-        with self._renewal_lock:
-            age_seconds = max(time.monotonic() - max(self._renewal_time, self._hint_expiry_time), 0)
-            return self._contact_seconds + min(age_seconds, MAX_OBSERVATION_GAP_SECONDS)
+    @property
+    def _node(self) -> LedgerNode:
+        return self._connection.node
 
     def has_store_contact(self) -> bool:
-        return time.monotonic() - self._renewal_time < MAX_RENEWAL_AGE_SECONDS
+        contact_time = (self.leadership or self._following).contact_time
+        return time.monotonic() - contact_time < MAX_CONTACT_AGE_SECONDS
 
     def collect_metrics(self) -> dict[str, float]:
-        metrics = Counter(self._combiner.counters)
-        for committer in self._round_committers:
-            metrics.update(committer.collect_metrics())
-        metrics["is_standby"] //= len(self._round_committers)
-        return {**metrics, "store_contact": float(self.has_store_contact())}
+        """Thread-safe."""
+        leadership = self.leadership
+        metrics = Counter(dict.fromkeys(BACKLOG_METRIC_NAMES.values(), 0))
+        for counters in (
+            self._counters,
+            self._combiner.counters,
+            leadership.collect_metrics() if leadership else {},
+        ):
+            metrics.update(dict(counters))
+        versions = self._node.state.version_numbers if self._node.has_state else dict.fromkeys(Stream, 0)
+        return {
+            **metrics,
+            "version": versions[Stream.SHARD],
+            "phone_version": versions[Stream.PHONE],
+            "is_standby": float(leadership is None),
+            "store_contact": float(self.has_store_contact()),
+            "store_damaged": float(self._loss is not None or bool(leadership and leadership.has_lost_object)),
+        }
 
-    async def serve(self, address: AggregatorAddress, signing_key: bytes) -> None:
-        """Serve until the run is sealed or halted, or until `stop` is set."""
-        loop = asyncio.get_running_loop()
-        # Lookups of old digests use the default executor, and must leave the other threads their connections.
-        loop.set_default_executor(ThreadPoolExecutor(1))
-        ledger = self._ledger
-        contact = self._retry_call(lambda: (ledger.run_constants, ledger.find_local_address()))
-        if contact is None:
-            return
-        run, local_address = contact
-        api = AggregatorApi(
-            run, self._combiner, self._feeds, self.has_store_contact, ledger.settings.timeout_seconds
+    async def serve(self, address: AggregatorAddress) -> None:
+        """Serve until cancelled. Shards need an aggregator also once the run is sealed or halted."""
+        api = AggregatorApi(self._handle_request, self._access.store.timeout_seconds)
+        host = address.host or await asyncio.to_thread(find_local_address, self._access.store)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._stores.close)
+            stack.push_async_callback(self._leader.close)
+            contact = await stack.enter_async_context(
+                api.serve_clients(host, address.port, address.listen_host, self._access.signing_key)
+            )
+            logger.info("the aggregator serves at %s", contact.url)
+            await run_until_first_ends(self._hold_role(contact), self._combiner.run())
+
+    async def _hold_role(self, contact: AggregatorContact) -> NoReturn:
+        last_failure = ""
+        while True:
+            try:
+                await self._node.catch_up()
+                self._loss, last_failure = None, ""
+                await self._following.wait_for_failure(self._node, contact)
+                await self._node.claim_leadership(aggregation.encode_address(contact))
+                await self._lead(contact)
+            except NotLeaderError as error:
+                logger.info("the aggregator follows: %s", error)
+                continue
+            except (LedgerRollbackError, StoreUnavailableError) as error:
+                is_loss = isinstance(error, LedgerRollbackError | ObjectLostError)
+                if type(error).__name__ != last_failure:
+                    message = "ledger_rollback: %s" if is_loss else "no contact with the store: %s"
+                    logger.log(logging.ERROR if is_loss else logging.WARNING, message, error)
+                last_failure, self._loss = type(error).__name__, error if is_loss else None
+                if isinstance(error, LedgerRollbackError):
+                    # A node without watermarks loads whatever is left, in which `_lead` records the halt.
+                    self._connection.node = self._create_node()
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _lead(self, contact: AggregatorContact) -> None:
+        node = self._node
+        ledger = Ledger(NodeConnection(node, asyncio.get_running_loop()), self._access.run_id)
+        lease_seconds = self._access.store.lease_seconds
+        leadership = Leadership(
+            node, ledger, contact, lease_seconds, self._watermark, self._feeds, self._create_committers
         )
-        host = address.host or local_address
-        async with api.serve_shards(host, address.port, address.listen_host, signing_key) as lease:
-            logger.info("the aggregator serves shards at %s", lease.url)
-            with ThreadPoolExecutor(len(self._round_committers) + 1, "aggregator") as executor:
-                futures: list[asyncio.Future[None]] = [
-                    asyncio.create_task(self._combiner.run()),
-                    loop.run_in_executor(executor, self._hold_lease, lease),
-                    *(
-                        loop.run_in_executor(executor, part.run, self._stop)
-                        for part in self._round_committers
-                    ),
-                ]
-                try:
-                    done, _ = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-                finally:
-                    self._stop.set()
-                await asyncio.gather(*done, *futures[1:])
+        logger.info("the aggregator leads from entry %d", node.position.index)
+        self._counters["elections_won_total"] += 1
+        self.leadership = leadership
+        try:
+            await leadership.run(self._stall_timeout_seconds)
+        finally:
+            self.leadership = None
+            for committer in leadership.committers:
+                timeout_seconds = min(
+                    STALL_TIMEOUT_RATIO * committer.max_stall_seconds, MAX_STALL_TIMEOUT_SECONDS
+                )
+                self._stall_timeout_seconds = max(self._stall_timeout_seconds, timeout_seconds)
+            self._counters.update({name: leadership.collect_metrics().get(name, 0) for name in COUNTER_NAMES})
+
+    async def _handle_request(
+        self, path: str, body: bytes, position: LogPosition | None
+    ) -> tuple[bytes, LogPosition | None]:
+        leadership = self.leadership
+        is_for_leader = path not in (aggregation.COMMIT_PATH, aggregation.VERSION_PATH)
+        if leadership is not None:
+            leadership.check_watermark(position)
+        elif self._loss is not None:
+            raise LedgerRollbackError(str(self._loss))
+        elif is_for_leader:
+            raise NotLeaderError("this aggregator does not lead")
+        else:
+            self._following.adopt_watermark(position)
+        if path == aggregation.COMMIT_PATH:
+            reply = await self._commit_submission(aggregation.decode_message(body, Submission))
+        elif path == aggregation.VERSION_PATH:
+            request = aggregation.decode_message(body, aggregation.VersionRequest)
+            reply = await self._feeds[request.stream].wait_for_version(request)
+        else:
+            assert leadership is not None
+            reply = await leadership.answer_request(path, body)
+        if leadership := self.leadership:
+            return reply, leadership.advance_watermark()
+        return reply, self._watermark.position
+
+    async def _commit_submission(self, submission: Submission) -> bytes:
+        if not self._node.has_state:
+            raise StoreUnavailableError("the aggregator is loading the ledger")
+        require_valid_submission(lifecycle.read_run_constants(self._node.state), submission)
+        return aggregation.encode_outcomes(await self._combiner.commit_submission(submission))
+
+    def _create_node(self) -> LedgerNode:
+        access = self._access
+        return LedgerNode(self._stores, access.run_id, access.manifest, (), access.store.timeout_seconds)
+
+    def _count_aggregators(self) -> int:
+        return (
+            len(self.leadership.fleet.list_aggregators())
+            if self.leadership
+            else self._following.aggregator_count
+        )
 
     def _announce_groups(self, commit: GroupCommit) -> None:
-        for committer in self._round_committers:
+        for committer in self.leadership.committers if self.leadership else ():
             committer.receive_groups(commit.groups)
-
-    def _hold_lease(self, lease: AggregatorLease) -> None:
-        while not self._stop.is_set():
-            self._retry_call(lambda: self._renew_lease(lease))
-            self._stop.wait(RENEWAL_SECONDS)
-        with contextlib.suppress(SplittuneError):
-            self._ledger.release_aggregator_lease(lease)
-
-    def _renew_lease(self, lease: AggregatorLease) -> None:
-        version_numbers, self._combiner.aggregator_count, store_time = self._ledger.renew_aggregator_lease(
-            lease, self._last_contact
-        )
-        if self._last_contact is None:
-            backoff_seconds = self._read_earlier_backoff_seconds(store_time)
-            for committer in self._round_committers:
-                committer.defer_draining(backoff_seconds)
-        for stream, number in version_numbers.items():
-            self._feeds[stream].follow_store(number)
-        with self._renewal_lock:
-            self._contact_seconds = self._get_contact_seconds()
-            now = time.monotonic()
-            if self._last_contact is not None:
-                hint_expiry_time = now + _compute_outage_backoff_seconds(now - self._renewal_time)
-                self._hint_expiry_time = max(self._hint_expiry_time, hint_expiry_time)
-            self._renewal_time = now
-        deferral_seconds = (committer.drain_deferral_seconds for committer in self._round_committers)
-        backoff_seconds = max(self._hint_expiry_time - now, *deferral_seconds)
-        self._last_contact = AggregatorContact(renewed_at=store_time, backoff_seconds=backoff_seconds)
-
-    def _read_earlier_backoff_seconds(self, store_time: float) -> float:
-        """Return for how long phones may obey retry hints from before this process's first renewal."""
-        contacts = self._ledger.list_aggregator_contacts()
-        renewal_time = max((contact.renewed_at for contact in contacts), default=store_time)
-        gap_seconds = max(store_time - renewal_time, time.monotonic() - self._start_time)
-        expiry_time = max((item.renewed_at + item.backoff_seconds for item in contacts), default=store_time)
-        # A failover can set the store's clock back.
-        remaining_seconds = min(expiry_time - store_time, MAX_BACKOFF_SECONDS)
-        return max(_compute_outage_backoff_seconds(gap_seconds), remaining_seconds)
-
-    def _retry_call(self, call: Callable[[], Result]) -> Result | None:
-        """Return the call's result once the store is available, or None once `stop` is set."""
-        is_first_attempt = True
-        while not self._stop.is_set():
-            try:
-                return call()
-            except StoreUnavailableError as error:
-                if is_first_attempt:
-                    logger.warning("no contact with the store: %s", error)
-                is_first_attempt = False
-                self._stop.wait(RETRY_SECONDS)
-        return None

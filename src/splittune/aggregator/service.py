@@ -1,4 +1,4 @@
-"""The aggregator: turns the acknowledged updates of both streams into versions, and seals the run."""
+"""The leader's rounds: turns the acknowledged updates of both streams into versions, and seals the run."""
 
 import contextlib
 import logging
@@ -7,36 +7,40 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 
 from splittune.aggregator.open_round import OpenRound, Quantize, RoundNoise
 from splittune.aggregator.state_saver import StateSaver
-from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.training import TrainingSettings
-from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
+from splittune.errors import (
+    ConfigurationError,
+    LedgerRollbackError,
+    NotLeaderError,
+    ObjectLostError,
+    SplittuneError,
+    StoreUnavailableError,
+)
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import AdapterVersion, Backlog, RunState, ShardLease, Stream
+from splittune.ledger.vectors import DamagedWeightsError, decode_compact_vector
 from splittune.monitoring import create_counters
-from splittune.protocol.refusals import compute_max_backoff_seconds
-from splittune.store.column_types import decode_compact_vector
-from splittune.store.ledger import Ledger
-from splittune.store.polling import RoundPace
-from splittune.store.records import Backlog, RunState, ShardLease, Stream
+from splittune.protocol.round_pace import RoundPace
 from splittune.training.differential_privacy import compute_noise_deviations
-from splittune.training.round_plan import compute_private_idle_timeout_seconds, plan_rounds
+from splittune.training.round_plan import (
+    compute_private_idle_timeout_seconds,
+    describe_round_limit,
+    plan_rounds,
+)
 from splittune.training.stream_optimizer import StreamOptimizer
 
 logger = logging.getLogger(__name__)
 
-LEASE_POLL_SECONDS = 0.25
-TAKEOVER_SECONDS = 1.0
-MAX_TAKEOVER_SECONDS = 4.0
-TAKEOVER_ROUND_COUNT = 4
-"""A takeover reads the optimizer's state, so a needless one slows a loaded store and causes the next."""
 RETRY_SECONDS = 0.25
-MAX_FETCH_BYTES = 2**20
-"""Limit on the sums that one transaction reads. It reads at least one, which a transaction has written."""
+MAX_FETCH_BYTES = 2**25
+"""Limit on the sums that are read at once. At least one is read."""
 MAX_LOCAL_SUM_COUNT = 32
 PREFETCH_INTERVAL_SECONDS = 0.1
 LAST_UPDATE_TIMEOUT_SECONDS = 15.0
@@ -63,12 +67,29 @@ class ConditionTimer:
         return now >= self._start_time + duration_seconds
 
 
-class Aggregator:
-    """Commits the rounds of the streams in `optimizers`. Only one instance can extend a version.
+class IdleClock:
+    """Stands still during an outage and its retry hints, when no step can be expected."""
 
-    One that sees another's version becomes a standby, so that the store serves each sum once. It takes over
-    when a due round stays uncommitted for several rounds' time. Correctness does not depend on that timing.
-    """
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self._clock = clock
+        self._observation_time = clock()
+        self._seconds = 0.0
+        self._suspended_seconds = 0.0
+
+    def get_seconds(self) -> float:
+        return self._seconds
+
+    def advance(self, is_suspended: bool) -> float:
+        """Count the time since the last call, unless `is_suspended`. Return the suspension's duration."""
+        previous_time, self._observation_time = self._observation_time, self._clock()
+        elapsed_seconds = self._observation_time - previous_time
+        self._seconds += 0.0 if is_suspended else elapsed_seconds
+        self._suspended_seconds = self._suspended_seconds + elapsed_seconds if is_suspended else 0.0
+        return self._suspended_seconds
+
+
+class Aggregator:
+    """Commits the rounds of the streams in `optimizers`. Safety does not need it to be the only instance."""
 
     def __init__(
         self,
@@ -77,13 +98,15 @@ class Aggregator:
         optimizers: Mapping[Stream, StreamOptimizer],
         quantize: Quantize,
         clock: Callable[[], float] = time.monotonic,
-        feeds: Mapping[Stream, VersionFeed] | None = None,
-        contact_clock: Callable[[], float] | None = None,
+        *,
+        publish_version: Callable[[AdapterVersion], None] = lambda version: None,
+        list_shards: Callable[[], Sequence[ShardLease]] = tuple,
+        are_phones_waiting: Callable[[], bool] = lambda: False,
     ) -> None:
-        """`contact_clock` stops while the store confirms no commit. The default is `clock`."""
-        self._contact_clock = contact_clock or clock
-        self._failed_poll_seconds = 0.0
-        self._feeds = feeds
+        """While `are_phones_waiting` for the end of an outage or a pause, no idle timeout runs."""
+        self._publish_version = publish_version
+        self._list_shards = list_shards
+        self._are_phones_waiting = are_phones_waiting
         self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
         self._prefetched_sums: dict[bytes, np.ndarray] = {}
         self._round_executor = ThreadPoolExecutor(1, thread_name_prefix="round")
@@ -103,31 +126,22 @@ class Aggregator:
         self._round_token_counts: dict[Stream, int] = {}
         self._version_numbers: dict[Stream, int] = {}
         self._acknowledged_token_count = 0
-        self._leases: tuple[ShardLease, ...] = ()
-        self._lease_time = -math.inf
         self._round_timers = {stream: ConditionTimer(clock) for stream in Stream}
-        self._takeover_timer = ConditionTimer(clock)
-        self._takeover_seconds = TAKEOVER_SECONDS
-        self._last_round_time = clock()
-        self._idle_timer = ConditionTimer(self._get_available_seconds)
-        self._hint_timer = ConditionTimer(self._get_available_seconds)
-        self._last_update_timer = ConditionTimer(self._get_available_seconds)
+        self._private_round_timer = ConditionTimer(clock)
+        self._idle_clock = IdleClock(clock)
+        self._idle_timer = ConditionTimer(self._idle_clock.get_seconds)
+        self._last_update_timer = ConditionTimer(self._idle_clock.get_seconds)
         self._update_counts = (0, 0)
-        self._pause_start_time = math.inf
-        self._min_drain_time = -math.inf
-        self._drain_time_lock = threading.Lock()
-        self._is_standby = False
         self._has_run_ended = False
-        self._may_have_detached_groups = True
+        self.progress_time = math.inf
+        """When the thread of `run` last completed a poll or a fetch."""
+        self.max_stall_seconds = 0.0
+        self.has_lost_object = False
+        """Whether rounds have stopped because the store has lost a sum or a version."""
         self._metrics = create_counters([*COUNTER_NAMES, *BACKLOG_METRIC_NAMES.values()])
 
     def collect_metrics(self) -> dict[str, float]:
-        return {
-            **self._metrics,
-            "version": self._version_numbers.get(Stream.SHARD, 0),
-            "phone_version": self._version_numbers.get(Stream.PHONE, 0),
-            "is_standby": int(self._is_standby),
-        }
+        return dict(self._metrics)
 
     def receive_groups(self, groups: Mapping[Stream, tuple[bytes, bytes]]) -> None:
         """Poll at once, and keep the sums that this process has committed, by group ID. Thread-safe."""
@@ -135,69 +149,66 @@ class Aggregator:
             self._local_sums.append(groups[stream])
             self._has_new_groups.set()
 
-    def defer_draining(self, backoff_seconds: float) -> None:
-        """Start the cool-down's timeouts only after phones have waited for `backoff_seconds`. Thread-safe."""
-        with self._drain_time_lock:
-            self._min_drain_time = max(self._min_drain_time, self._clock() + backoff_seconds)
-
-    @property
-    def drain_deferral_seconds(self) -> float:
-        return max(self._min_drain_time - self._clock(), 0.0)
-
     def run(self, stop: threading.Event) -> None:
         """Commit rounds until the run is sealed or halted, or until `stop` is set."""
         pace = RoundPace(self._clock())
         has_failed = False
         while not self._has_run_ended and not stop.is_set():
+            self._record_progress()
             self._has_new_groups.clear()
             version_numbers = dict(self._version_numbers)
-            start_time = self._contact_clock()
             try:
-                # Before the next round, so that the limit on the backlog also limits these sums.
-                while self._may_have_detached_groups and not stop.is_set():
-                    self._may_have_detached_groups = self._ledger.delete_detached_groups() > 0
                 has_committed = self.poll_ledger()
-            except StoreUnavailableError as error:
-                if not has_failed:
+            except (StoreUnavailableError, LedgerRollbackError, DamagedWeightsError) as error:
+                is_lost = isinstance(error, ObjectLostError | DamagedWeightsError)
+                if is_lost and not self.has_lost_object:
+                    logger.error("no round can be committed: %s", error)
+                elif not (has_failed or isinstance(error, NotLeaderError)):
                     logger.warning("retrying: %s", error)
+                self.has_lost_object = is_lost
                 has_failed = True
                 self._metrics["store_errors_total"] += 1
-                # Counted as the duration of a round, an outage would delay the takeover that follows it.
-                self._last_round_time = self._clock()
+                self._advance_idle_clock(is_suspended=True)
                 stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
-                self._failed_poll_seconds += self._contact_clock() - start_time
                 continue
-            has_failed = False
+            has_failed = self.has_lost_object = False
             if self._version_numbers != version_numbers:
                 pace.record_round(self._clock())
             if not has_committed:
                 self._has_new_groups.wait(pace.get_poll_seconds(self._clock()))
+        self._record_progress()
+        self.progress_time = math.inf
         self.state_saver.finish_writes()
 
-    def _get_available_seconds(self) -> float:
-        """No step can be acknowledged during an outage, so it must not count as idle time."""
-        return self._contact_clock() - self._failed_poll_seconds
+    def _record_progress(self) -> None:
+        previous_time, self.progress_time = self.progress_time, self._clock()
+        self.max_stall_seconds = max(self.max_stall_seconds, self.progress_time - previous_time)
+
+    def _reset_idle_timers(self) -> None:
+        self._idle_timer.reset()
+        self._last_update_timer.reset()
+
+    def _advance_idle_clock(self, is_suspended: bool) -> None:
+        """A long suspension restarts the timeouts. Recurring short ones must not prevent the end."""
+        if self._idle_clock.advance(is_suspended) > LAST_UPDATE_TIMEOUT_SECONDS:
+            self._reset_idle_timers()
 
     def poll_ledger(self) -> bool:
         """Collect new groups, and commit each stream's round if it is due. Return whether any was."""
+        self._advance_idle_clock(self._are_phones_waiting())
         backlog = self._ledger.peek_backlog()
         is_draining = backlog.run_state is RunState.DRAINING
         final_states = (RunState.SEALED, RunState.HALTED)
         if backlog.run_state in final_states or (is_draining and not any(backlog.groups.values())):
-            while self._ledger.delete_detached_groups():
-                pass
             self._has_run_ended = self._ledger.seal_run() in final_states
+            if is_draining and self._has_run_ended and self._ledger.read_status().has_reached_round_limit:
+                logger.warning("%s", describe_round_limit(self._settings))
             return False
-        self._follow_pause(backlog.run_state is RunState.PAUSED)
+        if backlog.run_state is RunState.PAUSED:
+            self._reset_idle_timers()
         is_idle = self._is_run_idle(backlog)
         is_cooling_down = backlog.progress.cool_down_start_token_count is not None and not is_draining
-        is_deferred = is_cooling_down and self.drain_deferral_seconds > 0
-        have_hints_expired = self._hint_timer.has_lasted(
-            not is_deferred, self._settings.round_timeout_seconds
-        )
-        if is_cooling_down and (
-            (is_idle and have_hints_expired) or (backlog.progress.is_cooled_down and self._has_last_updates())
-        ):
+        if is_cooling_down and (is_idle or (backlog.progress.is_cooled_down and self._has_last_updates())):
             self._ledger.set_run_state(RunState.DRAINING)
         self._update_round_sizes(backlog)
         if self.noise_deviations:
@@ -205,14 +216,9 @@ class Aggregator:
             if backlog.progress.is_cooled_down:
                 # No step can fill the open round, and a phone's last update may have to follow it.
                 timeout_seconds = min(timeout_seconds, LAST_ROUND_TIMEOUT_SECONDS)
-            is_idle = self._idle_timer.has_lasted(True, timeout_seconds)
+            is_idle = self._private_round_timer.has_lasted(True, timeout_seconds)
         due_streams = self._find_due_streams(backlog, is_idle)
-        self._update_role(backlog, has_due_round=bool(due_streams))
-        for stream, number in self._version_numbers.items():
-            if self._feeds:
-                self._feeds[stream].follow_store(number)
-        if self._is_standby:
-            return False
+        self._version_numbers = {stream: backlog.version_numbers[stream] for stream in self._optimizers}
         has_committed = False
         # The shard stream's latency is staleness, but its last version must name the last phone version.
         for stream in reversed(Stream) if is_draining else Stream:
@@ -222,44 +228,37 @@ class Aggregator:
                 continue
             open_round = self._collect_groups(stream, backlog)
             if open_round is None or (stream in due_streams and not self._close_round(open_round, backlog)):
-                # Another aggregator has committed a round, or a failover has lost one.
+                # A round whose outcome was unknown has committed.
                 self._rounds.clear()
                 break
             has_committed |= stream in due_streams
         return has_committed
-
-    def _follow_pause(self, is_paused: bool) -> None:
-        """The hint of `run_paused` grows with the pause's duration, like that of an outage."""
-        self._pause_start_time = min(self._pause_start_time, self._clock()) if is_paused else math.inf
-        if is_paused:
-            self.defer_draining(compute_max_backoff_seconds(self._clock() - self._pause_start_time))
 
     def _is_run_idle(self, backlog: Backlog) -> bool:
         """Return whether no step was acknowledged for `round_timeout_seconds`."""
         if backlog.progress.acknowledged_token_count != self._acknowledged_token_count:
             self._acknowledged_token_count = backlog.progress.acknowledged_token_count
             self._idle_timer.reset()
+            self._private_round_timer.reset()
         return self._idle_timer.has_lasted(True, self._settings.round_timeout_seconds)
 
     def _has_last_updates(self) -> bool:
         """Return whether every step has its phone update, or no further one can be expected."""
         status = self._ledger.read_status()
         update_counts = (status.update_count, status.phone_stream.update_count)
-        if update_counts != self._update_counts or self.drain_deferral_seconds > 0:
+        if update_counts != self._update_counts:
             self._update_counts = update_counts
             self._last_update_timer.reset()
         has_timed_out = self._last_update_timer.has_lasted(True, LAST_UPDATE_TIMEOUT_SECONDS)
         return has_timed_out or status.phone_stream.token_count >= status.token_count
 
     def _update_round_sizes(self, backlog: Backlog) -> None:
-        if self._clock() >= self._lease_time + LEASE_POLL_SECONDS:
-            self._leases = self._ledger.observe_leases()
-            self._lease_time = self._clock()
+        leases = self._list_shards()
         plan = plan_rounds(
             self._settings,
             backlog.progress,
-            sum(lease.computing_token_count for lease in self._leases),
-            sum(lease.admitted_token_count for lease in self._leases),
+            sum(lease.computing_token_count for lease in leases),
+            sum(lease.admitted_token_count for lease in leases),
         )
         self._round_token_counts = {
             Stream.SHARD: plan.shard_round_token_count,
@@ -282,30 +281,11 @@ class Aggregator:
             return {stream for stream in self._optimizers if backlog.groups[stream]}
         return set() if self.noise_deviations else full_streams | expired_streams
 
-    def _update_role(self, backlog: Backlog, has_due_round: bool) -> None:
-        foreign_streams = [
-            stream
-            for stream, number in self._version_numbers.items()
-            if number != backlog.version_numbers[stream]
-        ]
-        self._version_numbers = {stream: backlog.version_numbers[stream] for stream in self._optimizers}
-        for stream in foreign_streams:
-            self._round_timers[stream].reset()
-        if foreign_streams:
-            self._is_standby = True
-            self._rounds.clear()
-            self._takeover_timer.reset()
-            delay_seconds = TAKEOVER_ROUND_COUNT * (self._clock() - self._last_round_time)
-            self._takeover_seconds = min(max(delay_seconds, TAKEOVER_SECONDS), MAX_TAKEOVER_SECONDS)
-            self._last_round_time = self._clock()
-        if self._is_standby and self._takeover_timer.has_lasted(has_due_round, self._takeover_seconds):
-            self._is_standby = False
-            self._may_have_detached_groups = True
-
     def _collect_groups(self, stream: Stream, backlog: Backlog) -> OpenRound | None:
         """Add the backlog to the stream's open round. Return the round, or None if it is outdated."""
         if stream not in self._rounds:
             self._rounds[stream] = OpenRound(self._ledger.peek_head(stream))
+            self._publish_version(self._rounds[stream].parent.version)
         open_round = self._rounds[stream]
         if open_round.parent.version.number != backlog.version_numbers[stream]:
             return None
@@ -314,6 +294,7 @@ class Aggregator:
         for start in range(0, len(selected), fetch_count):
             groups = selected[start : start + fetch_count]
             gradient_sums = self._fetch_sums({group.group_id for group in groups})
+            self._record_progress()
             if len(gradient_sums) < len(groups):
                 return None
             for group in groups:
@@ -359,7 +340,6 @@ class Aggregator:
         proposal = open_round.build_proposal(
             self._optimizers[stream], self._quantize, backlog.progress, noise
         )
-        self._may_have_detached_groups |= self._ledger.is_deletion_deferred(proposal)
         if not self._ledger.commit_round(proposal):
             self._metrics["round_conflicts_total"] += 1
             return False
@@ -367,8 +347,7 @@ class Aggregator:
         self._rounds[stream] = OpenRound(proposal.head)
         self._round_timers[stream].reset()
         self._version_numbers[stream] = proposal.head.version.number
-        if self._feeds:
-            self._feeds[stream].add_committed_round(proposal)
+        self._publish_version(proposal.head.version)
         self.state_saver.save_when_due(proposal.head)
         return True
 

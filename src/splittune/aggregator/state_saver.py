@@ -6,9 +6,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from splittune.errors import SplittuneError
-from splittune.store import schema
-from splittune.store.ledger import Ledger
-from splittune.store.records import Stream, StreamHead
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import Stream, StreamHead
+from splittune.ledger.vectors import LARGE_STREAM_VALUE_COUNT
 
 MIN_INTERVAL_ROUND_COUNT = 16
 MIN_INTERVAL_SECONDS = 30.0
@@ -34,7 +34,7 @@ class StateSaver:
         # Read first, since a write that succeeds postpones the next one.
         is_idle = self._write is None or self._write.done()
         is_due = version.number >= self._due_numbers[stream] and self._clock() >= self._due_times[stream]
-        if is_due and is_idle and version.weights.size >= schema.LARGE_STREAM_VALUE_COUNT:
+        if is_due and is_idle and version.weights.size >= LARGE_STREAM_VALUE_COUNT:
             self.finish_writes()
             self._write = self._executor.submit(self._write_state, head, self._clock())
 
@@ -46,9 +46,8 @@ class StateSaver:
         """Unless the state is saved, that of the next round is due."""
         version = head.version
         try:
-            with Ledger(self._ledger.settings, self._ledger.run_id) as ledger:
-                if ledger.save_optimizer_state(head, MIN_INTERVAL_ROUND_COUNT):
-                    self._due_numbers[version.stream] = version.number + MIN_INTERVAL_ROUND_COUNT
-                    self._due_times[version.stream] = start_time + MIN_INTERVAL_SECONDS
+            if self._ledger.save_optimizer_state(head, MIN_INTERVAL_ROUND_COUNT):
+                self._due_numbers[version.stream] = version.number + MIN_INTERVAL_ROUND_COUNT
+                self._due_times[version.stream] = start_time + MIN_INTERVAL_SECONDS
         except SplittuneError as error:
             logger.warning("the optimizer's state of round %d is not saved: %s", version.number, error)

@@ -4,7 +4,7 @@ import enum
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from splittune.store.records import Stream
+from splittune.ledger.records import Stream
 
 MAX_EXAMPLE_COUNT = 5
 

@@ -8,14 +8,14 @@ from pathlib import Path
 import msgspec
 
 from splittune.audit.findings import Check, Findings
-from splittune.audit.step_checks import PhoneRows
 from splittune.config.run import RunSettings
 from splittune.errors import RefusalCode
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import SavedStep, Stream
+from splittune.ledger.update_rows import PhoneRows
 from splittune.phone import history
 from splittune.protocol.attempt_ids import is_valid_attempt_id
 from splittune.protocol.refusals import REFUSAL_RULES
-from splittune.store.reader import LedgerReader
-from splittune.store.records import SavedStep, Stream
 
 HINTED_CODES = frozenset(code for code, rule in REFUSAL_RULES.items() if rule.is_temporary)
 

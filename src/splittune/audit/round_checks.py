@@ -10,12 +10,15 @@ from collections.abc import Sequence
 import numpy as np
 
 from splittune.audit.findings import Check, Findings
-from splittune.store.column_types import GROUP_ID_BYTES
-from splittune.store.reader import LedgerReader
-from splittune.store.records import GroupRecord, RoundRecord, RunState, Stream, UpdateRecord
-from splittune.store.rounds import compute_version_digest
-from splittune.store.sketch import SKETCH_SIZE, compute_sketch
-from splittune.store.versions import compute_content_digest
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import GroupRecord, RoundRecord, RunState, Stream, UpdateRecord
+from splittune.ledger.sketch import SKETCH_SIZE, compute_sketch
+from splittune.ledger.vectors import (
+    GROUP_ID_BYTES,
+    DamagedWeightsError,
+    compute_content_digest,
+    compute_version_digest,
+)
 
 SKETCH_TOLERANCE = 1e-5
 """Rounding error of float32 sums, relative to the sum of the updates' sketch norms."""
@@ -113,6 +116,7 @@ class RoundChecker:
 
     def _read_rounds(self) -> None:
         add_violation = self._findings.add_violation
+        latest_number = self._ledger.read_view().version_numbers[self._stream]
         retained_numbers = set(self._ledger.list_retained_versions(self._stream))
         parent_digest = self._ledger.run_id
         totals = np.zeros(len(COUNT_NAMES), np.int64)
@@ -133,7 +137,7 @@ class RoundChecker:
             self._next_number = record.number + 1
             totals = stored_totals
         self._findings.round_counts[self._stream] = max(self._next_number - 1, 0)
-        if self._ledger.find_version(self._stream) is None:
+        if max(retained_numbers, default=-1) < latest_number:
             add_violation(
                 Check.VERSION_CHAIN, f"the weights of the latest {self._stream} version are missing"
             )
@@ -144,7 +148,11 @@ class RoundChecker:
     def _check_weights(self, record: RoundRecord) -> None:
         is_joint = record.number < self._joint_version_count
         streams = (Stream.PHONE, Stream.SHARD) if is_joint else (self._stream,)
-        parts = [part for stream in streams if (part := self._ledger.find_version(stream, record.number))]
+        try:
+            parts = [part for stream in streams if (part := self._ledger.find_version(stream, record.number))]
+        except DamagedWeightsError as error:
+            self._findings.add_violation(Check.VERSION_CHAIN, str(error))
+            return
         if len(parts) < len(streams):
             return
         weights = np.concatenate([part.weights for part in parts])
@@ -159,7 +167,12 @@ class RoundChecker:
             name = f"unclaimed {self._stream} group {group.group_id.hex()}"
             if backlog.run_state is RunState.SEALED:
                 self._findings.add_violation(Check.ONE_ROUND, f"the run is sealed, but has {name}")
-            for gradient_sum in self._ledger.peek_gradient_sums([group.group_id]).values():
+            try:
+                gradient_sums = self._ledger.peek_gradient_sums([group.group_id])
+            except DamagedWeightsError as error:
+                self._findings.add_violation(Check.ONE_ROUND, f"{name}: {error}")
+                continue
+            for gradient_sum in gradient_sums.values():
                 sketch = compute_sketch(gradient_sum, self._ledger.run_id) - group.rounding_sketch
                 self._add_target(name, _get_counts(group), sketch, [group.group_id])
 

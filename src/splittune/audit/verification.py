@@ -15,23 +15,17 @@ import msgspec
 from splittune.audit.findings import Check, Findings
 from splittune.audit.phone_checks import PhoneChecker
 from splittune.audit.round_checks import RoundChecker
-from splittune.audit.step_checks import (
-    PhoneRows,
-    check_coverage,
-    check_participation,
-    check_visits,
-    iterate_phone_rows,
-)
+from splittune.audit.step_checks import check_coverage, check_participation, check_visits
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import RunState, Stream
+from splittune.ledger.update_rows import PhoneRows
+from splittune.ledger.vectors import DamagedWeightsError
 from splittune.monitoring import compute_run_tag
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
 from splittune.report.records import group_record_copies, is_foreign_history, read_history_run_id
-from splittune.store.evaluations import EvaluationLedger
-from splittune.store.reader import LedgerReader
-from splittune.store.records import RunState, Stream
-from splittune.store.versions import DamagedWeightsError
 
 AUDIT_TOLERANCE = 0.002
 """The audited original travels as 16-bit values, whose rounding moves the error by less than this."""
@@ -45,7 +39,7 @@ class _AuditMetrics(msgspec.Struct):
 
 
 def verify_run(
-    ledger: EvaluationLedger,
+    ledger: LedgerReader,
     settings: RunSettings,
     directories: Sequence[Path],
     *,
@@ -101,13 +95,13 @@ def verify_run(
             findings.covered_phone_count += bool(paths)
             findings.covered_update_count += len(rows.steps) if paths else 0
 
-    for rows in iterate_phone_rows(ledger):
+    for rows in ledger.iterate_phone_rows():
         for stream, updates in ((Stream.SHARD, rows.steps), (Stream.PHONE, rows.phone_updates)):
             round_names = round_checkers[stream].add_updates(updates)
             if privacy.is_enabled:
                 check_participation(updates, round_names, privacy.max_phone_token_count, findings)
         check_visits(rows, settings.training.epochs, findings)
-        check_coverage(rows, ledger, findings)
+        check_coverage(rows, findings)
         # A phone that withdraws is revoked, and erases its history.
         if requires_history and rows.phone_id not in histories and not ledger.is_phone_revoked(rows.phone_id):
             description = f"phone {rows.phone_id.hex()} has no history; to check a subset, pass --histories"
@@ -123,10 +117,12 @@ def verify_run(
     for round_checker in round_checkers.values():
         round_checker.check_sums()
     _check_exported_weights(ledger, findings)
+    for name in ledger.list_lost_segments():
+        findings.add_violation(Check.ACKNOWLEDGED_SAVED, f"the blob {name} with phones' saved steps is lost")
     return findings
 
 
-def _check_exported_weights(ledger: EvaluationLedger, findings: Findings) -> None:
+def _check_exported_weights(ledger: LedgerReader, findings: Findings) -> None:
     """Check the running averages and their copies, which are outside the hash chain."""
     reads: list[Callable[[], object]] = [functools.partial(ledger.read_average, stream) for stream in Stream]
     for candidate in ledger.list_candidates():

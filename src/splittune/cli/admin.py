@@ -1,14 +1,18 @@
 """Control a run: pause, resume, finish, drain a shard, revoke a phone, rotate a secret."""
 
 import argparse
+import dataclasses
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
+from splittune.config.store_url import FILE_PREFIX, resolve_store_url
 from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from splittune.config.store import StoreSettings
     from splittune.run.directory import RunDirectory
 
 SHARD_ACTIONS = {
@@ -47,7 +51,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparser = subparsers.add_parser("update-enrolment", help="write enrolment.json from an edited phone/")
     subparser.set_defaults(run_action=_update_enrolment)
 
-    subparser = subparsers.add_parser("set-store", help="use another store, to which the ledger was restored")
+    subparser = subparsers.add_parser("backup", help="copy the ledger, also while servers run")
+    subparser.add_argument("location", metavar="LOCATION", help="a new directory, or a store's URL")
+    subparser.set_defaults(run_action=_back_up)
+
+    subparser = subparsers.add_parser("restore", help="copy a backup into an empty store")
+    subparser.add_argument("location", metavar="LOCATION", help="as given to `backup`")
+    subparser.add_argument("--store", metavar="URL", help="default: the run's store")
+    subparser.set_defaults(run_action=_restore_backup)
+
+    subparser = subparsers.add_parser("set-store", help="move the ledger to another store")
     subparser.add_argument("url", metavar="URL")
     subparser.add_argument(
         "--old-store-lost", action="store_true", help="no server can use the run's latest store again"
@@ -122,6 +135,31 @@ def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> Non
     print(f"Give phones {run.enrolment_path} or {run.phone_path}")
 
 
+def _build_backup_settings(run: "RunDirectory", location: str) -> "StoreSettings":
+    is_url = "://" in location or location.startswith(FILE_PREFIX)
+    url = resolve_store_url(location if is_url else FILE_PREFIX + location, Path.cwd())
+    return dataclasses.replace(run.server_configuration.store, url=url)
+
+
+def _back_up(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.store_copies import back_up_run
+
+    position = back_up_run(run.ledger_access, _build_backup_settings(run, arguments.location))
+    print(f"backup: done, up to entry {position.index}. It does not include {run.path}; copy that too")
+
+
+def _restore_backup(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.store_copies import restore_run
+
+    access = run.ledger_access
+    if arguments.store:
+        store = run.resolve_store(dataclasses.replace(access.store, url=arguments.store))
+        access = dataclasses.replace(access, store=store)
+    position = restore_run(access, _build_backup_settings(run, arguments.location))
+    next_step = ". `set-store` makes the run use that store" if arguments.store else ""
+    print(f"restore: done, up to entry {position.index}{next_step}")
+
+
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     if source_error := run.replace_store_url(arguments.url, is_old_store_lost=arguments.old_store_lost):
         print_warnings(
@@ -134,10 +172,11 @@ def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
 
 
 def _change_secret(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.ledger.rotations import SecretKind
     from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
     from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
-    from splittune.store.rotations import SecretKind
 
+    run.upgrade_store()
     kind = SecretKind(arguments.secret)
     message = ROTATION_MESSAGES[kind].format(run=run)
     if arguments.action == "rotate":

@@ -1,6 +1,7 @@
-"""Commit the shards' updates, and turn them into adapter versions. Run two or more."""
+"""Hold the ledger for the shards, and turn their updates into adapter versions. Run two or more."""
 
 import argparse
+from pathlib import Path
 
 from splittune.cli import options
 from splittune.processes import configure_allocator
@@ -13,9 +14,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=options.parse_address,
         default=("", 0),
         metavar="HOST:PORT",
-        help="where shards reach it (default: a free port of the address that reaches the store)",
+        help="where other servers reach it (default: a free port of the address that reaches the store)",
     )
     parser.add_argument("--listen", metavar="HOST", help="default: the host of the address")
+    parser.add_argument(
+        "--state-dir",
+        type=Path,
+        metavar="DIRECTORY",
+        help="for its watermark; keep it apart from the store and its backups (default: RUN/aggregator)",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -26,4 +33,10 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     host, port = arguments.address
     address = AggregatorAddress(host=host.strip("[]"), port=port, listen_host=arguments.listen)
-    run_aggregator(RunDirectory(arguments.run_directory), arguments.model, arguments.metrics, address)
+    run_aggregator(
+        RunDirectory(arguments.run_directory),
+        arguments.model,
+        arguments.metrics,
+        address,
+        arguments.state_dir,
+    )

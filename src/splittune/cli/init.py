@@ -130,12 +130,12 @@ def _require_explicit_planned_tokens(
 
 
 def _read_previous_run(path: Path, initial_adapter: Path | None = None) -> "PreviousRun":
+    from splittune.ledger.records import RunState
     from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.phone_files import synchronize_authority
     from splittune.run.previous_run import PreviousRun
-    from splittune.store.records import RunState
 
     run = RunDirectory(path)
     with run.open_ledger() as ledger:

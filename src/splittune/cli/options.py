@@ -41,7 +41,7 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
     "--seed": ("seed", {"type": int, "help": "seed of the initial adapters and the batch order"}),
     "--store": (
         "store.url",
-        {"help": "URL of the store (default: SQLite in the run's directory)", "metavar": "URL"},
+        {"help": "URL of the store (default: store/ in the run's directory)", "metavar": "URL"},
     ),
     "--phones": (
         "fleet.phones",

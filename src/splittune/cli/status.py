@@ -17,12 +17,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     from splittune.cli.federated import describe_federated_results
     from splittune.evaluation.results import read_federated_results
+    from splittune.ledger.phone_state import ACTIVE_WINDOW_SECONDS
+    from splittune.ledger.records import RunState
     from splittune.report.units import format_duration
     from splittune.run.directory import RunDirectory
     from splittune.run.privacy_guarantee import read_privacy_guarantee
-    from splittune.store.activity import ACTIVE_WINDOW_SECONDS
-    from splittune.store.records import RunState
     from splittune.training.progress import COOL_DOWN_FRACTION, estimate_run_length
+    from splittune.training.round_plan import describe_round_limit
 
     run = RunDirectory(arguments.run_directory)
     with run.open_ledger() as ledger:
@@ -37,6 +38,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     estimated_token_count = (
         estimate_run_length(settings.training, status.progress) if is_length_known else None
     )
+    round_limit_message = describe_round_limit(settings.training) if status.has_reached_round_limit else None
     remaining_seconds = None
     if status.state is RunState.OPEN and estimated_token_count and activity.daily_tokens_per_second:
         end_token_count = float(estimated_token_count)
@@ -58,6 +60,7 @@ def run_command(arguments: argparse.Namespace) -> None:
                 "best_candidate_index": federated.best_candidate_index,
             },
             "differential_privacy": guarantee and dataclasses.asdict(guarantee),
+            "round_limit_message": round_limit_message,
         }
         print_json(description | dataclasses.asdict(status) | dataclasses.asdict(activity))
         return
@@ -98,6 +101,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     }
     if guarantee is not None:
         rows["Privacy"] = str(guarantee)
+    if round_limit_message:
+        rows["Round limit"] = round_limit_message
     rows["Shards"] = f"{len(status.shards)} running"
     for shard in status.shards:
         suffix = ", draining" if shard.is_draining else ""

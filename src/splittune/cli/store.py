@@ -2,13 +2,12 @@
 
 import argparse
 import signal
-import threading
 from pathlib import Path
 
 from splittune.cli.options import add_metrics_option
-from splittune.errors import ConfigurationError
+from splittune.config.replicated_store import DEFAULT_PORT, MemberSettings, parse_address
+from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.files import read_text_file, replace_file
-from splittune.replication.settings import DEFAULT_PORT, MemberSettings, parse_address
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -17,7 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs="?",
         choices=("run", "status", "recover"),
         default="run",
-        help="status: show a running member's view; recover: force an election without a quorum",
+        help="status: show every member's state; recover: allow an upgrade from a single intact disk",
     )
     parser.add_argument(
         "--state-dir", type=Path, required=True, metavar="DIRECTORY", help="for the data and the file `url`"
@@ -31,7 +30,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--peer-timeout",
         type=float,
         metavar="SECONDS",
-        help=f"silence after which a peer is unreachable (default: {MemberSettings.peer_timeout_seconds:g})",
+        help=f"timeout of a request to a peer (default: {MemberSettings.peer_timeout_seconds:g})",
     )
     add_metrics_option(parser)
     parser.add_argument(
@@ -45,12 +44,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     if arguments.accept_data_loss and arguments.action != "recover":
         raise ConfigurationError("--accept-data-loss applies only to `splittune store recover`")
     if arguments.action == "status":
-        from splittune.replication.data_directory import list_set_aside_data
-        from splittune.replication.status import describe_store, read_status
-
-        print(describe_store(read_status(directory)))
-        for path in list_set_aside_data(directory):
-            print(f"Replaced data is kept in {path}")
+        _print_status(directory)
     elif arguments.action == "recover":
         _recover_store(directory, accepts_data_loss=arguments.accept_data_loss)
     elif all(member_options):
@@ -64,7 +58,8 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 
 def _run_member(directory: Path, arguments: argparse.Namespace) -> None:
-    from splittune.replication.supervisor import run_member
+    from splittune.replica.process import run_member
+    from splittune.upgrade.store.member_data import export_member_data
 
     timeout_seconds = arguments.peer_timeout
     settings = MemberSettings(
@@ -77,16 +72,12 @@ def _run_member(directory: Path, arguments: argparse.Namespace) -> None:
         if timeout_seconds is None
         else timeout_seconds,
     )
-    stop = threading.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        # A KeyboardInterrupt is lost inside a finalizer. The interrupted thread may hold the event's lock.
-        signal.signal(signal_number, lambda *_: threading.Thread(target=stop.set).start())
-    run_member(settings, stop)
+    run_member(settings, export_member_data)
     raise KeyboardInterrupt
 
 
 def _run_local_store(directory: Path) -> None:
-    from splittune.replication.local_store import ReplicatedStore
+    from splittune.simulation.replicated_store import ReplicatedStore
 
     with ReplicatedStore(directory) as store:
         replace_file(directory / "url", f"{store.url}\n".encode())
@@ -94,15 +85,35 @@ def _run_local_store(directory: Path) -> None:
         signal.pause()
 
 
-def _recover_store(directory: Path, *, accepts_data_loss: bool) -> None:
-    from splittune.replication.recovery import describe_possible_loss, request_recovery, select_survivors
-    from splittune.replication.status import describe_store, read_status
+def _read_url(directory: Path) -> str:
+    if not (directory / "url").exists():
+        raise ConfigurationError(f"no store member runs in --state-dir {directory}")
+    return read_text_file(directory / "url").strip()
 
-    status = read_status(directory)
-    print(describe_store(status))
-    survivors = select_survivors(status)
-    print(describe_possible_loss(status, survivors))
+
+def _print_status(directory: Path) -> None:
+    from splittune.replica.status import describe_member, read_member_statuses
+
+    statuses = read_member_statuses(_read_url(directory))
+    if not any(status.metrics for status in statuses.values()):
+        causes = "; ".join(f"{address}: {status.problems[0]}" for address, status in statuses.items())
+        raise StoreUnavailableError(f"no member of the store in --state-dir {directory} answers ({causes})")
+    healthy_count = sum(not status.problems for status in statuses.values())
+    print(f"The store keeps {healthy_count} copies. Commits need 2 members.")
+    for address, status in statuses.items():
+        print(f"{address}: {describe_member(status)}")
+
+
+def _recover_store(directory: Path, *, accepts_data_loss: bool) -> None:
+    from splittune.config.store import StoreSettings
+    from splittune.upgrade.store.member_source import recover_exports
+
+    descriptions = recover_exports(
+        StoreSettings(url=_read_url(directory)), accepts_data_loss=accepts_data_loss
+    )
+    if not descriptions:
+        raise ConfigurationError("the store needs no forced recovery")
+    print(*descriptions, sep="\n")
     if not accepts_data_loss:
-        raise ConfigurationError("nothing was changed; start the missing member, or add --accept-data-loss")
-    request_recovery(directory, survivors)
-    print("The election is forced. `splittune store status` shows its result.")
+        raise ConfigurationError("nothing was changed; repair a member's data, or add --accept-data-loss")
+    print("The next aggregator that starts imports that data.")

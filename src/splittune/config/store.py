@@ -9,19 +9,19 @@ from splittune.config.validation import require_range
 
 @dataclass(frozen=True, kw_only=True)
 class StoreSettings:
-    url: str = field(default="sqlite:///store.sqlite", repr=False)
-    """`sqlite:///PATH`, or a libpq URL that lists every member: `postgresql://user@a:5432,b:5432/name`."""
+    url: str = field(default="file:store", repr=False)
+    """`file:PATH`, `s3://BUCKET/PREFIX`, `postgresql://USER@HOSTS/DATABASE`, or that of `splittune store`."""
     declared_durable: bool = False
     """Skip the checks of PostgreSQL's durability, as for a server on replicated storage.
 
     They refuse `fsync = off`, and a remote or proxied server without a synchronous standby.
     """
     timeout_seconds: float = 5.0
-    """Deadline of one transaction. After it, the outcome is unknown and the connection is replaced."""
+    """Deadline of one request to the store or the leader. After it, the outcome is unknown."""
     lease_seconds: float = 5.0
     """A shard that has not renewed its lease for this long gets no phones, and no share of the limits."""
     write_budget_bytes_per_second: float = 200e6
-    """Limit on the rate at which gradient sums are written. Aggregators get half, and shards half."""
+    """Limit on the rate at which gradient sums are written. The aggregators share it equally."""
 
     def __post_init__(self) -> None:
         get_store_kind(self.url)

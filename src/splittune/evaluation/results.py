@@ -11,7 +11,8 @@ import numpy as np
 
 from splittune.config.evaluation import EvaluationSettings
 from splittune.evaluation.sums import Evaluation, EvaluationSums
-from splittune.store.evaluations import Candidate, EvaluationLedger, EvaluationReport
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import Candidate, EvaluationReport
 
 START_INDEX = 0
 MIN_REGRESSION_NATS = 0.01
@@ -159,7 +160,7 @@ def describe_regression(label: str, start_perplexity: float, perplexity: float, 
     )
 
 
-def read_federated_results(ledger: EvaluationLedger, settings: EvaluationSettings) -> FederatedResults:
+def read_federated_results(ledger: LedgerReader, settings: EvaluationSettings) -> FederatedResults:
     return combine_reports(
         ledger.list_candidates(), ledger.list_evaluation_reports(), settings.min_group_size
     )

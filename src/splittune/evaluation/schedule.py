@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from splittune.evaluation.results import START_INDEX
-from splittune.store.evaluations import EvaluationReport
+from splittune.ledger.records import EvaluationReport
 
 MAX_REPORTS_PER_CANDIDATE = 4
 """Of one phone, on average. It bounds the rows of a phone whose batch changes all the time."""

@@ -107,8 +107,10 @@ class ReplicaClient:
             cause = "it has another secret than the url's password derives from"
         except TimeoutError:
             cause = f"it did not respond within {timeout_seconds:.3g} s"
-        except (aiohttp.ClientError, OSError) as error:
-            cause = getattr(error, "strerror", None) or str(error)
+        except OSError as error:
+            cause = error.strerror or "it closed the connection"
+        except aiohttp.ClientError as error:
+            cause = str(error)
         else:
             member = response.headers.get(MEMBER_HEADER, "")
             if (other := self._addresses_by_member.setdefault(member, self.address)) != self.address:

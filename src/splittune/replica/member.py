@@ -101,6 +101,14 @@ class Member:
         if boot_id == self.boot_id and get_log_prefix(prefix):
             (await self._load_tail(prefix)).is_confirmed = True
 
+    async def adopt_names(self, intact_names: Sequence[str]) -> None:
+        """List objects that have appeared on the disk without a PUT, as on a volume that was mounted late."""
+        for name in intact_names:
+            tail = self._tails.get(get_log_prefix(name) or "")
+            if tail and name > tail.floor and name not in tail.names:
+                await self.run_in_thread(self.disk.objects.sync_names, [name])
+                tail.add_name(name)
+
     def is_confirmed(self, prefix: str) -> bool:
         return prefix in self._tails and self._tails[prefix].is_confirmed
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
+import signal
 import time
 from collections.abc import Callable
 
@@ -11,7 +12,7 @@ from aiohttp import web
 
 from splittune.config.replicated_store import MemberSettings
 from splittune.errors import ConfigurationError
-from splittune.event_loop import cancel_requests_at_shutdown
+from splittune.event_loop import cancel_requests_at_shutdown, run_server_loop
 from splittune.files import lock_directory, replace_file
 from splittune.monitoring import serve_monitoring
 from splittune.objects.files import ObjectDirectory
@@ -34,23 +35,21 @@ URL_FILE_NAME = "url"
 PROBE_INTERVAL_SECONDS = 1.0
 STALL_SECONDS = 10.0
 """A member whose disk completes no write for this long reports it."""
-ACTIVE_LOG_SECONDS = 10.0
+ACTIVE_LOG_SECONDS = 3.0
 MAX_IN_FLIGHT_COUNT = 64
 """Under load, a healthy member always lacks a few objects that are still on their way to it."""
 
 
-async def run_member(
-    settings: MemberSettings,
-    stop: asyncio.Event,
-    export_old_data: Callable[[MemberSettings, ObjectDirectory], None],
+def run_member(
+    settings: MemberSettings, export_old_data: Callable[[MemberSettings, ObjectDirectory], None]
 ) -> None:
-    """Serve until `stop` is set. Before that, `export_old_data` converts what an earlier release left."""
+    """Serve until SIGTERM or SIGINT. Before that, `export_old_data` converts what an earlier release left."""
     raise_open_file_limit()
     with lock_directory(settings.directory):
         disk = MemberDisk(settings.directory, derive_password(settings.secret))
         disk.require_own_store()
         export_old_data(settings, disk.objects)
-        await _MemberProcess(settings, disk).serve(stop)
+        run_server_loop(_MemberProcess(settings, disk).serve())
 
 
 class _MemberProcess:
@@ -68,8 +67,10 @@ class _MemberProcess:
         self._status = MemberStatus(problems=["it is starting"], metrics={})
         """Replaced as a whole, since the threads of the metrics server read it."""
 
-    async def serve(self, stop: asyncio.Event) -> None:
-        settings = self._settings
+    async def serve(self) -> None:
+        settings, stop = self._settings, asyncio.Event()
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         self._probe_disk()
         with contextlib.suppress(OSError):
             self._disk.objects.delete_partial_files(0)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 from splittune.errors import StoreUnavailableError
 from splittune.objects.interface import is_intact
@@ -18,6 +18,7 @@ from splittune.replica.member import Member
 logger = logging.getLogger(__name__)
 
 MIN_PASS_INTERVAL_SECONDS = 1.0
+MAX_PAUSE_SECONDS = 5.0
 IDLE_RATIO = 19
 """While nothing is missing or damaged, the comparison and the scrub each run for a twentieth of the time."""
 MAX_COPY_COUNT = 8
@@ -25,12 +26,9 @@ MAX_COPY_COUNT = 8
 _SCRUB_NAME_COUNT = 100
 
 
-@contextlib.asynccontextmanager
-async def _limit_duty_cycle() -> AsyncIterator[None]:
-    start_time = time.monotonic()
-    yield
-    # A disk that stalled once must not suspend the repair.
-    await asyncio.sleep(min(IDLE_RATIO * (time.monotonic() - start_time), 10.0))
+def _compute_pause(busy_seconds: float) -> float:
+    """The limit keeps a disk or a peer that stalled once from suspending the repair."""
+    return min(IDLE_RATIO * busy_seconds, MAX_PAUSE_SECONDS)
 
 
 class Repairer:
@@ -55,18 +53,19 @@ class Repairer:
 
     async def _compare_forever(self, peer: ReplicaClient) -> None:
         while True:
+            pause_seconds = 0.0
             try:
-                await self._compare_names(peer)
+                pause_seconds = await self._compare_names(peer)
                 self.peer_errors.pop(peer, None)
             except (OSError, StoreUnavailableError) as error:
                 if self.peer_errors.get(peer) != str(error):
                     logger.warning("cannot repair from %s: %s", peer.address, error)
                 self.peer_errors[peer] = str(error)
             self.missing_counts[peer] = 0
-            await asyncio.sleep(MIN_PASS_INTERVAL_SECONDS)
+            await asyncio.sleep(max(pause_seconds, MIN_PASS_INTERVAL_SECONDS))
 
-    async def _compare_names(self, peer: ReplicaClient) -> None:
-        """Copy what only the peer has, and delete what the peer has deleted."""
+    async def _compare_names(self, peer: ReplicaClient) -> float:
+        """Copy what only the peer has, and delete what it has deleted. Return the pause that is due."""
         start_after = ""
         while True:
             start_time = time.monotonic()
@@ -88,10 +87,10 @@ class Repairer:
             ordered_names = sorted(missing_names, reverse=peer is self._peers[0])
             copied_count = len(missing_names) - len(await self._copy_objects(ordered_names, [peer]))
             self.missing_counts[peer] = 0
-            if copied_count < MAX_COPY_COUNT:
-                await asyncio.sleep(min(IDLE_RATIO * listing_seconds, 10.0))
+            pause_seconds = _compute_pause(listing_seconds) if copied_count < MAX_COPY_COUNT else 0.0
             if last_name is None:
-                return
+                return pause_seconds
+            await asyncio.sleep(pause_seconds)
             start_after = last_name
 
     async def _scrub_forever(self) -> None:
@@ -105,11 +104,13 @@ class Repairer:
         member, start_after = self._member, ""
         while names := (await member.list_page("", start_after)).listing.names:
             for start in range(0, len(names), _SCRUB_NAME_COUNT):
+                start_time, batch = time.monotonic(), names[start : start + _SCRUB_NAME_COUNT]
+                damaged_names = await member.run_in_thread(member.disk.find_damaged_names, batch)
+                member.mark_damaged(damaged_names)
+                await member.adopt_names([name for name in batch if name not in member.damaged_names])
                 # Damage is seldom confined to one file, so the scrub hurries once it has found some.
-                is_urgent = bool(member.damaged_names - self.lost_names)
-                async with contextlib.nullcontext() if is_urgent else _limit_duty_cycle():
-                    batch = names[start : start + _SCRUB_NAME_COUNT]
-                    member.mark_damaged(await member.run_in_thread(member.disk.find_damaged_names, batch))
+                if not member.damaged_names - self.lost_names:
+                    await asyncio.sleep(_compute_pause(time.monotonic() - start_time))
             start_after = names[-1]
 
     async def _replace_damaged_forever(self) -> None:

@@ -16,6 +16,7 @@ import torch
 from splittune.config.data import DataFileSettings, SampleSettings
 from splittune.evaluation.sums import Evaluation
 from splittune.files import replace_file
+from splittune.ledger.client import Ledger
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.model.task_pool import open_task_pool
@@ -24,7 +25,6 @@ from splittune.phone.data.reader import iterate_messages, read_messages
 from splittune.report.evaluation import Evaluator
 from splittune.report.overlap import measure_overlap
 from splittune.run.directory import RunDirectory
-from splittune.store.ledger import Ledger
 
 HELD_OUT_FILE_NAME = "held_out.jsonl"
 TRAINING_TEXT_PATH = Path("simulated-text", "training.jsonl")

@@ -9,6 +9,7 @@ import jinja2
 
 from splittune.config.loading import flatten_settings
 from splittune.evaluation.sums import Evaluation
+from splittune.ledger.records import RunStatus
 from splittune.model.spec import ModelSpec
 from splittune.protocol.manifest import RunManifest
 from splittune.report import charts
@@ -20,7 +21,6 @@ from splittune.report.timeline import Timeline
 from splittune.report.traffic import TrafficTotals, count_uncompressed_payloads
 from splittune.report.units import format_bytes, format_duration, format_perplexity, format_saving
 from splittune.report.version_selection import VersionSelection
-from splittune.store.records import RunStatus
 
 NARROW_CHART_INCHES = (3.9, 2.35)
 WIDE_CHART_INCHES = (6.0, 2.5)

@@ -8,11 +8,11 @@ import torch
 
 from splittune.evaluation.results import describe_regression, is_perplexity_worse
 from splittune.evaluation.sums import Evaluation
+from splittune.ledger.client import Ledger
 from splittune.model.batch import TokenBatch
 from splittune.report.evaluation import Evaluator
 from splittune.report.overlap import list_overlap_warnings
 from splittune.report.version_selection import VersionSelection
-from splittune.store.ledger import Ledger
 
 EvaluationSource = Literal["held_out", "training_text", "federated"]
 PERPLEXITY_LABELS: dict[EvaluationSource | None, str] = {

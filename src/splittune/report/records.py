@@ -13,6 +13,8 @@ import msgspec
 
 from splittune.errors import ConfigurationError, RefusalCode
 from splittune.files import DECODE_ERRORS
+from splittune.ledger.reader import LedgerReader
+from splittune.ledger.records import Stream
 from splittune.monitoring import METRICS_FILE_NAME, compute_run_tag
 from splittune.phone.history import (
     HISTORY_FILE_NAME,
@@ -22,8 +24,6 @@ from splittune.phone.history import (
     read_history,
 )
 from splittune.phone.state.files import REFERENCES_DIRECTORY_NAME
-from splittune.store.reader import LedgerReader
-from splittune.store.records import Stream
 
 PACING_COUNTER_NAME = f"refusals_total:{RefusalCode.AHEAD_OF_RUN}"
 """Pacing is scheduling, not overload, so it is shown apart from the other refusals."""

@@ -10,6 +10,7 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.evaluation.sums import Evaluation
 from splittune.files import replace_file
+from splittune.ledger.records import Stream
 from splittune.model.spec import ModelSpec
 from splittune.model.task_pool import open_task_pool
 from splittune.monitoring import METRICS_FILE_NAME
@@ -34,7 +35,6 @@ from splittune.report.verdicts import record_verdict
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.run.privacy_guarantee import read_privacy_guarantee
-from splittune.store.records import Stream
 
 REPORT_FILE_NAME = "report.html"
 

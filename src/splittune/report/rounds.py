@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from splittune.store.records import RoundRecord
+from splittune.ledger.records import RoundRecord
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from splittune.evaluation.results import CandidateResult
+from splittune.ledger.records import RunStatus, Stream
 from splittune.model.spec import ModelSpec
 from splittune.protocol.manifest import PhoneBundle
 from splittune.report.quality import EvaluationSource, Quality
@@ -14,7 +15,6 @@ from splittune.report.rounds import RoundHistory
 from splittune.report.traffic import TrafficTotals, count_uncompressed_payloads
 from splittune.report.version_selection import VersionSelection
 from splittune.run.privacy_guarantee import PrivacyGuarantee
-from splittune.store.records import RunStatus, Stream
 
 SUMMARY_FORMAT_VERSION = 2
 FIGURE_NAMES = (

@@ -11,6 +11,7 @@ import msgspec
 
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.interface import TensorKind
+from splittune.ledger.records import PhoneTraffic
 from splittune.model.spec import ModelSpec
 from splittune.phone.history import (
     AnyEvent,
@@ -26,7 +27,6 @@ from splittune.phone.history import (
     StepEndEvent,
     read_history,
 )
-from splittune.store.activity import PhoneTraffic
 
 
 def count_uncompressed_payloads(spec: ModelSpec, row_count: int, step_count: int) -> dict[str, int]:

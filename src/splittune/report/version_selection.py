@@ -11,8 +11,8 @@ from splittune.evaluation.results import (
     format_version_label,
     read_federated_results,
 )
-from splittune.store.ledger import Ledger
-from splittune.store.records import FullAdapters, RunState
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import FullAdapters, RunState
 
 VersionRequest = int | Literal["best", "latest"]
 _PENDING_EVALUATION = "the evaluating phones have not evaluated the last version, which decides the export"

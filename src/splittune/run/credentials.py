@@ -5,8 +5,8 @@ import hmac
 import secrets
 
 from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.ledger.records import Stream
 from splittune.protocol.messages import Receipt, VersionStamp
-from splittune.store.records import Stream
 
 PHONE_ID_BYTES = 16
 SIGNATURE_BYTES = 16

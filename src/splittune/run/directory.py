@@ -1,24 +1,28 @@
 """The directory that `splittune init` writes. Its three parts go to phones, servers and operators."""
 
+import contextlib
 import dataclasses
 import hmac
 import os
 from collections.abc import Sequence
-from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
-from splittune.config.store import SQLITE_PREFIX, StoreSettings
+from splittune.config.store import StoreSettings
+from splittune.config.store_url import resolve_store_url
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS, get_partial_path, read_text_file, replace_file, sync_directory
+from splittune.ledger.client import Ledger
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
+from splittune.rpc.access import RunAccess
+from splittune.rpc.commands import open_command_ledger
 from splittune.run.certificates import find_authority, is_issued_by
-from splittune.store.ledger import Ledger
-from splittune.store.relocation import StoreCopy, move_run
+from splittune.run.store_copies import move_run
+from splittune.upgrade.store.migration import open_readable_store, upgrade_store
 
 SERVER_CONFIGURATION_FORMAT_VERSION = 1
 
@@ -95,6 +99,10 @@ class RunDirectory:
         return self.path / "admin" / "token_key.pem"
 
     @property
+    def aggregator_state_path(self) -> Path:
+        return self.path / "aggregator"
+
+    @property
     def manifest_path(self) -> Path:
         return self.phone_path / "manifest.json"
 
@@ -149,11 +157,8 @@ class RunDirectory:
         return configuration
 
     def resolve_store(self, settings: StoreSettings) -> StoreSettings:
-        """A relative SQLite path starts at this directory, wherever the directory is moved."""
-        if not settings.url.startswith(SQLITE_PREFIX):
-            return settings
-        path = self.path.resolve() / settings.url.removeprefix(SQLITE_PREFIX)
-        return dataclasses.replace(settings, url=f"{SQLITE_PREFIX}{path}")
+        """A relative path starts at this directory, wherever the directory is moved."""
+        return dataclasses.replace(settings, url=resolve_store_url(settings.url, self.path.resolve()))
 
     def write_server_configuration(self, configuration: ServerConfiguration) -> None:
         content = msgspec.json.format(msgspec.json.encode(configuration)) + b"\n"
@@ -184,16 +189,26 @@ class RunDirectory:
     def replace_store_url(self, url: str, *, is_old_store_lost: bool = False) -> str | None:
         """Do `move_run` to the store at `url`, record the URL, and return the result of `move_run`."""
         store = dataclasses.replace(self.server_configuration.store, url=url)
-        run_id = self.bundle.run_id
-        with (
-            closing(StoreCopy(self.resolve_store(self.server_configuration.store), run_id)) as source,
-            closing(StoreCopy(self.resolve_store(store), run_id)) as target,
-        ):
-            source_error = move_run(source, target, is_source_lost=is_old_store_lost)
+        source_error = move_run(
+            self.ledger_access, self.resolve_store(store), is_source_lost=is_old_store_lost
+        )
         self.write_server_configuration(msgspec.structs.replace(self.server_configuration, store=store))
         return source_error
 
+    @property
+    def ledger_access(self) -> RunAccess:
+        configuration, bundle = self.server_configuration, self.bundle
+        store = self.resolve_store(configuration.store)
+        return RunAccess(store, bundle.run_id, bundle.manifest_json, configuration.signing_key)
+
+    def upgrade_store(self) -> None:
+        """Convert the store of an older release. Only a command that is meant to write calls this."""
+        upgrade_store(self.ledger_access.store, self.bundle.run_id)
+
     def open_ledger(self) -> Ledger:
-        return Ledger(
-            self.resolve_store(self.server_configuration.store), self.bundle.run_id, self.bundle.manifest_json
-        )
+        """The store of an older release is read through a temporary copy, which refuses writes."""
+        access = self.ledger_access
+        with contextlib.ExitStack() as stack:
+            store = stack.enter_context(open_readable_store(access.store, access.run_id))
+            readable = dataclasses.replace(access, store=store)
+            return open_command_ledger(readable, stack.pop_all(), is_read_only=store != access.store)

@@ -14,6 +14,7 @@ from splittune.codec.weights.package_files import PROFILE_FILE, write_package_fi
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.files import compute_file_digest, read_text_file, replace_file
+from splittune.ledger.creation import create_run
 from splittune.model.adapters import initialize_adapters
 from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
@@ -39,9 +40,8 @@ from splittune.run.certificates import (
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory, ServerConfiguration
 from splittune.run.previous_run import PreviousRun
-from splittune.store.ledger import Ledger, create_run
 from splittune.training.clip_norms import measure_clip_norms
-from splittune.training.round_plan import require_private_plan
+from splittune.training.round_plan import compute_max_round_count, require_private_plan
 
 
 @dataclass(frozen=True)
@@ -179,13 +179,13 @@ def initialize_run(
         shard_weights=weights[len(phone_weights) :].numpy(),
         phone_canonical=canonical,
         privacy=settings.training.differential_privacy,
+        max_round_count=compute_max_round_count(settings.training),
+        policy=previous.policy if previous else None,
     )
 
     first_secret_hash = hash_secret(bundle.enrolment_secret).hex()
     if previous is not None:
         first_secret_hash = previous.directory.server_configuration.enrolment_secret_hash
-        with Ledger(run.resolve_store(store), bundle.run_id) as ledger:
-            ledger.write_enrolment_policy(previous.policy)
         if previous.directory.token_key_path.exists():
             replace_file(run.token_key_path, previous.directory.token_key_path.read_bytes())
 

@@ -4,10 +4,10 @@ import hmac
 from collections.abc import Iterable, Sequence
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.rotations import Rotation, SecretKind
 from splittune.run.credentials import Signer, hash_secret
 from splittune.run.directory import ServerConfiguration
 from splittune.run.enrolment_tokens import verify_enrolment_token
-from splittune.store.rotations import Rotation, SecretKind
 
 MAX_RETIREMENT_PROOF_COUNT = 48
 """So many fit into the `Authorization` header of a `join`."""

@@ -16,6 +16,8 @@ from splittune.config.model import ModelSettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError
 from splittune.files import compute_file_digest
+from splittune.ledger.records import EnrolmentPolicy
+from splittune.ledger.rotations import INHERITED_SECRET_KINDS, SecretKind
 from splittune.model.boundary_tokens import find_eos_defect
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.spec import ModelSpec, load_tokenizer
@@ -26,8 +28,6 @@ from splittune.run.enrolment_tokens import read_public_key
 from splittune.run.keyring import list_valid_values, prepend_initial_secrets
 from splittune.run.phone_files import read_package_urls
 from splittune.run.revocation_records import PHONE_KIND, read_revoked_values
-from splittune.store.rotations import SecretKind
-from splittune.store.succession import INHERITED_SECRET_KINDS, EnrolmentPolicy
 
 logger = logging.getLogger(__name__)
 

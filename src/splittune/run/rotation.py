@@ -5,13 +5,12 @@ import secrets
 
 from splittune.errors import ConfigurationError
 from splittune.files import lock_directory, replace_file
+from splittune.ledger.rotations import INHERITED_SECRET_KINDS, Rotation, SecretKind
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import create_token_key
 from splittune.run.keyring import list_valid_values, prepend_initial_secrets
 from splittune.run.revocation_records import record_revoked_values
-from splittune.store.rotations import Rotation, SecretKind
-from splittune.store.succession import INHERITED_SECRET_KINDS
 
 SALT_BYTES = 32
 

@@ -1,7 +1,6 @@
 """Constructs a shard's components and connects them to each other."""
 
 import random
-import time
 from collections.abc import Coroutine
 from typing import Any
 
@@ -10,23 +9,17 @@ from aiohttp import web
 from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.codec.weights.package import read_description
 from splittune.codec.weights.shard_model import load_shard_model
+from splittune.ledger.rotations import SecretKind
 from splittune.processes import count_usable_cores
 from splittune.protocol.messages import ShardAddress
 from splittune.protocol.shard_url import parse_shard_url
+from splittune.rpc.watermark import WATERMARK_FILE_NAME, Watermark
 from splittune.run.directory import RunDirectory
 from splittune.run.keyring import Keyring
 from splittune.shard.admission.capacity import (
     FleetLimits,
     ShardLimits,
-    compute_token_fraction,
 )
-from splittune.shard.admission.fleet_claims import (
-    FleetClaims,
-    ResourceCounts,
-    compute_phone_share,
-    has_starved_peer,
-)
-from splittune.shard.admission.keyframe_budget import WINDOW_SECONDS
 from splittune.shard.admission.service import Admission
 from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.api.authentication import Authenticator
@@ -42,6 +35,7 @@ from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, TrafficMeter
 from splittune.shard.drain import DrainState
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.evaluation.service import EvaluationService
+from splittune.shard.lease import LeaseHolder
 from splittune.shard.options import ShardOptions
 from splittune.shard.reference_collector import ReferenceCollector
 from splittune.shard.reference_storage import ReferenceStorage
@@ -61,9 +55,6 @@ from splittune.shard.step.service import StepService
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.step.worker_pool import WorkerPool
 from splittune.shard.store_client import StoreClient
-from splittune.shard.watermark import WATERMARK_FILE_NAME
-from splittune.store.records import ShardLease
-from splittune.store.rotations import SecretKind
 from splittune.training.clip_norms import measure_clip_norms
 from splittune.training.traffic_plan import create_traffic_planner
 
@@ -83,31 +74,35 @@ class ShardComponents:
         self._passes = self._create_passes()
         self._keyring = Keyring(run.server_configuration, run.bundle.run_id)
         self._signer = self._keyring.signer
-        self._store = StoreClient(run.open_ledger())
+        self._access = run.ledger_access
+        self._watermark = Watermark(options.directory / WATERMARK_FILE_NAME, run.bundle.run_id)
+        self._leader = self._access.create_leader_client(self._watermark)
+        self._store = StoreClient(self._leader, self._access)
         self.drain = DrainState()
         self.reference_cache = ReferenceStorage(
             options.directory, options.settings.reference_budget_bytes, run.bundle.run_id
         )
         self._aggregators = AggregatorClient(
-            self._store.ledger,
-            run.server_configuration.signing_key,
+            self._leader.transport,
+            self._leader.timeout_seconds,
             rounds_weights=self._model.uses_bfloat16_adapters,
         )
         self.tracker = RunTracker(
+            options.resolved_shard_id,
             self._store,
             self._aggregators,
             self.reference_cache.apply_orders,
             self._keyring.apply_rotations,
-            watermark_path=options.directory / WATERMARK_FILE_NAME,
         )
         planner = create_traffic_planner(self._settings, self._spec)
         self._gate = RunGate(self._settings.training, planner, self.tracker, self.drain, self._signer)
-        self._claims = FleetClaims(options.resolved_shard_id)
-        self._has_inherited_claim = False
         self._max_keyframe_bytes_per_token = count_half_precision_bytes(2, self._spec.hidden_size)
         self._admission = self._create_admission()
         self._router = Router(options.resolved_shard_id, self.worker_count, random.Random())
         self.steps = self._create_step_service()
+        self.lease = LeaseHolder(
+            options, self._settings.training, self._gate, self._admission, self.steps.attempts, self.drain
+        )
         self._evaluation = EvaluationService(
             settings=self._settings,
             store=self._store,
@@ -130,7 +125,7 @@ class ShardComponents:
 
     def create_background_coroutines(self, runner: web.AppRunner) -> list[Coroutine[Any, Any, None]]:
         return [
-            self.tracker.follow_ledger(self._build_lease, self._apply_view),
+            self.tracker.follow_ledger(self.lease.build_report, self.lease.apply_renewal),
             self._gate.monitor_store_contact(),
             self._admission.run(),
             self._evaluation.candidates.follow_reports(),
@@ -138,8 +133,14 @@ class ShardComponents:
             self.steps.attempts.enforce_deadlines(),
             enforce_connection_limits(runner),
             self._traffic.save_periodically(),
-            ReferenceCollector(self._gate, self.reference_cache).collect_periodically(),
+            ReferenceCollector(
+                self.tracker, self.reference_cache, self._options.resolved_shard_id
+            ).collect_periodically(),
         ]
+
+    async def close_connections(self) -> None:
+        await self._leader.close()
+        self._watermark.close()
 
     def has_store_contact(self) -> bool:
         """A halted run has its own metric. A full store may still renew leases, but commits nothing."""
@@ -226,9 +227,12 @@ class ShardComponents:
             updates=UpdateService(
                 signer=self._signer,
                 tracker=self.tracker,
-                claims=self._claims,
+                get_lease_number=lambda: self.lease.lease_number,
                 committer=GroupCommitter(
-                    self._store.ledger, options.resolved_shard_id, self._aggregators.commit_submission
+                    self._store.get_run_constants,
+                    options.resolved_shard_id,
+                    self._aggregators.commit_submission,
+                    self._leader.timeout_seconds,
                 ),
                 adapter_codec=codec.adapters,
                 clip_norms=self._run.bundle.manifest.clip_norms
@@ -246,7 +250,7 @@ class ShardComponents:
             samples=self._settings.samples,
             url_path=parse_shard_url(self._options.url).path,
             authenticator=authenticator,
-            admin_store=StoreClient(self._store.ledger),
+            admin_store=StoreClient(self._leader, self._access),
             reader=RequestReader(),
             writer=ResponseWriter(self.drain, self._gate),
             steps=self.steps,
@@ -275,77 +279,10 @@ class ShardComponents:
             ),
         )
 
-    def _build_lease(self) -> ShardLease:
-        lease = ShardLease(
-            shard_id=self._options.resolved_shard_id,
-            url=self._options.url,
-            load=self._admission.load,
-            computing_token_count=round(self._admission.mean_gradient_token_count),
-            admitted_token_count=round(self._admission.mean_admitted_token_count),
-            demanded_phone_count=round(self._admission.peak_phone_count),
-            is_draining=self.drain.is_draining,
-        )
-        if not self.tracker.has_view:
-            return lease
-        if not self._has_inherited_claim:
-            self._inherit_keyframe_claim()
-        self._admission.update_capacity()
-        limits = self._compute_fleet_limits()
-        requested = ResourceCounts(
-            int(limits.token_fraction * limits.admitted_token_count),
-            self._compute_phone_share(),
-            self._admission.count_requested_keyframe_bytes(),
-        )
-        lease = self._claims.add_claims(lease, requested, self._admission.count_used_resources())
-        # A smaller claim must apply before other shards can read it.
-        self._admission.update_capacity()
-        return lease
-
-    def _apply_view(self) -> None:
-        shard_id = self._options.resolved_shard_id
-        if any(lease.is_draining and lease.shard_id == shard_id for lease in self.tracker.view.shards):
-            self.drain.start_drain()
-        limits = ResourceCounts(
-            self._gate.compute_round_plan().max_admitted_token_count,
-            self._settings.training.active_phone_limit,
-            int(WINDOW_SECONDS * self._options.settings.keyframe_bytes_per_second),
-        )
-        if not self._claims.confirm_claims(self.tracker.view.claims, limits, time.monotonic()):
-            self.steps.attempts.expire_admitted_attempts()
-        self._admission.update_capacity()
-
-    def _inherit_keyframe_claim(self) -> None:
-        """The first renewal overwrites the claim of the previous process with this shard's ID."""
-        self._has_inherited_claim = True
-        for claim in self.tracker.view.claims:
-            if claim.shard_id == self._options.resolved_shard_id:
-                self._admission.inherit_keyframe_bytes(claim.claimed_keyframe_bytes)
-
-    def _compute_phone_share(self) -> int:
-        if not self.tracker.has_view:
-            return 0
-        shard_id = self._options.resolved_shard_id
-        view = self.tracker.view
-        demands = {shard_id: 0} | {lease.shard_id: lease.demanded_phone_count or 0 for lease in view.shards}
-        phone_limit = self._settings.training.active_phone_limit
-        return compute_phone_share(shard_id, demands, phone_limit, view.progress.acknowledged_token_count)
-
     def _compute_fleet_limits(self) -> FleetLimits:
         plan = self._gate.compute_round_plan()
-        leases = self.tracker.view.shards if self.tracker.has_view else ()
-        loads = {lease.shard_id: lease.load for lease in leases}
-        own_load = loads.pop(self._options.resolved_shard_id, 0.0)
-        reserved = self._claims.reserved_counts
-        # A claim is rounded down.
-        step_fraction = (self._settings.samples.max_batch_token_count + 1) / plan.max_admitted_token_count
         return FleetLimits(
-            token_fraction=compute_token_fraction(own_load, list(loads.values()), step_fraction),
-            reserved_token_count=reserved.token_count,
-            reserved_keyframe_bytes=reserved.keyframe_bytes,
-            may_exceed_share=not has_starved_peer(self._options.resolved_shard_id, leases),
-            shard_count=self.tracker.shard_count,
             admitted_token_count=plan.max_admitted_token_count,
             gradient_token_count=plan.max_computing_token_count,
-            active_phone_count=min(reserved.phone_count, self._compute_phone_share()),
             keyframe_bytes_per_second=self._options.settings.keyframe_bytes_per_second,
         )

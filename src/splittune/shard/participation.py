@@ -4,6 +4,7 @@ import random
 
 from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.client import Ledger
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
 
@@ -12,7 +13,7 @@ MAX_HINT_SECONDS = 600.0
 
 
 async def is_step_saved(store: StoreClient, phone_id: bytes, step_index: int) -> bool:
-    steps = await store.call_ledger(store.ledger.list_saved_steps, phone_id, step_index, 1)
+    steps = await store.call_ledger(Ledger.list_saved_steps, phone_id, step_index, 1)
     return any(step.step_index == step_index for step in steps)
 
 
@@ -32,15 +33,15 @@ async def require_participation(
         return
     store = tracker.store
     if not has_step_in_flight:
-        participation = await store.call_ledger(store.ledger.read_participation, phone_id)
+        participation = await store.call_ledger(Ledger.read_participation, phone_id)
         exceeds_limit = participation.token_count + token_count > settings.max_phone_token_count
         if not (exceeds_limit or participation.has_unclaimed_update):
             return
         if await is_step_saved(store, phone_id, step_index):
-            # The replay of a saved step adds no tokens to the run or to its round.
+            # Another attempt of a saved step adds no tokens to the run or to its round.
             return
         if exceeds_limit:
-            await store.call_ledger(store.ledger.report_plan, phone_id, 0)
+            await store.call_ledger(Ledger.report_plan, phone_id, 0)
             detail = f"the step would exceed max_phone_token_count={settings.max_phone_token_count}"
             raise RefusalError(RefusalCode.RUN_CLOSED, detail)
     # A hint of a whole round would lengthen the rounds of a small fleet, and so itself.

@@ -1,7 +1,6 @@
 """A shard process: its start, background tasks and stop."""
 
 import asyncio
-import contextlib
 import gc
 import logging
 import signal
@@ -9,7 +8,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
-from splittune.errors import SplittuneError
 from splittune.event_loop import run_server_loop
 from splittune.files import lock_directory
 from splittune.model.backend import set_thread_count
@@ -78,7 +76,6 @@ class Shard:
         components = self._components
         options = self._options
         shard_id = options.resolved_shard_id
-        tracker = components.tracker
         application = components.build_application()
         runner = await start_listener(application, options.listen_host, self._port, self._ssl_context)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -101,9 +98,9 @@ class Shard:
                 task.cancel()
         # The disk may hang, so the lease does not wait for it.
         final_write = asyncio.create_task(self._append_metrics(self._collect_metrics()))
-        with contextlib.suppress(SplittuneError):
-            await asyncio.to_thread(tracker.release_lease, shard_id)
+        await components.lease.release_lease()
         await runner.cleanup()
+        await components.close_connections()
         await final_write
         components.reference_cache.close()
         done.pop().result()

@@ -1,4 +1,4 @@
-"""Garbage collection of finished phones' references, by comparing the shard's disk with the ledger."""
+"""Deletes the references of phones that have finished or left, by comparing the disk with the ledger."""
 
 import asyncio
 import contextlib
@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from splittune.errors import RefusalError
+from splittune.ledger.client import Ledger
 from splittune.shard.reference_storage import ReferenceStorage
-from splittune.shard.run_gate import RunGate
+from splittune.shard.run_tracker import RunTracker
 
 MAX_PHONES_PER_POLL = 256
 MIN_POLL_SECONDS = 1.0
@@ -17,9 +18,9 @@ MAX_FLEET_POLLS_PER_SECOND = 10
 class ReferenceCollector:
     """It keeps no state on disk, so an old disk or a power loss cannot undo a deletion permanently."""
 
-    def __init__(self, gate: RunGate, storage: ReferenceStorage) -> None:
-        self._gate = gate
-        self._tracker = gate.tracker
+    def __init__(self, tracker: RunTracker, storage: ReferenceStorage, shard_id: str) -> None:
+        self._shard_id = shard_id
+        self._tracker = tracker
         self._storage = storage
         self._checked_hashes: dict[bytes, int] = {}
         """By phone ID: the hash of its completion and stored batch IDs when all of those were active."""
@@ -40,19 +41,21 @@ class ReferenceCollector:
     async def collect_references(self, phone_ids: Sequence[bytes]) -> None:
         """Delete the references that these phones no longer need. Raises RefusalError."""
         store = self._tracker.store
-        expects_replays = self._gate.needs_phone_updates() and not self._gate.is_run_closed
         unchecked: dict[bytes, tuple[frozenset[bytes], int]] = {}
-        for completion in await store.call_ledger(store.ledger.peek_completions, phone_ids):
+        for completion in await store.call_ledger(Ledger.peek_completions, phone_ids):
+            if self._shard_id in completion.former_shard_ids:
+                await self._storage.delete_phone(completion.phone_id)
+                continue
+            if not completion.has_finished:
+                continue
             batch_ids = await self._storage.list_batch_ids(completion.phone_id)
-            if expects_replays:
-                batch_ids -= completion.uncovered_batch_ids
             state_hash = hash((completion, batch_ids))
             if self._checked_hashes.get(completion.phone_id) != state_hash:
                 unchecked[completion.phone_id] = (batch_ids, state_hash)
         if not unchecked:
             return
         # A reference is written after its step's commit, so this read has the steps of all listed files.
-        active_batches = await store.call_ledger(store.ledger.peek_active_batches, list(unchecked))
+        active_batches = await store.call_ledger(Ledger.peek_active_batches, list(unchecked))
         for phone_id, (batch_ids, state_hash) in unchecked.items():
             obsolete_ids = [batch_id for batch_id in batch_ids if (phone_id, batch_id) not in active_batches]
             for batch_id in obsolete_ids:

@@ -12,9 +12,9 @@ import msgspec
 
 from splittune.codec.interface import Reference
 from splittune.files import DECODE_ERRORS, replace_file, sync_directory
+from splittune.ledger.records import Revocation
 from splittune.references.cache import ReferenceCache
 from splittune.references.directory import CacheDirectory
-from splittune.store.records import Revocation
 
 STATE_FILE_NAME = "reference_state.json"
 DISK_TIMEOUT_SECONDS = 5.0

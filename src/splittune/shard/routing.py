@@ -5,8 +5,8 @@ import statistics
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
+from splittune.ledger.records import ShardLease
 from splittune.protocol.messages import JoinRequest, ShardAddress
-from splittune.store.records import ShardLease
 
 FALLBACK_SHARD_COUNT = 4
 REFERRAL_HALF_LIFE_SECONDS = 1.0

@@ -8,13 +8,13 @@ from typing import NoReturn
 
 from splittune.config.training import TrainingSettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.records import RunState, Stream
 from splittune.protocol.messages import AdmitRequest, JoinRequest
 from splittune.protocol.refusals import MIN_BACKOFF_SECONDS, draw_backoff_seconds
 from splittune.run.credentials import Signer
 from splittune.shard.drain import DrainState
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_tracker import RunTracker
-from splittune.store.records import RunState, Stream
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.traffic_plan import TrafficPlanner
@@ -54,10 +54,6 @@ class RunGate:
         view = self.tracker.view
         return view.run_state is RunState.OPEN and view.progress.cool_down_fraction == 1
 
-    def needs_phone_updates(self) -> bool:
-        """Return False once the schedule of the phones' adapters is complete."""
-        return self.plan_traffic(self.tracker.view.progress).trains_phone_adapters
-
     def compute_round_plan(self) -> RoundPlan:
         if not self.tracker.has_view:
             progress = RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0)
@@ -66,16 +62,16 @@ class RunGate:
         return plan_rounds(
             self._settings,
             view.progress,
-            sum(lease.computing_token_count for lease in view.shards),
-            sum(lease.admitted_token_count for lease in view.shards),
+            sum(lease.computing_token_count for lease in self.tracker.shards),
+            sum(lease.admitted_token_count for lease in self.tracker.shards),
             phone_end_token_count=self.plan_traffic(view.progress).phone_end_token_count,
         )
 
-    def require_open_run(self, is_replay: bool = False) -> None:
-        """Refuse unless a new step, or with `is_replay` another attempt of a saved one, may start."""
+    def require_open_run(self) -> None:
+        """Refuse unless a step may start."""
         self.tracker.require_current()
         self.require_future_steps()
-        if code := self._find_outage(is_replay):
+        if code := self._find_outage():
             raise build_retryable_refusal(code)
 
     def require_future_steps(self) -> None:
@@ -99,13 +95,13 @@ class RunGate:
             self._outage_start_time = time.monotonic()
         return code
 
-    def _find_outage(self, is_replay: bool = False) -> RefusalCode | None:
+    def _find_outage(self) -> RefusalCode | None:
         if not self.tracker.is_current:
             return RefusalCode.STORE_UNAVAILABLE
         if self._drain.is_draining:
             return RefusalCode.SHARD_DRAINING
         view = self.tracker.view
-        if view.run_state is RunState.PAUSED or (self.is_finishing and not is_replay):
+        if view.run_state is RunState.PAUSED or self.is_finishing:
             return RefusalCode.RUN_PAUSED
         if view.unclaimed_token_counts[Stream.SHARD] > self.compute_round_plan().max_unclaimed_token_count:
             return RefusalCode.AGGREGATION_BACKLOG

@@ -9,6 +9,7 @@ import numpy as np
 
 from splittune.config.loading import Settings, build_settings, flatten_settings, load_settings
 from splittune.config.run import RunSettings
+from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.files import compute_file_digest, replace_file, require_separate_paths
 from splittune.model.export import load_adapter
@@ -28,9 +29,10 @@ SHARDS_DIRECTORY_NAME = "shards"
 _ENTRY_NAMES = (
     *(IDENTITY_FILE_NAME, SETTINGS_FILE_NAME, HELD_OUT_FILE_NAME, SUMMARY_FILE_NAME, REPORT_FILE_NAME),
     *(ADAPTER_DIRECTORY_NAME, FLEET_DIRECTORY_NAME, SHARDS_DIRECTORY_NAME, TRAINING_TEXT_PATH.parent.name),
-    *("phone", "server", "admin", "enrolment.json"),
+    *("phone", "server", "admin", "enrolment.json", "store"),
 )
 """Those that a simulation overwrites. It only appends to logs."""
+_FORMER_DEFAULT_STORE_URL = "sqlite:///store.sqlite"
 _DIGEST_KEY = "the training data's digest"
 _DERIVED_SETTING_NAMES = (
     "training.planned_token_count",
@@ -116,10 +118,15 @@ def open_run(
                 f"{name} is {value!r}, but the run in {directory} was created with {stored[name]!r}; "
                 "repeat the original command to resume it, or choose another output directory"
             )
-    if settings.store.url != run.server_configuration.store.url:
+    stored_url = run.server_configuration.store.url
+    if settings.store.url not in (
+        stored_url,
+        stored_url.replace(_FORMER_DEFAULT_STORE_URL, StoreSettings.url),
+    ):
         raise ConfigurationError(
             f"the run in {directory} was created with another store; repeat the original --store"
         )
+    run.upgrade_store()
     spec = run.bundle.inspect_model()
     if initial_adapter is not None and initial_adapter.exists():
         with run.open_ledger() as ledger:

@@ -6,12 +6,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from splittune.evaluation.results import FederatedResults
+from splittune.ledger.records import RunStatus
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.observer import TrainingProgress
 from splittune.report.records import PACING_COUNTER_NAME, MetricsLog, select_refusal_counts
 from splittune.report.traffic import count_uncompressed_payloads
-from splittune.store.records import RunStatus
 
 RATE_WINDOW_SECONDS = 60.0
 MIN_RATE_SECONDS = 2.0

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from splittune.config.loading import Settings, build_settings, format_settings
 from splittune.files import lock_directory, replace_file
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import RunState
 from splittune.model.spec import inspect_checkpoint
 from splittune.phone.data.reader import hold_out_users
 from splittune.phone.observer import ProgressObserver
@@ -54,8 +56,6 @@ from splittune.simulation.preparation import (
 )
 from splittune.simulation.progress import ProgressTracker
 from splittune.simulation.supervision import FLEET_PROCESS_NAME, Supervisor
-from splittune.store.ledger import Ledger
-from splittune.store.records import RunState
 
 EVALUATING_TEXT_PATH = TRAINING_TEXT_PATH.with_name("evaluating.jsonl")
 HOLD_OUT_SEED = 0

@@ -1,23 +1,23 @@
 """The process of one local store member. It reads its settings from standard input and stops at its end."""
 
-import asyncio
 import logging
+import os
+import signal
 import sys
+import threading
 from pathlib import Path
 
 import msgspec
 
 from splittune.config.replicated_store import MemberSettings
 from splittune.errors import SplittuneError
-from splittune.event_loop import run_server_loop
 from splittune.replica.process import run_member
 from splittune.upgrade.store.member_data import export_member_data
 
 
-async def serve_until_parent_exits(settings: MemberSettings) -> None:
-    stop = asyncio.Event()
-    asyncio.get_running_loop().add_reader(sys.stdin.fileno(), stop.set)
-    await run_member(settings, stop, export_member_data)
+def stop_at_parent_exit() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os.kill(os.getpid(), signal.SIGTERM)
 
 
 def main() -> None:
@@ -25,8 +25,9 @@ def main() -> None:
     settings = msgspec.json.decode(
         sys.stdin.readline(), type=MemberSettings, dec_hook=lambda _, text: Path(text)
     )
+    threading.Thread(target=stop_at_parent_exit, daemon=True).start()
     try:
-        run_server_loop(serve_until_parent_exits(settings))
+        run_member(settings, export_member_data)
     except SplittuneError as error:
         sys.exit(str(error))
 

@@ -10,13 +10,13 @@ from pathlib import Path
 from splittune.config.evaluation import EvaluationSettings
 from splittune.errors import LedgerRollbackError, SplittuneError, StoreUnavailableError
 from splittune.evaluation.results import FederatedResults, read_federated_results
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import RunState, RunStatus
 from splittune.phone.observer import ProgressObserver
 from splittune.shard.run_tracker import START_DELAY_SECONDS
 from splittune.simulation.fleet_status import read_fleet_status
 from splittune.simulation.local_cluster import LocalCluster
 from splittune.simulation.progress import ProgressTracker
-from splittune.store.ledger import Ledger
-from splittune.store.records import RunState, RunStatus
 
 FLEET_PROCESS_NAME = "fleet"
 POLL_SECONDS = 0.2

@@ -8,7 +8,10 @@ import itertools
 import math
 from random import Random
 
+from splittune.aggregator.fleet import Fleet
 from splittune.errors import RefusalError
+from splittune.ledger.records import ShardLease
+from splittune.protocol.aggregation import Demand, ShardReport
 from splittune.shard.admission.capacity import Capacity
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
 from splittune.shard.admission.queue import AdmissionQueue, Outcome, Slot
@@ -126,6 +129,7 @@ class AdmissionSimulation:
             keyframe_bytes_per_second=workload.keyframe_bytes_per_second or 1e9,
         )
         self._keyframes = KeyframeBudget(6144)
+        self._keyframes.max_total_bytes = 0
         self.queue = create_queue(self._capacity, self._keyframes)
         initial_count = round(workload.load_factor * workload.capacity_step_count)
         step_counts = workload.step_counts or (workload.steps_per_phone,) * initial_count
@@ -183,7 +187,22 @@ class AdmissionSimulation:
         return sum(byte_count for _, byte_count in records) / records[-1][0]
 
     def _run_poller(self):
+        """It also renews the shard's lease at a leader, for the grant of keyframe bytes."""
+        fleet, keyframes = Fleet(math.inf, 0.0), self._keyframes
+        lease = ShardLease(shard_id="a", url="", load=1)
+        fleet.add_shard(lease, 1)
+        sequence_numbers = itertools.count()
         while self.finished_count < self.phone_count:
+            held_bytes = max(keyframes.max_total_bytes - keyframes.recorded_bytes, keyframes.reserved_bytes)
+            report = ShardReport(
+                lease=lease,
+                sequence_number=next(sequence_numbers),
+                demands=(Demand(), Demand(), Demand(held_bytes, keyframes.step_bytes, True)),
+                keyframe_total_bytes=keyframes.recorded_bytes,
+                keyframe_bytes_per_second=self._capacity.keyframe_bytes_per_second,
+            )
+            fleet.record_report(report, self._loop.now)
+            keyframes.max_total_bytes = keyframes.recorded_bytes + fleet.grant_shares(report).keyframe_bytes
             self._resume_slots(self.queue.poll_slots(self._capacity, self._loop.now))
             self.active_counts.append(self._active_count)
             yield 0.1
@@ -268,7 +287,7 @@ class AdmissionSimulation:
         if slot.sends_keyframes:
             byte_count = round(slot.token_count * random.uniform(200, 225))
             self.keyframe_records.append((self._loop.now, byte_count))
-            self._keyframes.record_bytes(slot, byte_count, self._loop.now)
+            self._keyframes.record_bytes(slot, byte_count)
 
     def _wait_for_admission(self, slot, is_pipelined, round_trip_seconds):
         while True:

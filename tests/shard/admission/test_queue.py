@@ -30,6 +30,7 @@ class QueueDriver:
     def __init__(self, token_count=2000, **limits):
         self.capacity = create_capacity(token_count, **limits)
         self.keyframes = KeyframeBudget(100)
+        self.keyframes.max_total_bytes = 10 * self.capacity.keyframe_bytes_per_second
         self.queue = AdmissionQueue(self.capacity, self.keyframes)
         self.slots = {}
 

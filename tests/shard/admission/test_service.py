@@ -1,15 +1,12 @@
 import asyncio
 
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
+from splittune.protocol.aggregation import Demand, Shares
 from splittune.shard.admission.capacity import (
     FleetLimits,
     ShardLimits,
-    TokenReservation,
     compute_capacity,
-    compute_token_fraction,
 )
 from splittune.shard.admission.queue import Outcome, Slot
 from splittune.shard.admission.service import Admission
@@ -29,61 +26,13 @@ def create_slot(index, token_count=1000):
 )
 def test_capacity_covers_the_links_up_to_the_limits(shard_count, remote_token_count, expected_token_count):
     capacity = compute_capacity(
-        SHARD, FleetLimits(shard_count, 100_000, 8000, 100, 1e6, 1 / shard_count), remote_token_count
+        SHARD,
+        FleetLimits(100_000, 8000, 1e6),
+        Shares(1 / shard_count, 100_000 // shard_count, 100, 0),
+        remote_token_count,
     )
     assert capacity.admitted_token_count == expected_token_count
     assert capacity.gradient_token_count * shard_count == 8000
-
-
-@pytest.mark.parametrize(
-    ("own_load", "other_loads", "expected_fraction"),
-    [
-        (0, [0], 0.5),
-        (5, [0], 0.95),
-        (0, [5], 0.05),
-        (6, [4], 0.59),
-        (1, [1e18], 0.275),
-        (1e18, [1, 1, 1], 0.475),
-    ],
-)
-def test_shares_follow_the_loads_within_a_bound(own_load, other_loads, expected_fraction):
-    assert compute_token_fraction(own_load, other_loads) == pytest.approx(expected_fraction)
-
-
-def test_share_of_an_idle_shard_holds_one_step():
-    fractions = [compute_token_fraction(own, [other], 0.2) for own, other in ((0, 1000), (1000, 0))]
-    assert fractions == pytest.approx([0.2, 0.8])
-
-
-@settings(derandomize=True, deadline=None, database=None, max_examples=50)
-@given(st.randoms(use_true_random=True))
-def test_shards_never_exceed_the_fleet_limit_in_any_order_of_renewals(random):
-    limit_token_count = 100
-    reservations = [TokenReservation() for _ in range(3)]
-    admitted_counts = [0] * 3
-    stored_claims = [0] * 3
-
-    def renew_lease(index):
-        """Yields wherever another shard can act. The claims are read before the own one is committed."""
-        while True:
-            claim = reservations[index].claim_tokens(random.choice([10, 30, 90]), admitted_counts[index])
-            yield
-            unclaimed_token_count = limit_token_count - sum(stored_claims) + stored_claims[index]
-            yield
-            stored_claims[index] = claim
-            yield
-            reservations[index].confirm_claim(unclaimed_token_count)
-            yield
-
-    renewals = list(map(renew_lease, range(3)))
-    totals = []
-    for _ in range(1000):
-        index = random.randrange(3)
-        next(renewals[index])
-        kept_count = random.choice([0, admitted_counts[index]])
-        admitted_counts[index] = max(kept_count, reservations[index].token_count)
-        totals.append(sum(admitted_counts))
-    assert limit_token_count / 2 <= max(totals) <= limit_token_count
 
 
 @pytest.mark.parametrize(("max_token_count", "expected_count"), [(0, 1), (2400, 2), (2600, 3)])
@@ -120,7 +69,8 @@ def test_cancelled_waits_release_their_slot_and_worker():
             admission.release_slot(slot, Outcome.COMPLETED)
 
     async def cancel_two_passes():
-        admission = Admission(SHARD, lambda: FleetLimits(1, 2000, 8000, 100, 1e6, 1), 100)
+        admission = Admission(SHARD, lambda: FleetLimits(2000, 8000, 1e6), 100)
+        admission.apply_shares(Shares(1, 2000, 100, 0), 0)
         may_finish = asyncio.Event()
         tasks = [
             asyncio.create_task(run_pass(admission, create_slot(index), may_finish)) for index in range(4)
@@ -137,3 +87,19 @@ def test_cancelled_waits_release_their_slot_and_worker():
     names = ("in_flight_tokens", "gradient_tokens", "worker_pending_tokens", "waiting_steps")
     assert [before[name] for name in names] == [2000, 1000, 2000, 2]
     assert [after[name] for name in names] == [0, 0, 0, 0]
+
+
+def test_step_above_the_fleet_limit_is_reported_and_runs_alone_once_it_is_granted():
+    async def admit_steps():
+        admission = Admission(SHARD, lambda: FleetLimits(10, 8000, 1e6), 100)
+        assert admission.measure_demands() == (Demand(), Demand(), Demand(max_count=10**6))
+        tasks = [asyncio.create_task(admission.acquire_slot(create_slot(0), may_wait=True))]
+        await asyncio.sleep(0)
+        admission.apply_shares(Shares(1, 10, 5, 0), 0)
+        assert admission.measure_demands()[:2] == (Demand(10, 1000, True), Demand(5, 1, True))
+        admission.apply_shares(Shares(1, 1000, 5, 0), 0)
+        await tasks[0]
+        admission.apply_shares(Shares(1, 0, 0, 0), 0)
+        assert admission.measure_demands()[:2] == (Demand(1000, 1000, True), Demand(1, 1, True))
+
+    asyncio.run(admit_steps())

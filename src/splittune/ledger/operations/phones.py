@@ -211,3 +211,9 @@ def read_traffic(state: LedgerState) -> list[PhoneTraffic]:
         if phone.traffic
         and (not phone.participant.is_revoked or phone.participant.is_evaluating or phone.step_count)
     ]
+
+
+@scan
+def list_segments(state: LedgerState) -> list[str]:
+    """Return the names of the blobs that hold archived histories."""
+    return [segment.blob_name for segment in state.run.phones.segments.values()]

@@ -1,14 +1,10 @@
-"""One shard's share of the fleet-wide keyframe byte rate (journal/admission.md)."""
+"""Spends the keyframe bytes that the leader has granted to a shard (journal/admission.md)."""
 
 import collections
 import dataclasses
 import math
 from collections.abc import Hashable
 
-WINDOW_SECONDS = 10.0
-_BUCKETS_PER_WINDOW = 100
-# A claim outlasts its shard by a window, so it exceeds the usage by only this part of the share.
-_SPARE_CLAIM_FRACTION = 1 / 16
 _MIN_SAMPLE_COUNT = 3
 # An estimate is the largest observed cost times this margin, plus a term that shrinks with the sample count.
 _ESTIMATE_MARGIN = 1.1
@@ -26,12 +22,6 @@ class _Reservation:
     token_count: int
     remaining_bytes: int
     recorded_bytes: int = 0
-
-
-@dataclasses.dataclass(slots=True)
-class _Bucket:
-    start: float
-    byte_count: int = 0
 
 
 @dataclasses.dataclass(slots=True)
@@ -62,79 +52,32 @@ class _SizeClass:
 
 
 class KeyframeBudget:
-    """Admits a step only if its keyframes fit the sliding window whenever they arrive. Not thread-safe.
+    """Admits a step only if the estimate of its keyframes fits the grant. Not thread-safe.
 
-    Invariant: the bytes recorded in any window of `window_seconds` are at most
-    `max(share * window_seconds, the largest single reservation)`, plus the bytes that no reservation
-    covered, which `unreserved_bytes` counts. A lower share applies to reservations made after it is set.
+    Invariant: `recorded_bytes` is at most the highest `max_total_bytes` so far, plus `unreserved_bytes`.
     """
 
-    def __init__(self, initial_bytes_per_token: float, window_seconds: float = WINDOW_SECONDS) -> None:
+    def __init__(self, initial_bytes_per_token: float) -> None:
+        self.max_total_bytes = math.inf
+        """The value that `recorded_bytes` may reach."""
+        self.recorded_bytes = 0
+        self.reserved_bytes = 0
         self.unreserved_bytes = 0
-        self.confirmed_claim_bytes = math.inf
-        """The bytes of a window that the store has reserved for this shard."""
-        self._max_claimed_usage_bytes = 0.0
-        self._last_shortage_at = -math.inf
+        """The part of `recorded_bytes` that no reservation covered."""
+        self.step_bytes = 0
+        """The estimate for the step that last asked for capacity."""
         self._initial_bytes_per_token = initial_bytes_per_token
-        self._window_seconds = window_seconds
-        self._bucket_seconds = window_seconds / _BUCKETS_PER_WINDOW
-        self._bytes_per_second = 0.0
-        self._requested_bytes_per_second = math.inf
-        self._share_increase_at = -math.inf
-        self._buckets: collections.deque[_Bucket] = collections.deque()
-        self._window_bytes = 0
         self._reservations: dict[Hashable, _Reservation] = {}
-        self._reserved_bytes = 0
-        self._last_reserved_record_at = -math.inf
         self._size_classes: dict[int, _SizeClass] = collections.defaultdict(_SizeClass)
 
-    def set_share(self, bytes_per_second: float, now: float) -> None:
-        """Call repeatedly. A higher share applies after a window, when a lost shard's bytes have left it."""
-        self._expire_buckets(now)
-        if bytes_per_second > self._requested_bytes_per_second:
-            self._share_increase_at = now + self._window_seconds
-        self._requested_bytes_per_second = bytes_per_second
-        if bytes_per_second < self._bytes_per_second or now >= self._share_increase_at:
-            self._bytes_per_second = bytes_per_second
-
-    def get_window_bytes(self, now: float) -> int:
-        """Return the bytes recorded in the window that ends at `now`, to within one bucket."""
-        self._expire_buckets(now)
-        return self._window_bytes
-
-    def count_used_bytes(self, now: float) -> int:
-        """Return the recorded and reserved bytes. An excess over the share must not starve other shards."""
-        return int(min(self.get_window_bytes(now) + self._reserved_bytes, self._max_claimed_usage_bytes))
-
-    def count_requested_bytes(self, now: float) -> int:
-        """Return the bytes to claim: the whole share if a step has recently exceeded the confirmed claim."""
-        has_shortage = now - self._last_shortage_at < self._window_seconds
-        spare_bytes = self._limit_bytes * (1 if has_shortage else _SPARE_CLAIM_FRACTION)
-        return int(min(self.count_used_bytes(now) + spare_bytes, self._limit_bytes))
-
-    def inherit_bytes(self, byte_count: int, now: float) -> None:
-        """Count the claim of this shard's previous process as used."""
-        self._max_claimed_usage_bytes = byte_count
-        self._add_window_bytes(byte_count, now)
-
-    def has_capacity(
-        self, token_count: int, now: float, phone_id: bytes = b"", fallback_bytes: int = 0
-    ) -> bool:
+    def has_capacity(self, token_count: int, phone_id: bytes = b"", fallback_bytes: int = 0) -> bool:
         """A positive `fallback_bytes`, which a step with a reference has, replaces the estimate."""
-        step_bytes = fallback_bytes or self._estimate_bytes(token_count, phone_id)
-        total_bytes = self.get_window_bytes(now) + self._reserved_bytes + step_bytes
-        if int(min(total_bytes, self._limit_bytes)) > self.confirmed_claim_bytes:
-            self._last_shortage_at = now
-            return False
-        if step_bytes > self._limit_bytes:
-            # Such a step never fits, so it gets a window to itself.
-            return not self._reserved_bytes and now - self._last_reserved_record_at > self._window_seconds
-        return total_bytes <= self._limit_bytes
+        self.step_bytes = fallback_bytes or self._estimate_bytes(token_count, phone_id)
+        return self.recorded_bytes + self.reserved_bytes + self.step_bytes <= self.max_total_bytes
 
-    def estimate_step_seconds(self, token_count: int) -> float:
-        """Return the interval at which the budget admits steps of `token_count` tokens."""
-        window_fraction = min(self._estimate_bytes(token_count) / self._limit_bytes, 1.0)
-        return _WAIT_MARGIN * window_fraction * self._window_seconds
+    def estimate_step_seconds(self, token_count: int, bytes_per_second: float) -> float:
+        """Return the interval at which a share of `bytes_per_second` admits steps of `token_count` tokens."""
+        return _WAIT_MARGIN * self._estimate_bytes(token_count) / max(bytes_per_second, 1.0)
 
     def reserve_bytes(
         self, ticket: Hashable, token_count: int, phone_id: bytes = b"", fallback_bytes: int = 0
@@ -145,37 +88,27 @@ class KeyframeBudget:
         self._reservations[ticket] = _Reservation(
             phone_id, 0 if fallback_bytes else token_count, estimated_bytes
         )
-        self._reserved_bytes += estimated_bytes
-        self._max_claimed_usage_bytes = self._limit_bytes
+        self.reserved_bytes += estimated_bytes
 
-    def record_bytes(self, ticket: Hashable | None, byte_count: int, now: float) -> None:
+    def record_bytes(self, ticket: Hashable | None, byte_count: int) -> None:
         """Count keyframe bytes that arrived or left. A ticket with no reservation is treated as None."""
         covered_bytes = 0
         if reservation := self._reservations.get(ticket):
             covered_bytes = min(byte_count, reservation.remaining_bytes)
             reservation.remaining_bytes -= covered_bytes
             reservation.recorded_bytes += byte_count
-            self._last_reserved_record_at = now
-        self._reserved_bytes -= covered_bytes
+        self.reserved_bytes -= covered_bytes
         self.unreserved_bytes += byte_count - covered_bytes
-        self._add_window_bytes(byte_count, now)
+        self.recorded_bytes += byte_count
 
     def release_unused_bytes(self, ticket: Hashable) -> None:
         """Call once all of a step's frames have arrived."""
         if reservation := self._reservations.get(ticket):
-            self._reserved_bytes -= reservation.remaining_bytes
+            self.reserved_bytes -= reservation.remaining_bytes
             reservation.remaining_bytes = 0
-
-    def _add_window_bytes(self, byte_count: int, now: float) -> None:
-        self._expire_buckets(now)
-        if not self._buckets or now >= self._buckets[-1].start + self._bucket_seconds:
-            self._buckets.append(_Bucket(now))
-        self._buckets[-1].byte_count += byte_count
-        self._window_bytes += byte_count
 
     def release_bytes(self, ticket: Hashable, now: float, *, completed: bool) -> None:
         """Return the unused part of a reservation, if the ticket has one."""
-        self._expire_buckets(now)
         self.release_unused_bytes(ticket)
         reservation = self._reservations.pop(ticket, None)
         if reservation and completed and reservation.recorded_bytes and reservation.token_count:
@@ -199,11 +132,3 @@ class KeyframeBudget:
         estimated_bytes = min([token_count * self._initial_bytes_per_token, *bounds])
         min_bytes_per_token = max(own_class.max_bytes_per_token, own_class.get_phone_cost(phone_id))
         return math.ceil(max(estimated_bytes, token_count * min_bytes_per_token))
-
-    @property
-    def _limit_bytes(self) -> float:
-        return max(self._bytes_per_second, 1.0) * self._window_seconds
-
-    def _expire_buckets(self, now: float) -> None:
-        while self._buckets and self._buckets[0].start + self._bucket_seconds < now - self._window_seconds:
-            self._window_bytes -= self._buckets.popleft().byte_count

@@ -81,7 +81,7 @@ class AdmissionQueue:
         self.active_phone_count = 0
         """Phones with an admitted step."""
         self._keyframes = keyframes
-        self.set_capacity(capacity, -math.inf)
+        self.capacity = capacity
         self._order = PhoneOrder(paces_phones=paces_phones)
         self._rate = StepRate()
         self._admitted: set[Slot] = set()
@@ -107,22 +107,22 @@ class AdmissionQueue:
         queued_token_count = max(self._order.count_remaining_tokens() - self._overdue_token_count, 0)
         return queued_token_count + self.admitted_token_count
 
-    def count_requesting_phones(self) -> int:
-        """Return the number of phones with an admitted or waiting step."""
-        return len({slot.phone_id for slot in (*self._admitted, *self._wait_deadlines)})
+    def list_slots(self) -> list[Slot]:
+        """Return the admitted slots and the waiting ones."""
+        return [*self._admitted, *self._wait_deadlines]
 
-    def set_capacity(self, capacity: Capacity, now: float) -> None:
-        self._capacity = capacity
-        self._keyframes.set_share(capacity.keyframe_bytes_per_second, now)
-        self._keyframes.confirmed_claim_bytes = capacity.reserved_keyframe_bytes
+    def lacks_keyframe_bytes(self, now: float) -> bool:
+        """Return whether the keyframe budget has recently delayed a step."""
+        return now - self._keyframes_blocked_at < MAX_WAIT_SECONDS
 
     def request_slot(self, slot: Slot, *, may_wait: bool, now: float) -> bool:
         """Return True if the slot is admitted and False if it waits, or raise `RefusalError`."""
         phone = self._enqueue_phone(slot, now)
         if self._is_ahead(slot):
             # The keyframe budget slows the pace, and an operator must see it as the cause.
-            is_limited = now - self._keyframes_blocked_at < MAX_WAIT_SECONDS
-            cause = RefusalCode.KEYFRAME_BUDGET if is_limited else RefusalCode.AHEAD_OF_RUN
+            cause = (
+                RefusalCode.KEYFRAME_BUDGET if self.lacks_keyframe_bytes(now) else RefusalCode.AHEAD_OF_RUN
+            )
             raise self._build_refusal(slot, cause, now)
         if phone.slot_count >= MAX_PIPELINE_DEPTH:
             raise self._build_refusal(slot, RefusalCode.OVERLOADED, now)
@@ -147,7 +147,7 @@ class AdmissionQueue:
 
     def poll_slots(self, capacity: Capacity, now: float) -> list[tuple[Slot, RefusalError | None]]:
         """Apply `capacity`. Return the slots that stop waiting, each with its refusal or None if admitted."""
-        self.set_capacity(capacity, now)
+        self.capacity = capacity
         if not self._wait_deadlines or self._rate.is_stalled(now):
             self._order.skip_tokens(self._estimate_tokens_per_second() * max(now - self._polled_at, 0.0))
         self._polled_at = now
@@ -178,7 +178,7 @@ class AdmissionQueue:
             phone = self._get_phone(slot)
             return phone.is_displaced != prefers_displaced, phone.position
 
-        capacity = self._capacity
+        capacity = self.capacity
         has_phone_capacity = self.active_phone_count < capacity.active_phone_count
         codes: dict[Slot, RefusalCode | None] = {}
         has_predecessor = are_keyframes_blocked = False
@@ -191,7 +191,7 @@ class AdmissionQueue:
             elif slot.may_send_keyframes and (
                 are_keyframes_blocked
                 or not self._keyframes.has_capacity(
-                    slot.token_count, now, slot.phone_id, slot.fallback_keyframe_bytes
+                    slot.token_count, slot.phone_id, slot.fallback_keyframe_bytes
                 )
             ):
                 codes[slot] = RefusalCode.KEYFRAME_BUDGET
@@ -225,7 +225,7 @@ class AdmissionQueue:
         if phone.expired_attempt_count:
             return True
         is_large = phone.remaining_token_count > LARGE_PHONE_FRACTION * self._order.count_remaining_tokens()
-        capacity = self._capacity
+        capacity = self.capacity
         max_token_count = capacity.phone_token_count
         if is_large and phone.has_completed_step:
             max_token_count = capacity.large_phone_token_count
@@ -314,11 +314,13 @@ class AdmissionQueue:
 
     def _estimate_tokens_per_second(self) -> float:
         """Return the throughput at full capacity. It exceeds the actual one while capacity is unused."""
-        is_phone_limited = self.active_phone_count >= self._capacity.active_phone_count
-        token_count = self.admitted_token_count if is_phone_limited else self._capacity.admitted_token_count
+        is_phone_limited = self.active_phone_count >= self.capacity.active_phone_count
+        token_count = self.admitted_token_count if is_phone_limited else self.capacity.admitted_token_count
         rate = self._rate
         step_token_count = max(round(rate.mean_token_count), 1)
-        keyframe_seconds = rate.keyframe_fraction * self._keyframes.estimate_step_seconds(step_token_count)
+        keyframe_seconds = rate.keyframe_fraction * self._keyframes.estimate_step_seconds(
+            step_token_count, self.capacity.keyframe_bytes_per_second
+        )
         return 1 / max(1 / rate.estimate_tokens_per_second(token_count), keyframe_seconds / step_token_count)
 
     @property

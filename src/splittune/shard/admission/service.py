@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
 from splittune.errors import RefusalError
+from splittune.protocol.aggregation import NO_SHARES, Demand, Shares
 from splittune.shard.admission.capacity import FleetLimits, ShardLimits, compute_capacity
-from splittune.shard.admission.fleet_claims import ResourceCounts
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
 from splittune.shard.admission.queue import AdmissionQueue, Outcome, Slot
 from splittune.shard.admission.workers import Job, WorkerScheduler
@@ -19,7 +19,8 @@ AVERAGED_JOB_COUNT = 8
 TIME_CONSTANT_JOB_COUNT = 2
 """Loads are averaged over this many job durations, so capacity grows about as fast as workers take steps."""
 MIN_TIME_CONSTANT_SECONDS = 0.25
-PEAK_DECAY_SECONDS = 2.0
+SPARE_KEYFRAME_SECONDS = 1.0
+"""A lost shard's share of keyframe bytes counts as sent, so without a shortage it asks for only this much."""
 
 
 class Admission:
@@ -33,14 +34,15 @@ class Admission:
     ) -> None:
         self.mean_admitted_token_count = 0.0
         self.mean_gradient_token_count = 0.0
-        self.peak_phone_count = 0.0
-        """Decaying maximum of the phones with an admitted or waiting step."""
         self._mean_remote_token_count = 0.0
         self._mean_job_seconds = 1.0
         self._limits = limits
         self._get_fleet_limits = get_fleet_limits
-        self._capacity = compute_capacity(limits, get_fleet_limits(), 0.0)
+        self._shares = NO_SHARES
+        self._max_step_token_count = 0
+        self._capacity = compute_capacity(limits, get_fleet_limits(), NO_SHARES, 0.0)
         self._keyframes = KeyframeBudget(initial_keyframe_bytes_per_token)
+        self._keyframes.max_total_bytes = 0
         self._queue = AdmissionQueue(self._capacity, self._keyframes, paces_phones=paces_phones)
         self._workers = WorkerScheduler(limits.worker_count)
         self._waiters: dict[Slot | Job, asyncio.Future[None]] = {}
@@ -61,6 +63,7 @@ class Admission:
 
     async def acquire_slot(self, slot: Slot, *, may_wait: bool) -> None:
         """Return once `slot` is admitted, or raise `RefusalError`."""
+        self._max_step_token_count = max(self._max_step_token_count, slot.token_count)
         if self._queue.request_slot(slot, may_wait=may_wait, now=time.monotonic()):
             return
         self._waiters[slot] = asyncio.Future()
@@ -98,26 +101,45 @@ class Admission:
             self._start_jobs()
 
     def record_keyframe_bytes(self, slot: Slot, byte_count: int) -> None:
-        self._keyframes.record_bytes(slot, byte_count, time.monotonic())
+        self._keyframes.record_bytes(slot, byte_count)
 
     def release_unused_keyframe_bytes(self, slot: Slot) -> None:
         self._keyframes.release_unused_bytes(slot)
 
-    def inherit_keyframe_bytes(self, byte_count: int) -> None:
-        self._keyframes.inherit_bytes(byte_count, time.monotonic())
+    @property
+    def keyframe_total_bytes(self) -> int:
+        return self._keyframes.recorded_bytes
 
-    def count_requested_keyframe_bytes(self) -> int:
-        return self._keyframes.count_requested_bytes(time.monotonic())
-
-    def count_used_resources(self) -> ResourceCounts:
-        keyframe_bytes = self._keyframes.count_used_bytes(time.monotonic())
-        return ResourceCounts(self.admitted_token_count, self._queue.active_phone_count, keyframe_bytes)
-
-    def update_capacity(self) -> None:
-        self._capacity = compute_capacity(
-            self._limits, self._get_fleet_limits(), self._mean_remote_token_count
+    def measure_demands(self) -> tuple[Demand, Demand, Demand]:
+        """Return the demands for tokens, phones and keyframe bytes. An idle shard needs no whole step."""
+        queue, keyframes, shares = self._queue, self._keyframes, self._shares
+        slots = queue.list_slots()
+        has_work = bool(slots) or self.load > 0
+        sends_keyframes = any(slot.may_send_keyframes and slot.admitted_at == math.inf for slot in slots)
+        unspent_bytes = int(keyframes.max_total_bytes) - keyframes.recorded_bytes
+        spare_bytes = keyframes.step_bytes + int(
+            SPARE_KEYFRAME_SECONDS * self._capacity.keyframe_bytes_per_second
         )
-        self._queue.set_capacity(self._capacity, time.monotonic())
+        max_bytes = (
+            None if queue.lacks_keyframe_bytes(time.monotonic()) else keyframes.reserved_bytes + spare_bytes
+        )
+        token_count = max(shares.token_count, queue.admitted_token_count)
+        return (
+            Demand(token_count, has_work * self._max_step_token_count, bool(slots)),
+            Demand(max(shares.phone_count, queue.active_phone_count), int(has_work), bool(slots)),
+            Demand(
+                max(unspent_bytes, keyframes.reserved_bytes),
+                has_work * keyframes.step_bytes,
+                sends_keyframes,
+                max_bytes,
+            ),
+        )
+
+    def apply_shares(self, shares: Shares, keyframe_total_bytes: int) -> None:
+        """`keyframe_total_bytes` is the value in the report that `shares` answers."""
+        self._shares = shares
+        self._keyframes.max_total_bytes = keyframe_total_bytes + shares.keyframe_bytes
+        self._poll_slots()
 
     def remove_phone(self, phone_id: bytes) -> None:
         self._queue.remove_phone(phone_id, time.monotonic())
@@ -138,12 +160,16 @@ class Admission:
         while True:
             start_time = time.monotonic()
             await asyncio.sleep(TICK_SECONDS)
-            now = time.monotonic()
-            self._update_means(now - start_time)
-            self.update_capacity()
-            for slot, refusal in self._queue.poll_slots(self._capacity, now):
-                self._wake_waiter(slot, refusal)
-            self._start_jobs()
+            self._update_means(time.monotonic() - start_time)
+            self._poll_slots()
+
+    def _poll_slots(self) -> None:
+        self._capacity = compute_capacity(
+            self._limits, self._get_fleet_limits(), self._shares, self._mean_remote_token_count
+        )
+        for slot, refusal in self._queue.poll_slots(self._capacity, time.monotonic()):
+            self._wake_waiter(slot, refusal)
+        self._start_jobs()
 
     def _update_means(self, elapsed_seconds: float) -> None:
         time_constant = max(TIME_CONSTANT_JOB_COUNT * self._mean_job_seconds, MIN_TIME_CONSTANT_SECONDS)
@@ -154,8 +180,6 @@ class Admission:
         self.mean_admitted_token_count += weight * (admitted_token_count - self.mean_admitted_token_count)
         self.mean_gradient_token_count += weight * (gradient_token_count - self.mean_gradient_token_count)
         self._mean_remote_token_count += weight * (remote_token_count - self._mean_remote_token_count)
-        decayed_phone_count = self.peak_phone_count * math.exp(-elapsed_seconds / PEAK_DECAY_SECONDS)
-        self.peak_phone_count = max(decayed_phone_count, self._queue.count_requesting_phones())
 
     def _start_jobs(self) -> None:
         for job in self._workers.start_jobs(self._capacity.gradient_token_count):

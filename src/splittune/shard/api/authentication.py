@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.rotations import SecretKind
 from splittune.run.keyring import Keyring
 from splittune.shard.api.listener import mark_authenticated
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_tracker import RunTracker
-from splittune.store.rotations import SecretKind
 
 
 def get_token(request: web.Request) -> str:

@@ -5,11 +5,12 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import SavedStep, StoredReceipt, Stream
 from splittune.protocol.messages import MAX_LIST_LENGTH, JoinRequest, Receipt, RenewedRecords, VersionStamp
 from splittune.run.credentials import has_equal_signature
 from splittune.run.keyring import Keyring
 from splittune.shard.run_gate import RunGate
-from splittune.store.records import SavedStep, StoredReceipt, Stream
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +37,7 @@ class RecordChecker:
                 held_receipts[stream] = _convert_receipt(receipt)
         store = self.gate.tracker.store
         resumption = await store.call_ledger(
-            store.ledger.resume_phone,
+            Ledger.resume_phone,
             phone_id,
             request.planned_token_count,
             held_receipts,
@@ -65,7 +66,7 @@ class RecordChecker:
             return None
         store = self.gate.tracker.store
         renewed = self.keyring.signer.sign_receipt(stream, phone_id, receipt.step_index, receipt.attempt_id)
-        if await store.call_ledger(store.ledger.has_receipt, stream, phone_id, _convert_receipt(receipt)):
+        if await store.call_ledger(Ledger.has_receipt, stream, phone_id, _convert_receipt(receipt)):
             return renewed
         if has_equal_signature(receipt, renewed):
             await self._halt_for_missing_update(stream, receipt.step_index)
@@ -98,8 +99,8 @@ class RecordChecker:
         tracker = self.gate.tracker
         renewed = self.keyring.signer.sign_version(stream, stamp.number, stamp.digest)
         if not has_equal_signature(stamp, renewed):
-            read_digest = tracker.store.ledger.read_version_digest
-            if await tracker.store.call_ledger(read_digest, stream, stamp.number) != stamp.digest:
+            stored_digest = await tracker.store.call_ledger(Ledger.read_version_digest, stream, stamp.number)
+            if stored_digest != stamp.digest:
                 self._refuse_after_rotation(f"{stream} version {stamp.number}", phone_id)
                 return None
         await tracker.confirm_version(stream, stamp.number, stamp.digest)

@@ -55,6 +55,8 @@ class _Connection(web.RequestHandler):
     """
 
     is_authenticated = False
+    is_trusted = False
+    """Whether the client is a server of the run, whose connections are not limited."""
     phone_id: bytes | None = None
     """Of the latest request with a token. A proxy may use one connection for many phones."""
     enrolled_phone_id: bytes | None = None
@@ -87,7 +89,9 @@ class _Connection(web.RequestHandler):
         if (resp.content_length or 0) > LARGE_REPLY_BYTES and self.phone_id is not None:
             self.large_reply_phone_id = self.phone_id
         result = await super().finish_response(request, resp, start_time)
-        if self.is_authenticated and self.transport is not None:
+        # The ledger has no record of a phone before its enrolment, so those bytes count with a later request.
+        awaits_enrolment = self.phone_id is not None and self.enrolled_phone_id is None
+        if self.is_authenticated and self.transport is not None and not awaits_enrolment:
             previous = self._metered_bytes
             current = self._metered_bytes = (
                 read_socket_bytes(self.transport.get_extra_info("socket")) or previous
@@ -103,11 +107,12 @@ class _Connection(web.RequestHandler):
 
 
 def mark_authenticated(
-    request: web.Request, phone_id: bytes | None = None, *, is_enrolled: bool = True
+    request: web.Request, phone_id: bytes | None = None, *, is_enrolled: bool = True, is_trusted: bool = False
 ) -> None:
     """Exempt the connection from the limits on unauthenticated ones, and meter it for `phone_id`."""
     assert isinstance(request.protocol, _Connection)
     request.protocol.is_authenticated = True
+    request.protocol.is_trusted = is_trusted
     request.protocol.phone_id = phone_id
     request.protocol.enrolled_phone_id = phone_id if is_enrolled else None
     request.protocol.remote = request.remote
@@ -125,7 +130,9 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
         age_seconds = now - connection.start_time
         if index >= MAX_UNAUTHENTICATED_CONNECTIONS or age_seconds >= UNAUTHENTICATED_TIMEOUT_SECONDS:
             connection.abort_transport()
-    authenticated = [connection for connection in connections if connection.is_authenticated]
+    authenticated = [
+        connection for connection in connections if connection.is_authenticated and not connection.is_trusted
+    ]
     shared = [
         connection
         for rank, connection in rank_by_client(authenticated, lambda connection: connection.enrolled_phone_id)

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 from splittune.config.evaluation import EvaluationSettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import PhoneRecord, SavedStep, Stream
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
     Enrolment,
@@ -25,7 +27,6 @@ from splittune.shard.run_gate import RunGate
 from splittune.shard.step.references import StepReferences
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.store_client import StoreClient
-from splittune.store.records import PhoneRecord, SavedStep, Stream
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -79,7 +80,6 @@ class MembershipService:
         )
 
     async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> UpdateReply:
-        ledger = self.store.ledger
         self.admission.remove_phone(phone_id)
         await self.references.delete_batches(phone_id, request.dropped_batch_ids)
         if request.reason is not LeaveReason.SESSION_ENDED:
@@ -88,37 +88,39 @@ class MembershipService:
         if request.update is not None:
             reply = await self.updates.save_phone_update(phone_id, request.update)
         if request.reason is LeaveReason.FINISHED:
-            await self.store.call_ledger(ledger.record_completion, phone_id)
+            await self.store.call_ledger(Ledger.record_completion, phone_id)
         if request.former_shard_ids:
-            for shard_id in await self.store.call_ledger(ledger.find_known_shards, request.former_shard_ids):
-                await self.store.call_ledger(ledger.delete_phone_references, phone_id, shard_id)
+            await self.store.call_ledger(Ledger.record_former_shards, phone_id, request.former_shard_ids)
         return reply
 
     async def withdraw_phone(self, phone_id: bytes) -> None:
         """Also succeeds for a phone that is already revoked, or whose enrolment never arrived."""
-        await self.store.call_ledger(self.store.ledger.withdraw_phone, phone_id)
+        await self.store.call_ledger(Ledger.withdraw_phone, phone_id)
         self.admission.remove_phone(phone_id)
         await self.references.delete_phone(phone_id)
         await self.gate.tracker.refresh_view()
 
     def _requires_fresh_view(self, request: JoinRequest) -> bool:
         """Whether a shard that has just started could be the phone's own, or fill its list of fallbacks."""
-        shard_ids = {lease.shard_id for lease in self.gate.tracker.verified_shards if not lease.is_draining}
+        shard_ids = {lease.shard_id for lease in self.gate.tracker.shards if not lease.is_draining}
         return request.preferred_shard_id not in shard_ids or len(shard_ids) <= FALLBACK_SHARD_COUNT
 
     def _choose_shards(self, request: JoinRequest) -> list[ShardAddress]:
         tracker = self.gate.tracker
-        if all(lease.shard_id != request.preferred_shard_id for lease in tracker.verified_shards):
+        if all(lease.shard_id != request.preferred_shard_id for lease in tracker.shards):
             tracker.require_complete_shard_list()
-        shards = self.router.choose_shards(request, tracker.verified_shards, time.monotonic())
+        shards = self.router.choose_shards(request, tracker.shards, time.monotonic())
         if not shards:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING, "every shard is draining")
         return shards
 
     async def _report_plan(self, phone_id: bytes, request: JoinRequest) -> PhoneRecord | None:
         """Return None if the phone is not enrolled."""
-        report_plan = self.store.ledger.report_plan
-        return await self.store.call_ledger(report_plan, phone_id, request.planned_token_count)
+        return await self.store.call_ledger(
+            Ledger.report_plan,
+            phone_id,
+            request.planned_token_count,
+        )
 
     async def _enrol_phone(self, phone_id: bytes, request: JoinRequest, secret: str) -> PhoneRecord:
         try:
@@ -131,7 +133,7 @@ class MembershipService:
         phone_count = self.gate.tracker.view.progress.phone_count
         is_evaluating = self.evaluation.selects_phone(request.role, phone_id, phone_count)
         return await self.store.call_ledger(
-            self.store.ledger.enrol_phone,
+            Ledger.enrol_phone,
             phone_id,
             is_evaluating,
             request.planned_token_count,
@@ -140,7 +142,7 @@ class MembershipService:
 
     async def _list_saved_steps(self, phone_id: bytes, request: JoinRequest) -> list[SavedStep]:
         return await self.store.call_ledger(
-            self.store.ledger.list_saved_steps, phone_id, request.first_step_index, MAX_LIST_LENGTH
+            Ledger.list_saved_steps, phone_id, request.first_step_index, MAX_LIST_LENGTH
         )
 
     def _sign_steps(self, phone_id: bytes, steps: list[SavedStep]) -> tuple[ListedStep, ...]:

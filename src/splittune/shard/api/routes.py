@@ -13,6 +13,7 @@ from splittune.codec.half_precision import count_half_precision_bytes
 from splittune.config.data import SampleSettings
 from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.ledger.rotations import SecretKind
 from splittune.model.spec import ModelSpec
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME
 from splittune.protocol.messages import (
@@ -47,7 +48,6 @@ from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.step.attempts import RequestName
 from splittune.shard.step.service import StepService
 from splittune.shard.store_client import StoreClient
-from splittune.store.rotations import SecretKind
 
 ATTEMPT_PATTERN = "{attempt_id:[0-9a-f]{16}}"
 
@@ -217,5 +217,4 @@ class HttpApi:
     async def _handle_admin(self, request: web.Request) -> Message:
         self.authenticator.require_secret(request, SecretKind.ADMIN_SECRET)
         message = await read_message(request, AdminRequest)
-        previous_runs = self.succession.run.bundle.manifest.previous_runs
-        return await apply_admin_action(self.admin_store, message, previous_runs)
+        return await apply_admin_action(self.admin_store, message)

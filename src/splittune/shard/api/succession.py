@@ -6,13 +6,13 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.rotations import SecretKind
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, encode_enrolment_file
 from splittune.protocol.messages import JoinReply, ShardAddress
 from splittune.run.directory import RunDirectory
 from splittune.shard.api.authentication import Authenticator, get_token
 from splittune.shard.api.package_files import convert_download_refusal
 from splittune.shard.run_gate import RunGate
-from splittune.store.rotations import SecretKind
 
 
 @dataclass(frozen=True)

@@ -12,11 +12,11 @@ from splittune.config.run import RunSettings
 from splittune.errors import RefusalError
 from splittune.evaluation.results import FederatedResults, read_federated_results
 from splittune.evaluation.schedule import compute_due_token_count, compute_return_delay
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import Candidate, RunState
 from splittune.protocol.refusals import draw_backoff_seconds
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.store_client import StoreClient
-from splittune.store.evaluations import Candidate
-from splittune.store.records import RunState
 from splittune.training.progress import estimate_run_length
 
 REFRESH_INTERVAL_SECONDS = 5.0
@@ -38,19 +38,18 @@ class CandidateTracker:
     _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def fetch_newest_candidate(self) -> Candidate:
-        ledger = self.store.ledger
         if self._first_request is None:
             self._first_request = (time.monotonic(), self.run_tracker.view.progress.acknowledged_token_count)
-        candidates = await self.store.call_ledger(ledger.list_candidates)
+        candidates = await self.store.call_ledger(Ledger.list_candidates)
         if candidates and not self._is_successor_due(candidates[-1]):
             return candidates[-1]
         # One request copies the adapters, and the others then find the copy.
         async with self._lock:
             while True:
-                candidates = await self.store.call_ledger(ledger.list_candidates)
+                candidates = await self.store.call_ledger(Ledger.list_candidates)
                 if candidates and not self._is_successor_due(candidates[-1]):
                     return candidates[-1]
-                await self.store.call_ledger(ledger.add_candidate, len(candidates))
+                await self.store.run_with_ledger(Ledger.add_candidate, len(candidates))
 
     def estimate_successor_delay(self, newest: Candidate) -> float:
         view = self.run_tracker.view
@@ -79,12 +78,9 @@ class CandidateTracker:
             await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
 
     async def _refresh_results(self) -> None:
-        ledger = self.store.ledger
-        report_count = await self.store.call_ledger(ledger.count_evaluation_reports)
+        report_count = await self.store.call_ledger(Ledger.count_evaluation_reports)
         if report_count != self._combined_count:
-            self.results = await self.store.call_ledger(
-                read_federated_results, ledger, self.settings.evaluation
-            )
+            self.results = await self.store.run_with_ledger(read_federated_results, self.settings.evaluation)
             self._combined_count = report_count
 
     def collect_metrics(self) -> dict[str, float]:

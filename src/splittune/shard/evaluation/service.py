@@ -14,6 +14,8 @@ from splittune.config.run import RunSettings
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.evaluation.coding import decode_activation, encode_activation, encode_adapters
 from splittune.evaluation.schedule import select_candidate
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import EvaluationReport
 from splittune.model.batch import BatchLayout
 from splittune.model.divergence import compute_excess_loss
 from splittune.model.head import OutputHead
@@ -30,7 +32,6 @@ from splittune.shard.api.routes import PhoneRoute
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.store_client import StoreClient
-from splittune.store.evaluations import EvaluationReport
 
 MAX_GRANT_COUNT = 16
 GRANT_SECONDS = 30.0
@@ -93,13 +94,12 @@ class EvaluationService:
 
     async def admit_phone(self, phone_id: bytes, request: EvaluationRequest) -> EvaluationGrant:
         layout = self._parse_layout(request)
-        ledger = self.store.ledger
         self.candidates.run_tracker.require_current()
-        record = await self.store.call_ledger(ledger.read_phone, phone_id)
+        record = await self.store.call_ledger(Ledger.read_phone, phone_id)
         if record is None or not record.is_evaluating:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone trains, so it may not evaluate")
         newest = await self.candidates.fetch_newest_candidate()
-        reports = await self.store.call_ledger(ledger.list_evaluation_reports, phone_id)
+        reports = await self.store.call_ledger(Ledger.list_phone_reports, phone_id)
         baseline_indexes = await self.candidates.fetch_baseline_indexes(newest.candidate_index)
         index = select_candidate(reports, request.batch_id, baseline_indexes, newest.candidate_index)
         if index is None:
@@ -140,7 +140,7 @@ class EvaluationService:
             batch_id=grant.batch_id,
             sums=msgspec.msgpack.encode(result.sums),
         )
-        await self.store.call_ledger(self.store.ledger.save_evaluation_report, report)
+        await self.store.call_ledger(Ledger.save_evaluation_report, report)
         return Message()
 
     def _parse_layout(self, request: EvaluationRequest) -> BatchLayout:
@@ -182,14 +182,14 @@ class EvaluationService:
     async def _load_adapters(self, candidate_index: int) -> _CandidateAdapters:
         adapters = self._adapters.pop(candidate_index, None)
         if adapters is None:
-            adapters = await self.store.call_ledger(self._read_adapters, candidate_index)
+            adapters = await self.store.run_with_ledger(self._read_adapters, candidate_index)
         self._adapters[candidate_index] = adapters
         if len(self._adapters) > MAX_CACHED_CANDIDATE_COUNT:
             del self._adapters[next(iter(self._adapters))]
         return adapters
 
-    def _read_adapters(self, candidate_index: int) -> _CandidateAdapters:
-        weights = torch.from_numpy(self.store.ledger.read_candidate_adapters(candidate_index).weights)
+    def _read_adapters(self, ledger: Ledger, candidate_index: int) -> _CandidateAdapters:
+        weights = torch.from_numpy(ledger.read_candidate_adapters(candidate_index).weights)
         layout = self.model.spec.phone_layout
         return _CandidateAdapters(
             phone_frame=encode_adapters(weights[: layout.value_count].numpy(), layout),

@@ -5,10 +5,10 @@ import zlib
 from collections import OrderedDict
 
 from splittune.codec.interface import AdapterCodec
+from splittune.ledger.records import AdapterVersion, Stream
 from splittune.protocol.messages import AdapterSync, AdmitRequest
 from splittune.run.credentials import Signer
 from splittune.shard.run_tracker import RunTracker
-from splittune.store.records import AdapterVersion, Stream
 
 CACHED_SYNC_COUNT = 32
 

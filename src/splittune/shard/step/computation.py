@@ -12,9 +12,9 @@ import torch
 
 from splittune.codec.error_bound import require_finite
 from splittune.codec.interface import Codec, StepContext, TensorKind
+from splittune.ledger.records import AdapterVersion
 from splittune.monitoring import create_counters
 from splittune.shard.step.passes import LocalPasses, PassInput
-from splittune.store.records import AdapterVersion
 from splittune.training.head_correction import compute_cancelled_rows, decode_head_gradient
 from splittune.training.update_weight import count_weighted_tokens
 

@@ -10,12 +10,12 @@ import numpy as np
 import torch
 
 from splittune.forking import ForkedWorkers, WorkerExitError
+from splittune.ledger.records import AdapterVersion
 from splittune.model.backend import set_thread_count
 from splittune.model.batch import BatchLayout, join_rows, split_layout, split_rows
 from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel
 from splittune.shard.step.passes import MIN_CONCURRENT_VALUE_COUNT, LocalPasses, PassGradients, PassInput
-from splittune.store.records import AdapterVersion
 
 MAX_HIDDEN_SIZE = 1024
 """Threads scale on a wider model, and each part of a pass would read all of its weights from memory."""

@@ -10,6 +10,7 @@ import numpy as np
 from splittune.codec.interface import StepContext
 from splittune.config.run import RunSettings
 from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.ledger.records import Stream
 from splittune.model.batch import BatchLayout
 from splittune.protocol.messages import (
     AdmitReply,
@@ -22,14 +23,13 @@ from splittune.protocol.messages import (
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
 from splittune.shard.admission.service import Admission
-from splittune.shard.participation import is_step_saved, require_participation
+from splittune.shard.participation import require_participation
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.routing import Router, estimate_keyframe_fraction
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.adapter_sync import SyncEncoder
 from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
-from splittune.store.records import Stream
 from splittune.training.repetition_limit import compute_copy_limit
 
 
@@ -154,23 +154,16 @@ class GrantService:
         target = self.router.choose_rebalancing_target(
             request.remaining_token_count,
             keyframe_fraction,
-            self.gate.tracker.verified_shards,
+            self.gate.tracker.shards,
             time.monotonic(),
         )
         if target is not None:
             self.admission.remove_phone(phone_id)
             raise RefusalError(RefusalCode.REBALANCED, f"{target.url} {target.shard_id}")
 
-    async def _require_open_run(self, phone_id: bytes, offer: StepOffer) -> None:
-        gate = self.gate
-        gate.require_open_run(
-            is_replay=gate.is_finishing
-            and await is_step_saved(gate.tracker.store, phone_id, offer.step_index)
-        )
-
     async def _build_context(self, phone_id: bytes, offer: StepOffer) -> StepContext:
         layout = parse_layout(offer, self.settings)
-        await self._require_open_run(phone_id, offer)
+        self.gate.require_open_run()
         progress = self.gate.tracker.view.progress
         plan = self.gate.plan_traffic(progress)
         copy_limit = compute_copy_limit(
@@ -199,5 +192,5 @@ class GrantService:
                 )
                 await self.attempts.add_attempt(attempt, may_wait=may_wait)
             # The run may have been paused or closed during the wait.
-            await self._require_open_run(attempt.phone_id, attempt.offer)
+            self.gate.require_open_run()
         self.observe_stage(StepStage.ADMITTED)

@@ -5,16 +5,13 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable, Coroutine, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from typing import Any
+from collections.abc import Awaitable, Callable, Generator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
-from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
+from splittune.ledger.records import AnyUpdate, Outcome, PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate
+from splittune.ledger.submissions import RunConstants, Submission, plan_submissions
 from splittune.protocol.refusals import REFUSAL_RULES
-from splittune.store.ledger import Ledger
-from splittune.store.records import PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate
-from splittune.store.submissions import Submission, UpdateGroup
-from splittune.store.update_rules import AnyUpdate, Outcome
 
 logger = logging.getLogger(__name__)
 
@@ -23,33 +20,35 @@ MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
 FAILURE_REPORT_SECONDS = 15.0
 """A failed commit counts for this long unless a later one succeeds, since none may follow."""
-SUM_INTERVAL_SECONDS = 0.02
-"""While a submission awaits its reply, the queued updates are added to the next one this often."""
+
+Replies = Sequence[Outcome | None]
 
 
 class GroupCommitter:
     """Submits at once when idle. Under load, one submission takes all updates since the previous one.
 
-    A commit raises RefusalError at the latest after the store's `timeout_seconds`. After STORE_UNAVAILABLE or
-    a cancellation, an update that was submitted may still be stored.
+    A commit raises RefusalError at the latest after `timeout_seconds`. After STORE_UNAVAILABLE or a
+    cancellation, an update that was submitted may still be stored.
     """
 
     def __init__(
         self,
-        ledger: Ledger,
+        get_run: Callable[[], RunConstants],
         shard_id: str,
-        submit: Callable[[Submission], Coroutine[Any, Any, list[Outcome | None]]],
+        submit: Callable[[Submission], Awaitable[Replies]],
+        timeout_seconds: float,
     ) -> None:
-        self._ledger = ledger
+        self.timeout_seconds = timeout_seconds
+        self._get_run = get_run
         self._shard_id = shard_id
         self._submit = submit
+        # A dedicated thread keeps the sums from queuing behind other work in the loop's default executor.
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="group-sum")
         self._queued: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._committing: dict[asyncio.Future[Outcome], AnyUpdate] = {}
-        self._next_group: UpdateGroup | None = None
-        """Only the commit thread uses it."""
         self._pending_bytes = 0
         self._has_updates = asyncio.Event()
-        self._stopped: Future[Any] = Future()
+        self._is_stopped = False
         self._is_store_available = True
         self._failure_time = -math.inf
         self._group_count = 0
@@ -79,7 +78,7 @@ class GroupCommitter:
         return receipt
 
     async def _commit_update(self, update: AnyUpdate) -> SavedStep | SavedPhoneUpdate:
-        if self._stopped.done():
+        if self._is_stopped:
             raise self._build_refusal(RefusalCode.STORE_UNAVAILABLE, "the shard is stopping")
         pending_count = len(self._queued) + len(self._committing)
         if pending_count >= MAX_PENDING_UPDATE_COUNT or self._pending_bytes >= MAX_PENDING_BYTES:
@@ -89,7 +88,7 @@ class GroupCommitter:
         self._pending_bytes += update.gradient.nbytes
         self._has_updates.set()
         try:
-            async with asyncio.timeout(self._ledger.settings.timeout_seconds):
+            async with asyncio.timeout(self.timeout_seconds):
                 outcome = await future
         except TimeoutError:
             outcome = RefusalCode.STORE_UNAVAILABLE
@@ -102,62 +101,58 @@ class GroupCommitter:
 
     async def run(self) -> None:
         """Commit groups until cancelled."""
-        # A dedicated thread keeps the sums from queuing behind other work in the loop's default executor.
-        executor = ThreadPoolExecutor(1, thread_name_prefix="group-commit")
-        loop = asyncio.get_running_loop()
         try:
             while True:
                 await self._has_updates.wait()
                 self._has_updates.clear()
                 self._committing, self._queued = self._queued, {}
                 if updates := list(self._committing.values()):
-                    outcomes = await loop.run_in_executor(executor, self._commit_group, updates, loop)
-                    _resolve_futures(list(self._committing), outcomes)
+                    _resolve_futures(list(self._committing), await self._commit_group(updates))
                     self._committing = {}
         finally:
+            self._is_stopped = True
             futures = [*self._committing, *self._queued]
             _resolve_futures(futures, [RefusalCode.STORE_UNAVAILABLE] * len(futures))
-            self._stopped.set_result(None)
-            executor.shutdown(wait=False)
+            self._executor.shutdown(wait=False)
 
-    def _commit_group(self, updates: list[AnyUpdate], loop: asyncio.AbstractEventLoop) -> list[Outcome]:
-        def submit(submission: Submission) -> list[Outcome | None]:
-            if not self._stopped.done():
-                reply = asyncio.run_coroutine_threadsafe(self._submit(submission), loop)
-                while not wait([reply, self._stopped], SUM_INTERVAL_SECONDS, FIRST_COMPLETED).done:
-                    self._next_group = self._sum_updates(list(self._queued.values()))
-            if self._stopped.done():
-                return [RefusalCode.STORE_UNAVAILABLE] * len(submission.updates)
-            return reply.result()
-
-        try:
-            outcomes = self._ledger.commit_group(self._shard_id, self._sum_updates(updates), submit)
-        except StoreUnavailableError as error:
-            if self._is_store_available:
-                logger.warning("refusing commits: %s", error)
-            self._failure_time = time.monotonic()
-            self._is_store_available = False
-            self._store_error_count += 1
-            return [RefusalCode.STORE_UNAVAILABLE] * len(updates)
-        except LedgerRollbackError as error:
-            logger.error("refusing commits: %s", error)
-            return [RefusalCode.LEDGER_ROLLBACK] * len(updates)
+    async def _commit_group(self, updates: list[AnyUpdate]) -> list[Outcome]:
+        plan = plan_submissions(self._get_run(), self._shard_id, updates)
+        step = await asyncio.wrap_future(self._executor.submit(_advance_plan, plan, None))
+        while isinstance(step, Submission):
+            try:
+                replies = await self._submit(step)
+            except StoreUnavailableError as error:
+                self._record_failure(error)
+                return [RefusalCode.STORE_UNAVAILABLE] * len(updates)
+            if None in replies:
+                step = await asyncio.wrap_future(self._executor.submit(_advance_plan, plan, replies))
+            else:
+                step = _advance_plan(plan, replies)
         self._is_store_available = True
         self._group_count += 1
-        return outcomes
+        return step
 
-    def _sum_updates(self, updates: list[AnyUpdate]) -> UpdateGroup:
-        """Take over `_next_group`, unless one of its updates was cancelled."""
-        group, self._next_group = self._next_group, None
-        if group is None or list(map(id, group)) != list(map(id, updates[: len(group)])):
-            group = UpdateGroup(self._ledger.run_constants)
-        group.add_updates(updates[len(group) :])
-        return group
+    def _record_failure(self, error: StoreUnavailableError) -> None:
+        if self._is_store_available:
+            logger.warning("refusing commits: %s", error)
+        self._failure_time = time.monotonic()
+        self._is_store_available = False
+        self._store_error_count += 1
 
     def _build_refusal(self, code: RefusalCode, detail: str = "") -> RefusalError:
         if not REFUSAL_RULES[code].is_temporary:
             return RefusalError(code, detail)
         return RefusalError(code, detail, RETRY_SECONDS * random.uniform(0.5, 1.5))
+
+
+def _advance_plan(
+    plan: Generator[Submission, Replies, list[Outcome]], replies: Replies | None
+) -> Submission | list[Outcome]:
+    """Sum the updates that still lack an outcome, or return all outcomes."""
+    try:
+        return next(plan) if replies is None else plan.send(replies)
+    except StopIteration as end:
+        return end.value
 
 
 def _resolve_futures(futures: Sequence[asyncio.Future[Outcome]], outcomes: Sequence[Outcome]) -> None:

@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 import torch
 
+from splittune.ledger.records import AdapterVersion
 from splittune.model.batch import BatchLayout
 from splittune.model.head import OutputHead
 from splittune.model.parts import ShardModel, ShardPass
-from splittune.store.records import AdapterVersion
 from splittune.training.head_correction import ReceivedGradient, add_prediction_term
 from splittune.training.plausibility import is_head_gradient_plausible
 

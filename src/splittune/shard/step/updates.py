@@ -11,16 +11,15 @@ import numpy as np
 from splittune.codec.interface import AdapterCodec
 from splittune.config.training import ClipNorms
 from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.ledger.records import PhoneUpdate, ShardUpdate, StoredReceipt, Stream
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
 from splittune.run.credentials import Signer
-from splittune.shard.admission.fleet_claims import FleetClaims
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.attempts import Attempt
 from splittune.shard.step.computation import GradientResult
 from splittune.shard.step.group_commit import GroupCommitter
-from splittune.store.records import PhoneUpdate, ShardUpdate, StoredReceipt, Stream
 from splittune.training.update_weight import WeightedUpdate, weigh_update
 
 MAX_LOSS_PER_TOKEN = 100.0
@@ -36,7 +35,7 @@ COUNTER_NAMES = (
 class UpdateService:
     signer: Signer
     tracker: RunTracker
-    claims: FleetClaims
+    get_lease_number: Callable[[], int]
     committer: GroupCommitter
     adapter_codec: AdapterCodec
     clip_norms: ClipNorms
@@ -58,7 +57,7 @@ class UpdateService:
         """Return the step's receipt, which may name an earlier attempt, and the version of the pass."""
         if attempt.is_lease_expired:
             raise RefusalError(RefusalCode.ATTEMPT_EXPIRED, "the shard's lease has expired")
-        lease_expiry_count = self.claims.expiry_count
+        lease_number = self.get_lease_number()
         start_time = time.monotonic()
         offer = attempt.offer
         layout = attempt.context.layout
@@ -83,7 +82,7 @@ class UpdateService:
             gradient=gradient,
             weight=weight,
             held_receipt=held_receipt,
-            lease_expiry_count=lease_expiry_count,
+            lease_number=lease_number,
         )
         self.observe_stage(StepStage.BEFORE_COMMIT)
         saved = await self.committer.commit_shard_update(update)

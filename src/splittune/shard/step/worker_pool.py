@@ -6,13 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from splittune.errors import RefusalCode
+from splittune.ledger.records import AdapterVersion
 from splittune.model.backend import set_thread_count
 from splittune.shard.admission.service import Admission
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.attempts import Attempt
 from splittune.shard.step.passes import MIN_CONCURRENT_VALUE_COUNT
-from splittune.store.records import AdapterVersion
 
 Result = TypeVar("Result")
 

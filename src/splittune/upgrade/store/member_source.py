@@ -90,7 +90,9 @@ async def _open_members(settings: StoreSettings) -> AsyncIterator[StoreSet]:
 
 async def _list_names(stores: StoreSet, prefix: str) -> set[str]:
     try:
-        listings = await stores.gather_results(lambda member: member.list_objects(prefix), stores.is_all)
+        listings = await stores.gather_results(
+            lambda member: member.store.list_objects(prefix), stores.is_all
+        )
     except StoreUnavailableError as error:
         raise StoreUnavailableError(
             f"the store has no log of this run, and an upgrade needs all its members: {error}"

@@ -13,7 +13,14 @@ from typing import TypeVar
 from splittune.commitlog import LogTip, StoreSet, has_log, read_tip
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import FILE_PREFIX, SQLITE_PREFIX, StoreKind, get_store_kind
-from splittune.errors import LogExistsError, LogNotFoundError, NotLeaderError, ObjectLostError
+from splittune.errors import (
+    LedgerRollbackError,
+    LogExistsError,
+    LogNotFoundError,
+    NotLeaderError,
+    ObjectLostError,
+    StoreUnavailableError,
+)
 from splittune.ledger.importing import import_run
 from splittune.ledger.opening import open_stores
 from splittune.upgrade.store.contents import read_run_contents
@@ -60,7 +67,12 @@ def upgrade_store(settings: StoreSettings, run_id: bytes) -> None:
 @contextlib.contextmanager
 def open_readable_store(settings: StoreSettings, run_id: bytes) -> Iterator[StoreSettings]:
     """Yield `settings`, or those of a temporary copy if only an earlier release has stored the run."""
-    if not _may_be_old(settings.url) or _has_log(settings, run_id):
+    try:
+        is_current = not _may_be_old(settings.url) or _has_log(settings, run_id)
+    except (StoreUnavailableError, LedgerRollbackError):
+        # The caller's first read reports it, and may be retried.
+        is_current = True
+    if is_current:
         yield settings
         return
     with tempfile.TemporaryDirectory(prefix="splittune-upgrade-") as directory:

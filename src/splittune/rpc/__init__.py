@@ -1,0 +1,1 @@
+"""Requests to aggregators, as shards, other aggregators and operator commands send them."""

@@ -1,0 +1,98 @@
+"""The ledger as an operator's command uses it: through the leader if one answers, and else directly."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import Any
+
+from splittune.commitlog import read_tip
+from splittune.errors import (
+    ConfigurationError,
+    LedgerRollbackError,
+    LogNotFoundError,
+    NotLeaderError,
+    ObjectLostError,
+    StaleBlobError,
+    StoreUnavailableError,
+)
+from splittune.ledger.client import Ledger
+from splittune.ledger.connection import RemoteCall, StandaloneConnection
+from splittune.ledger.node import LedgerNode, require_manifest
+from splittune.ledger.opening import open_node
+from splittune.ledger.operations import Operation, OperationKind, lifecycle
+from splittune.protocol import aggregation
+from splittune.protocol.aggregation import AggregatorContact
+from splittune.rpc.access import RunAccess
+from splittune.rpc.leader import PROBE_TIMEOUT_SECONDS, verify_leader
+from splittune.rpc.transport import Transport
+from splittune.rpc.watermark import Watermark
+
+
+class _CommandConnection(StandaloneConnection):
+    def __init__(self, access: RunAccess, resources: contextlib.ExitStack, is_read_only: bool) -> None:
+        super().__init__(open_node(access.store, access.run_id, access.manifest), self._find_remote_call)
+        self._access = access
+        self._resources = resources
+        self._is_read_only = is_read_only
+        self._transport = Transport(access.signing_key, Watermark())
+        self._leader: AggregatorContact | None = None
+
+    async def call_operation(self, operation: Operation[..., Any], args: Sequence[Any]) -> Any:
+        if self._is_read_only and operation.kind is OperationKind.COMMAND:
+            raise ConfigurationError(
+                "the run's store is of an older release; start an aggregator to upgrade it"
+            )
+        return await super().call_operation(operation, args)
+
+    def close(self) -> None:
+        if not self._loop.is_closed():
+            self.run_coroutine(self._transport.close())
+        super().close()
+        self._resources.close()
+
+    async def _find_remote_call(self, node: LedgerNode) -> RemoteCall | None:
+        if self._leader is None:
+            # The node reports a store that is missing or damaged.
+            with contextlib.suppress(
+                StoreUnavailableError, LedgerRollbackError, LogNotFoundError, TimeoutError
+            ):
+                if address := (await read_tip(node.stores)).address:
+                    contact = aggregation.decode_address(address)
+                    async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                        await verify_leader(self._transport, node.stores, contact)
+                        manifest = await self._call_leader(contact, lifecycle.read_manifest, ())
+                    require_manifest(node.run_id, manifest, self._access.manifest)
+                    self._leader = contact
+        leader = self._leader
+        return None if leader is None else lambda operation, args: self._call_leader(leader, operation, args)
+
+    async def _call_leader(
+        self, contact: AggregatorContact, operation: Operation[..., Any], args: Sequence[Any]
+    ) -> Any:
+        path, body = aggregation.LEDGER_PATH + operation.name, operation.encode_arguments(args)
+        try:
+            reply = await self._transport.send_request(
+                contact,
+                path,
+                body,
+                silence_seconds=self._access.store.timeout_seconds,
+                exchanges_watermarks=False,
+            )
+        except (ObjectLostError, StaleBlobError):
+            raise
+        except (StoreUnavailableError, LedgerRollbackError) as error:
+            self._leader = None
+            raise NotLeaderError(str(error)) from None
+        return operation.decode_result(reply)
+
+
+def open_command_ledger(
+    access: RunAccess, resources: contextlib.ExitStack | None = None, *, is_read_only: bool = False
+) -> Ledger:
+    """Return a client that does not connect yet. Closing it closes `resources`.
+
+    Only a leader knows the running shards, so without one `read_status` lists none.
+    """
+    return Ledger(
+        _CommandConnection(access, resources or contextlib.ExitStack(), is_read_only), access.run_id
+    )

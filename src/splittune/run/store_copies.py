@@ -1,0 +1,168 @@
+"""Backups of a run's log, and moves to another store after which only that store accepts updates."""
+
+import asyncio
+import contextlib
+import dataclasses
+import re
+
+from splittune.commitlog import LogFollower, LogPosition, StoreSet, copy_log
+from splittune.config.store import StoreSettings
+from splittune.config.store_url import StoreKind, get_store_kind
+from splittune.errors import (
+    ConfigurationError,
+    LedgerRollbackError,
+    LogExistsError,
+    LogNotFoundError,
+    ObjectLostError,
+    StoreUnavailableError,
+)
+from splittune.ledger.client import Ledger
+from splittune.ledger.opening import open_stores
+from splittune.ledger.records import RunState
+from splittune.rpc.access import RunAccess
+from splittune.rpc.commands import open_command_ledger
+from splittune.upgrade.store.migration import open_readable_store, upgrade_store
+
+MIN_COPY_TIMEOUT_SECONDS = 60.0
+"""A copy has many requests in progress, and nothing waits for its failure."""
+
+
+def back_up_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
+    """Copy all that was acknowledged before the call. Servers may run, and the store is not written."""
+    # While a copy is being extended it cannot be opened, so the store's loss then would destroy both.
+    if _has_whole_log(backup, access.run_id):
+        raise ConfigurationError(
+            f"{describe_store(backup.url)} already has a log of this run; choose a new location"
+        )
+    with open_readable_store(access.store, access.run_id) as source:
+        return _copy_log(source, backup, access.run_id)
+
+
+def restore_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
+    """Copy a backup into `access.store`, which must have nothing that the backup lacks."""
+    if not _has_whole_log(backup, access.run_id):
+        raise ConfigurationError(
+            f"{describe_store(backup.url)} has no complete backup of run {access.run_id.hex()}"
+        )
+    try:
+        return _copy_log(backup, access.store, access.run_id)
+    except LogExistsError:
+        raise ConfigurationError(
+            f"{describe_store(access.store.url)} has commits that the backup lacks; "
+            "restore into an empty store with --store"
+        ) from None
+
+
+def move_run(access: RunAccess, target: StoreSettings, *, is_source_lost: bool = False) -> str | None:
+    """Close the run in its store, complete its copy in `target`, and open it there. Safe to repeat.
+
+    `is_source_lost` is the operator's statement that no server can use the run's latest store. If the old
+    store was neither compared with the target nor closed, return the reason.
+    """
+    source_error, target_name = None, describe_store(target.url)
+    with (
+        open_command_ledger(access) as source_ledger,
+        open_command_ledger(dataclasses.replace(access, store=target)) as target_ledger,
+    ):
+        try:
+            upgrade_store(access.store, access.run_id)
+            moved_to = source_ledger.read_moved_to()
+        except (LedgerRollbackError, StoreUnavailableError) as error:
+            # A store without the run, such as a directory that was renamed, has nothing to close.
+            if not (is_source_lost or isinstance(error.__context__, LogNotFoundError)):
+                raise ConfigurationError(
+                    f"the old store can be neither copied nor closed ({error}). Make it reachable and "
+                    "writable. If it is lost, add --old-store-lost, which gives up all that the new one lacks"
+                ) from None
+            source_error, moved_to = str(error), None
+            upgrade_store(target, access.run_id)
+        if moved_to == "":
+            moved_to = _close_source(access, target, source_ledger, target_ledger, is_source_lost)
+        if moved_to == target_name:
+            # A target that is ahead was opened by an earlier attempt.
+            with contextlib.suppress(LogExistsError):
+                _copy_log(access.store, target, access.run_id)
+        # The closing entry is copied with the rest, so only a copy that was made for this move names itself.
+        if target_moved_to := target_ledger.read_moved_to():
+            if target_moved_to != target_name and not is_source_lost:
+                raise ConfigurationError(
+                    f"the run has moved out of the new store to {target_moved_to}, and may be open there; "
+                    "name that store. If it is lost, or no store has the run open, add --old-store-lost"
+                )
+            target_ledger.set_moved_to("")
+    return source_error
+
+
+def describe_store(url: str) -> str:
+    """Return `url` without its credentials."""
+    if get_store_kind(url) is StoreKind.DIRECTORY:
+        return url
+    location, _, query = re.sub("://[^/]*@", "://", url, count=1).partition("?")
+    options = [option for option in query.split("&") if re.match("(endpoint|host|port|dbname)=", option)]
+    return "?".join(filter(None, [location, "&".join(options)]))
+
+
+def _close_source(
+    access: RunAccess,
+    target: StoreSettings,
+    source_ledger: Ledger,
+    target_ledger: Ledger,
+    is_source_lost: bool,
+) -> str | None:
+    """Return the name of the target if it is to get all of the source, and None if it stays as it is."""
+    status, target_name = source_ledger.read_status(), describe_store(target.url)
+    is_halted = status.state is RunState.HALTED
+    # A store that has rolled back may give way to a newer backup, and a halted one to any.
+    is_superseded = (
+        (is_halted or is_source_lost)
+        and _has_whole_log(target, access.run_id)
+        and not target_ledger.read_moved_to()
+        and (is_halted or target_ledger.read_status().token_count > status.token_count)
+    )
+    if is_superseded and not is_source_lost:
+        raise ConfigurationError(
+            "the run is halted in the old store; to use the backup in the new one, add --old-store-lost"
+        )
+    if not is_superseded:
+        # Most is copied while the run is still open. This also proves that the target is usable.
+        try:
+            _copy_log(access.store, target, access.run_id)
+        except LogExistsError:
+            raise ConfigurationError(
+                "the new store has commits that the old one lacks; use an empty store. If the old store has "
+                "rolled back, stop all servers and add --old-store-lost"
+            ) from None
+    source_ledger.set_moved_to(f"a backup in {target_name}" if is_superseded else target_name)
+    return None if is_superseded else target_name
+
+
+def _open_for_copy(settings: StoreSettings, run_id: bytes, *, create: bool = False) -> StoreSet:
+    timeout_seconds = max(settings.timeout_seconds, MIN_COPY_TIMEOUT_SECONDS)
+    return open_stores(dataclasses.replace(settings, timeout_seconds=timeout_seconds), run_id, create=create)
+
+
+def _copy_log(source: StoreSettings, destination: StoreSettings, run_id: bytes) -> LogPosition:
+    async def copy_and_close() -> LogPosition:
+        stores = [_open_for_copy(source, run_id), _open_for_copy(destination, run_id, create=True)]
+        try:
+            return await copy_log(stores[0], stores[1])
+        finally:
+            await asyncio.gather(*(each.close() for each in stores))
+
+    return asyncio.run(copy_and_close())
+
+
+def _has_whole_log(settings: StoreSettings, run_id: bytes) -> bool:
+    """An interrupted copy has a gap."""
+
+    async def replay_log() -> bool:
+        stores = _open_for_copy(settings, run_id)
+        try:
+            await LogFollower(stores).catch_up()
+        except (LogNotFoundError, ObjectLostError):
+            return False
+        finally:
+            await stores.close()
+        return True
+
+    return asyncio.run(replay_log())

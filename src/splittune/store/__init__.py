@@ -1,1 +1,0 @@
-"""The ledger: phones, updates, rounds and adapter versions."""
