@@ -242,7 +242,7 @@ def test_shard_url_that_init_accepts_is_requested_in_ascii(tmp_path, run, monkey
         ("manifest", lambda text: text.replace('"digest": "', '"digest": "../'), "malformed"),
         (
             "manifest",
-            lambda text: text.replace('"format_version": 2', '"format_version": 9'),
+            lambda text: text.replace('"format_version": ', '"format_version": 9'),
             "upgrade splittune",
         ),
     ],

@@ -41,6 +41,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if self.path == "/blocked":
             self.server.unblocked.wait()
         self.send_response_only(429 if self.path == "/refuse" else self.server.status)
+        if self.path == "/proxied":
+            self.send_header("Date", self.date_time_string())
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -143,7 +145,7 @@ def test_bodies_of_any_size_share_one_connection(server, connection):
     assert post_request(connection, "/refuse") == (429, b"body")
     assert len({address for _, address, _ in server.requests}) == 1
     host = f"127.0.0.1:{server.server_port}"
-    assert server.requests[0][2] == {"Host": host, "Content-Length": "0", "Authorization": "Bearer secret"}
+    assert server.requests[1][2] == {"Host": host, "Content-Length": "1", "Authorization": "Bearer secret"}
 
 
 def test_counters_equal_the_bytes_that_a_relay_forwards(server):
@@ -297,6 +299,13 @@ def test_context_trusts_only_the_given_authority():
 def test_invalid_url_is_refused(url):
     with pytest.raises(ConfigurationError, match="must have the form https://HOST"):
         Connection(url, create_client_context(AUTHORITY[0]), Link(), 1)
+
+
+@pytest.mark.parametrize(("path", "expected"), [("/echo", None), ("/proxied", "splittune")])
+def test_user_agent_is_repeated_only_for_a_proxy(server, connection, path, expected):
+    for _ in range(2):
+        post_request(connection, path)
+    assert [headers.get("User-Agent") for _, _, headers in server.requests] == ["splittune", expected]
 
 
 def test_line_break_in_a_credential_is_refused(server, connection):

@@ -1,7 +1,9 @@
 """Opening a TCP connection: name resolution, racing a host's addresses, and HTTP proxies."""
 
 import base64
+import contextlib
 import errno
+import ipaddress
 import os
 import selectors
 import socket
@@ -13,11 +15,11 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from splittune.errors import ConfigurationError
+from splittune.phone.client.http_reply import USER_AGENT, HttpReply
 from splittune.protocol.shard_url import LOCAL_HOSTS
 
 ATTEMPT_DELAY_SECONDS = 0.25
 """Time after which the next address is tried beside the earlier ones. RFC 8305 recommends this value."""
-MAX_PROXY_REPLY_BYTES = 2048
 MIN_TUNNEL_TIMEOUT_SECONDS = 0.1
 TUNNEL_TIMEOUT_SECONDS = 20.0
 """A proxy resolves the name before it answers, and a resolver waits 5 s for each of up to three servers."""
@@ -82,8 +84,9 @@ def find_proxy(scheme: str, host: str, port: int) -> urllib.parse.SplitResult | 
     if host in LOCAL_HOSTS:
         # To a proxy, they would name its own machine.
         return None
-    url = urllib.request.getproxies().get(scheme)
-    if not url or urllib.request.proxy_bypass(f"{host}:{port}"):
+    proxies = urllib.request.getproxies()
+    url = proxies.get(scheme)
+    if not url or urllib.request.proxy_bypass(f"{host}:{port}") or _is_in_ranges(host, proxies.get("no", "")):
         return None
     try:
         proxy = urllib.parse.urlsplit(url if "://" in url else f"http://{url}")
@@ -98,6 +101,15 @@ def find_proxy(scheme: str, host: str, port: int) -> urllib.parse.SplitResult | 
     return proxy
 
 
+def _is_in_ranges(host: str, no_proxy: str) -> bool:
+    """Return whether `host` is an IP address in a listed CIDR range. As in curl, names are not resolved."""
+    for entry in no_proxy.replace(",", " ").replace("[", "").replace("]", "").split():
+        with contextlib.suppress(ValueError):
+            if ipaddress.ip_address(host) in ipaddress.ip_network(entry, strict=False):
+                return True
+    return False
+
+
 def format_proxy_authorization(proxy: urllib.parse.SplitResult) -> str:
     credential = urllib.parse.unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
     return f"Basic {base64.b64encode(credential).decode()}" if proxy.username else ""
@@ -109,20 +121,29 @@ def _open_tunnel(
     target: str,
     add_bytes: Callable[[int, int], None],
 ) -> None:
-    lines = [f"CONNECT {target} HTTP/1.1", f"Host: {target}"]
+    lines = [f"CONNECT {target} HTTP/1.1", f"Host: {target}", f"User-Agent: {USER_AGENT}"]
     if authorization := format_proxy_authorization(proxy):
         lines.append(f"Proxy-Authorization: {authorization}")
     request = "\r\n".join([*lines, "", ""]).encode()
     connected.sendall(request)
     add_bytes(len(request), 0)
-    reply = b""
-    # A TLS server sends nothing before the client's hello, so these reads cannot pass the end of the head.
-    while b"\r\n\r\n" not in reply and (data := connected.recv(MAX_PROXY_REPLY_BYTES - len(reply))):
+    deadline = time.monotonic() + (connected.gettimeout() or TUNNEL_TIMEOUT_SECONDS)
+
+    def receive(max_bytes: int) -> bytes:
+        if time.monotonic() > deadline:
+            raise TimeoutError("timed out")
+        data = connected.recv(max_bytes)
         add_bytes(0, len(data))
-        reply += data
-    status_line = reply.partition(b"\r\n")[0].decode("latin-1")
-    if b"\r\n\r\n" not in reply or not status_line.partition(" ")[2].startswith("2"):
-        raise ConnectionError(f"the proxy {proxy.hostname} of HTTPS_PROXY answered {status_line[:80]!r}")
+        return data
+
+    # A TLS server sends nothing before the client's hello, so these reads cannot pass the end of the head.
+    prefix = f"the proxy {proxy.hostname} of HTTPS_PROXY answered"
+    try:
+        reply = HttpReply(receive)
+    except ConnectionError as error:
+        raise ConnectionError(f"{prefix} without a valid head ({error})") from error
+    if not 200 <= reply.status < 300:
+        raise ConnectionError(f"{prefix} {reply.status} {reply.reason[:80]!r}")
 
 
 def _connect_host(host: str, port: int, timeout_seconds: float, address_cache: AddressCache) -> socket.socket:

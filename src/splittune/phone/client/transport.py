@@ -1,7 +1,6 @@
 """The phone's blocking HTTP client. TLS runs in memory, so that ciphertext is counted at the socket."""
 
 import contextlib
-import http.client
 import math
 import socket
 import ssl
@@ -23,6 +22,7 @@ from splittune.phone.client.dialing import (
     format_proxy_authorization,
     open_socket,
 )
+from splittune.phone.client.http_reply import USER_AGENT, HttpReply
 from splittune.protocol.shard_url import parse_shard_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
@@ -178,12 +178,6 @@ class _MeteredSocket(socket.socket):
         self._link.wait_for_download(len(data))
         return data
 
-    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
-        """`http.client` reads with this method if there is no TLS."""
-        data = self.recv(nbytes or len(buffer))
-        buffer[: len(data)] = data
-        return len(data)
-
     def is_reusable(self) -> bool:
         """Between requests, anything readable is an end of stream, a reset or a TLS alert."""
         self.setblocking(False)
@@ -223,9 +217,7 @@ class HttpConnection:
         parts = urllib.parse.urlsplit(url)
         self._scheme = parts.scheme
         self._host = (parts.hostname or "").encode("idna").decode()
-        self._port = parts.port or (
-            http.client.HTTP_PORT if parts.scheme == "http" else http.client.HTTPS_PORT
-        )
+        self._port = parts.port or (80 if parts.scheme == "http" else 443)
         self.url = url
         self.tcp_timeout_seconds = TCP_TIMEOUT_SECONDS
         """Applies to sockets that are opened later."""
@@ -240,6 +232,8 @@ class HttpConnection:
         self._socket: _MeteredSocket | None = None
         self._stream: SSLTransport | _MeteredSocket | None = None
         self._peer_address: Any = None
+        self._is_direct = False
+        """Whether the last reply had no `Date`, which a proxy must add (RFC 9110, section 6.6.1)."""
         self._is_aborted = False
         self._is_in_request = False
         self._close_lock = threading.RLock()
@@ -272,7 +266,7 @@ class HttpConnection:
     @contextlib.contextmanager
     def stream_reply(
         self, target: str, headers: Mapping[str, str], timeout_seconds: float
-    ) -> Iterator[http.client.HTTPResponse]:
+    ) -> Iterator[HttpReply]:
         """Send a GET request. `timeout_seconds` covers the reply's head, and then each read of its body."""
         with self._open_reply("GET", target, headers, b"", timeout_seconds, sys.maxsize, None) as response:
             assert self._socket is not None
@@ -289,7 +283,7 @@ class HttpConnection:
         timeout_seconds: float,
         max_total_bytes: int,
         on_progress: Callable[[int], None] | None,
-    ) -> Iterator[http.client.HTTPResponse]:
+    ) -> Iterator[HttpReply]:
         head = self._format_head(method, target, headers)
         end_bytes = self.total_bytes + max_total_bytes
         error_type: type[ShardUnreachableError] = HandshakeError
@@ -311,21 +305,20 @@ class HttpConnection:
             # Probes on an idle connection would cost bytes and keep the radio on.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._send_request(head, body, on_progress)
-            with http.client.HTTPResponse(self._stream, method=method) as response:  # type: ignore[arg-type]
-                response.begin()
-                yield response
-                is_complete = response.isclosed() or response.length == 0
+            response = HttpReply(self._stream.recv)  # type: ignore[arg-type]
+            self._is_direct = "date" not in response.headers
+            yield response
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-            if response.will_close or not is_complete:
+            if not response.allows_reuse():
                 self.close()
         except BaseException as error:
             # Also after an interrupt: the next request must never read this request's reply.
             self.close()
-            if isinstance(error, OSError | http.client.HTTPException) and not self._is_aborted:
+            if isinstance(error, OSError) and not self._is_aborted:
                 self.avoid_address()
             if isinstance(error, ssl.SSLCertVerificationError):
                 raise _build_certificate_error(self.url, error) from error
-            if isinstance(error, OSError | http.client.HTTPException):
+            if isinstance(error, OSError):
                 reason = str(error) or type(error).__name__
                 failure = error_type(
                     f"{method} {self._scheme}://{self._host_header}{target} failed: {reason}"
@@ -374,6 +367,9 @@ class HttpConnection:
         if self._scheme == "http" and (proxy := find_proxy(self._scheme, self._host, self._port)):
             target = f"http://{self._host_header}{target}"
             headers = {**headers, "Proxy-Authorization": format_proxy_authorization(proxy)}
+        if method == "GET" or not self._is_direct:
+            # Web application firewalls refuse requests without it. A shard does not read it.
+            headers = {**headers, "User-Agent": USER_AGENT}
         lines = [f"{method} {target} HTTP/1.1", f"Host:{self._host_header}"]
         lines += [f"{name}:{value}" for name, value in headers.items() if value]
         if not all(line.isascii() and line.isprintable() for line in lines):
@@ -456,12 +452,6 @@ class Connection(HttpConnection):
         with self._open_reply(
             "POST", self._path_prefix + path, headers, body, timeout_seconds, max_total_bytes, on_progress
         ) as response:
-            reply_bytes = response.length
-            if reply_bytes is None:
-                reply = response.read(max_reply_bytes + 1)
-                reply_bytes = len(reply)
-            elif reply_bytes <= max_reply_bytes:
-                reply = response.read()
-            if reply_bytes > max_reply_bytes:
-                raise http.client.HTTPException(f"the reply exceeds max_reply_bytes={max_reply_bytes}")
+            if (reply := response.read_body(max_reply_bytes)) is None:
+                raise ConnectionError(f"the reply exceeds max_reply_bytes={max_reply_bytes}")
         return response.status, reply
