@@ -7,3 +7,4 @@
 - **Fix:** The map is removed, so the position selects both again.
 - **Test:** `test_last_users_are_erased_and_a_new_evaluating_user_adds_no_phone`.
 - **Cost:** The earlier, less harmful bug is open again.
+- **Later:** fixed by [the stored assignment](fleet-assignment.md), whose tests replace those named here.

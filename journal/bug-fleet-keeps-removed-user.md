@@ -9,3 +9,4 @@
 - **Open:** Removing any other user moves the later ones, so `fleet` refuses the file before it erases (found by an independent tester, a model):
   `test_user_removed_from_the_start_of_the_file_is_erased`. It needs phones that are selected by user, which
   [failed for evaluating users](bug-evaluating-map-orphans-phones.md). Erasing before the refusal [was undone](bug-fleet-refusal-keeps-last-user.md).
+- **Later:** fixed by [the stored assignment](fleet-assignment.md), whose tests replace those named here.

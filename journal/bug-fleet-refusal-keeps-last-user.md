@@ -8,3 +8,4 @@
   The correct file trained all text a second time, in 4 of 4 runs. That is silent and permanent, whereas the refusal is explicit.
   As a second regression, a refused `fleet --part` locked every assigned phone, which stopped another part with the same `--state-dir` in 4 of 7 runs.
 - **Test:** `test_last_user_is_erased_with_a_fixed_phone_count_or_an_empty_file` is expected to fail.
+- **Later:** fixed by [the stored assignment](fleet-assignment.md), whose tests replace those named here.

@@ -6,3 +6,4 @@
 - **Open:** `test_evaluating_users_keep_their_phones`.
 - **Failed attempt:** A stored map from user to directory was [undone](bug-evaluating-map-orphans-phones.md). A refusal, as for `--data`,
   would stop fleets whose evaluating users change.
+- **Later:** fixed by [the stored assignment](fleet-assignment.md), whose tests replace those named here.

@@ -133,23 +133,21 @@ def test_large_phone_computes_in_several_slots_and_saves_each_sample_once(tmp_pa
         assert harness.ledger.read_status().sample_count == 210
 
 
-def test_restarted_fleet_refuses_to_move_a_user_to_another_phone(tmp_path):
+def test_restarted_fleet_trains_no_message_twice(tmp_path):
     data_path = write_data_file(tmp_path / "messages.jsonl", [3, 4])
     rows = data_path.read_text()
     new_row = '{"user": "new", "text": "see you soon"}\n'
     with start_harness(tmp_path, {"training.epochs": 1, "codec.name": "none"}) as harness:
-        for content, options, expected_status, expected_count in (
-            (rows, (), 0, 7),
-            (new_row + rows, (), 2, 7),
-            (rows, ("--phones", 1), 2, 7),
-            (rows, ("--phones", 3), 2, 7),
-            (rows + "\n" + new_row, (), 0, 8),
+        for content, options, expected_count in (
+            (rows, (), 7),
+            (new_row + rows, (), 8),
+            (rows + "\n" + new_row, ("--phones", 1), 8),
         ):
             data_path.write_text(content)
             paths = ("--data", data_path, "--state-dir", harness.phones_directory)
             result = run_command("fleet", harness.run.phone_path, *paths, *options)
-            assert result.returncode == expected_status, result.stderr
-            assert ("would move from phone" in result.stderr) == bool(expected_status)
+            assert result.returncode == 0, result.stderr
+            assert ("keep their 3 phones" in result.stderr) == bool(options)
             assert harness.ledger.read_status().sample_count == expected_count
 
 

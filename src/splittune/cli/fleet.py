@@ -6,7 +6,7 @@ from pathlib import Path
 
 from splittune.cli import options
 from splittune.cli.phone import PACKAGE_DIRECTORY_NAME
-from splittune.config.simulation import FleetSettings
+from splittune.errors import NoMessagesError
 from splittune.processes import configure_allocator, raise_open_file_limit
 
 
@@ -25,7 +25,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=_parse_part,
         default=(0, 1),
         metavar="INDEX/COUNT",
-        help="run every COUNT-th phone from INDEX on, to divide a fleet among machines",
+        help="run one of COUNT parts of the phones, to divide a fleet among machines",
+    )
+    parser.add_argument(
+        "--replace-users",
+        action="store_true",
+        help="accept a file with none of the fleet's users, or with no rows, and erase those users' text",
     )
     options.add_setting_options(parser, *options.FLEET_OPTIONS, *options.COLUMN_OPTIONS)
 
@@ -45,21 +50,21 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package
     from splittune.phone.runtime import load_phone_runtime
-    from splittune.simulation.assignment import lock_assignment
-    from splittune.simulation.corpus import read_corpus
+    from splittune.simulation.assignment import assign_phones, lock_assignment
+    from splittune.simulation.corpus import Corpus, read_corpus
     from splittune.simulation.fleet import Fleet
-    from splittune.simulation.population import Population
     from splittune.simulation.simulated_phone import SessionEnd
 
-    population = Population(
-        read_corpus(arguments.data, settings.data, LogObserver().report_task), settings.fleet
-    )
-    evaluating_corpus = (
-        read_corpus(arguments.eval_data, settings.data, LogObserver().report_task)
-        if arguments.eval_data
-        else {}
-    )
-    evaluating = Population(evaluating_corpus, FleetSettings())
+    def read_users(path: Path) -> Corpus:
+        try:
+            return read_corpus(path, settings.data, LogObserver().report_task)
+        except NoMessagesError as error:
+            if not arguments.replace_users:
+                raise NoMessagesError(f"{error}; to erase its former users, pass --replace-users") from None
+            return {}
+
+    corpus = read_users(arguments.data)
+    evaluating_corpus = read_users(arguments.eval_data) if arguments.eval_data else None
     # Phones are forked, and a forked process cannot use its parent's CUDA context.
     compute = dataclasses.replace(settings.compute, device="cpu")
     bundle_directory = arguments.bundle_directory
@@ -71,13 +76,28 @@ def run_command(arguments: argparse.Namespace) -> None:
                 enrolment_path, bundle_directory, timeout_seconds=settings.phone.offline_timeout_seconds
             )
     runtime = load_phone_runtime(bundle_directory, compute, arguments.model, expands_weights=True)
-    fleet = Fleet(
-        runtime, population, arguments.state_dir, settings.fleet, settings.phone, evaluating, enrolment_path
+    training, evaluating = assign_phones(
+        arguments.state_dir,
+        runtime.bundle,
+        settings.fleet,
+        corpus,
+        evaluating_corpus,
+        may_replace_users=arguments.replace_users,
     )
-    part_index, part_count = arguments.part
+    fleet = Fleet(
+        runtime,
+        training.population,
+        arguments.state_dir,
+        settings.fleet,
+        settings.phone,
+        evaluating.population,
+        enrolment_path,
+    )
+    part = arguments.part
     outcomes = fleet.run_phones(
-        range(part_index, population.phone_count, part_count),
-        range(part_index, evaluating.phone_count, part_count),
+        training.list_phone_indexes(part),
+        evaluating.list_phone_indexes(part),
+        training.list_removed_keys(part) + evaluating.list_removed_keys(part),
     )
     print(
         f"{outcomes[SessionEnd.FINISHED]} phones finished, {outcomes[SessionEnd.ABANDONED]} abandoned the run"

@@ -1,17 +1,73 @@
-"""The stored assignment of a fleet's users to its phones."""
+"""The stored assignment of a fleet's users to its phones (journal/fleet-assignment.md).
+
+A user keeps the same phones for the life of the state directory, and a phone never gains a user.
+"""
 
 import contextlib
 import fcntl
 import hashlib
-import re
-from collections.abc import Iterable, Iterator
+import itertools
+import logging
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
+from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS, replace_file
-from splittune.simulation.population import Population
+from splittune.phone.session.erasure import read_run_id
+from splittune.phone.state.phone_state import require_related_run
+from splittune.protocol.manifest import PhoneBundle
+from splittune.simulation.corpus import Corpus
+from splittune.simulation.population import MISSING_INDEX, Population, Segment, divide_messages
+from splittune.simulation.simulated_phone import PhoneKey, list_phone_keys
+from splittune.upgrade.fleet_assignment import Division, list_old_files, read_old_division
+
+ASSIGNMENT_FORMAT_VERSION = 2
+_DIGEST_BYTES = 8
+
+logger = logging.getLogger(__name__)
+
+
+class _Share(msgspec.Struct, array_like=True):
+    """One user's messages on one phone."""
+
+    phone_index: int
+    message_digests: bytes | None = None
+    """Stored if a message's index selects its phone or its nights. That of a deleted message is zero."""
+
+
+class _StoredAssignment(msgspec.Struct, kw_only=True):
+    format_version: int = ASSIGNMENT_FORMAT_VERSION
+    run_id: str
+    night_count: int
+    mean_messages_per_phone: int | None
+    part_keys: dict[int, int]
+    """By the index of every phone that the fleet has had. Modulo the number of parts, it is the part."""
+    shares: dict[str, list[_Share]]
+    """By user digest, as is `removed_users`."""
+    removed_users: list[str] = []
+
+
+@dataclass(frozen=True)
+class Assignment:
+    population: Population
+    part_keys: dict[int, int]
+    removed_keys: list[PhoneKey]
+    """The phones that have a directory, and no user in the file."""
+
+    def list_phone_indexes(self, part: tuple[int, int]) -> list[int]:
+        """`part` is an index and a count."""
+        return [index for index in self.population.phone_indexes if self._is_in_part(index, *part)]
+
+    def list_removed_keys(self, part: tuple[int, int]) -> list[PhoneKey]:
+        return [key for key in self.removed_keys if self._is_in_part(key.index, *part)]
+
+    def _is_in_part(self, phone_index: int, part_index: int, part_count: int) -> bool:
+        return self.part_keys[phone_index] % part_count == part_index
 
 
 @contextlib.contextmanager
@@ -23,62 +79,212 @@ def lock_assignment(directory: Path) -> Iterator[None]:
         yield
 
 
-def register_assignment(directory: Path, run_id: bytes, population: Population) -> None:
-    """Store each user's phones. Raise if they changed, since another phone would train the text again."""
-    path = directory / f"assignment-{run_id.hex()}.json"
+def assign_phones(
+    directory: Path,
+    bundle: PhoneBundle,
+    settings: FleetSettings,
+    corpus: Corpus,
+    evaluating_corpus: Corpus | None = None,
+    *,
+    may_replace_users: bool = False,
+) -> tuple[Assignment, Assignment]:
+    """Return the training and the evaluating phones. An error leaves `directory` unchanged.
+
+    Without `evaluating_corpus`, no evaluating phone runs or counts as removed.
+    """
     with lock_assignment(directory):
-        stored = _read_assignment(path)
-        for user, phones in population.describe_assignment().items():
-            stored_phones = stored.setdefault(_hash_user(user), phones)
-            if stored_phones != phones:
-                raise ConfigurationError(
-                    f"user {user!r} would move from {stored_phones[:80]} in {directory} to {phones[:80]}, "
-                    "and be trained again; keep --phones and the order of the users in --data, "
-                    "and add new users at its end; with nights above 1, also keep each phone's message count"
-                )
-        replace_file(path, msgspec.json.encode(stored))
+        training = _AssignmentFile(directory, bundle, settings, corpus, is_evaluating=False)
+        files = [training]
+        if evaluating_corpus is not None:
+            files.append(_AssignmentFile(directory, bundle, FleetSettings(), evaluating_corpus, True))
+        if not may_replace_users:
+            for file in files:
+                file.require_known_user()
+        assignments = [file.apply_corpus() for file in files]
+        for old_path in list_old_files(directory):
+            old_path.unlink()
+    no_phones = Assignment(Population({}, FleetSettings()), {}, [])
+    return assignments[0], no_phones if evaluating_corpus is None else assignments[1]
 
 
-def list_assigned_phones(directory: Path, run_ids: Iterable[str]) -> set[int]:
-    """Return the index of each phone that had a user in one of the runs."""
-    assignments = (_read_assignment(directory / f"assignment-{run_id}.json") for run_id in run_ids)
-    return {index for stored in assignments for phones in stored.values() for index in _parse_phones(phones)}
+class _AssignmentFile:
+    """The assignment of one data file's users. Only `apply_corpus` writes."""
 
+    def __init__(
+        self,
+        directory: Path,
+        bundle: PhoneBundle,
+        settings: FleetSettings,
+        corpus: Corpus,
+        is_evaluating: bool,
+    ) -> None:
+        self._directory = directory
+        self._path = directory / f"{'evaluating' if is_evaluating else 'training'}-assignment.json"
+        self._run_id = bundle.run_id.hex()
+        self._settings = settings
+        self._is_evaluating = is_evaluating
+        self._corpus = {_hash_user(user): messages for user, messages in corpus.items()}
+        keys = list_phone_keys(directory)
+        self._existing_keys = {key.index: key for key in keys if key.is_evaluating == is_evaluating}
+        self._stored = self._read_stored() if self._path.exists() else self._create_stored(bundle)
+        own_keys = (key for index, key in self._existing_keys.items() if index in self._stored.part_keys)
+        if run_id := next(
+            filter(None, (read_run_id(key.get_directory(directory)) for key in own_keys)), None
+        ):
+            require_related_run(run_id, bundle, directory)
 
-def require_same_owners(directory: Path, previous_run_ids: Iterable[str], population: Population) -> None:
-    """Raise if a user changes phones, since a phone's revocation and phrase filter outlast its run."""
-    for run_id in previous_run_ids:
-        stored = _read_assignment(directory / f"assignment-{run_id}.json")
-        stored_phones = {user: _parse_phones(description) for user, description in stored.items()}
-        unowned_phones = set().union(*stored_phones.values())
-        new_users = {}
-        moved_users = []
-        for user, description in population.describe_assignment().items():
-            phones = _parse_phones(description)
-            if (previous_phones := stored_phones.get(_hash_user(user))) is None:
-                new_users[user] = phones
-            elif previous_phones == phones:
-                unowned_phones -= phones
-            else:
-                moved_users.append(user)
-        moved_users += [user for user, phones in new_users.items() if phones & unowned_phones]
-        if moved_users:
+    def require_known_user(self) -> None:
+        """A mistaken file would erase all text, and the right one would then train it again."""
+        listed_users = self._stored.shares.keys() - set(self._stored.removed_users)
+        if listed_users and listed_users.isdisjoint(self._corpus):
             raise ConfigurationError(
-                f"user {moved_users[0]!r} would get other phones in {directory} than in an earlier run; keep "
-                "--phones and the order of the users in --data, or pass a new --state-dir"
+                f"{'--eval-data' if self._is_evaluating else '--data'} has none of the {len(listed_users)} "
+                f"users of the fleet in {self._directory}; correct it, "
+                "or pass --replace-users to erase their text"
             )
 
+    def apply_corpus(self) -> Assignment:
+        stored, settings = self._stored, self._settings
+        if settings.mean_messages_per_phone is None:
+            self._add_new_users()
+            segments = self._select_messages()
+        else:
+            # The phones of a load test draw from all text, and have no users.
+            stored.shares = {user: [] for user in self._corpus}
+            phone_count = (settings.phones or len(self._corpus)) if self._corpus else 0
+            segments = {index: [] for index in range(phone_count)}
+            stored.part_keys |= {index: index for index in segments}
+        stored.run_id, stored.night_count = self._run_id, settings.nights
+        stored.removed_users = [user for user in stored.shares if user not in self._corpus]
+        replace_file(self._path, msgspec.json.encode(stored))
+        if settings.phones not in (None, len(segments)):
+            logger.warning(
+                "phones is %d, but the users keep their %d phones in %s",
+                *(settings.phones, len(segments), self._directory),
+            )
+        removed_indexes = (self._existing_keys.keys() & stored.part_keys.keys()) - segments.keys()
+        removed_keys = [self._existing_keys[index] for index in sorted(removed_indexes)]
+        return Assignment(Population(self._corpus, settings, segments), stored.part_keys, removed_keys)
 
-def _parse_phones(description: str) -> set[int]:
-    return set(map(int, re.findall(r"phone (\d+)", description)))
+    def _read_stored(self) -> _StoredAssignment:
+        try:
+            stored = msgspec.json.decode(self._path.read_bytes(), type=_StoredAssignment)
+        except DECODE_ERRORS as error:
+            raise ConfigurationError(
+                f"{self._path} is damaged ({error}); restore it, or pass a new --state-dir"
+            ) from None
+        if stored.format_version > ASSIGNMENT_FORMAT_VERSION:
+            raise ConfigurationError(f"{self._path} has format {stored.format_version}; upgrade splittune")
+        values = {"mean_messages_per_phone": stored.mean_messages_per_phone}
+        if stored.run_id == self._run_id:
+            values["nights"] = stored.night_count
+        for name, stored_value in values.items():
+            if (value := getattr(self._settings, name)) != stored_value:
+                raise ConfigurationError(
+                    f"{name} is {value}, but the fleet in {self._directory} has {stored_value}; "
+                    "keep it, or the phones would train their text again"
+                )
+        return stored
+
+    def _create_stored(self, bundle: PhoneBundle) -> _StoredAssignment:
+        """Divide the users in the file's order, as earlier releases did at every start."""
+        settings = self._settings
+        division: Division = {}
+        if not self._is_evaluating:
+            run_ids = [*bundle.manifest.previous_runs, self._run_id]
+            division = read_old_division(self._directory, run_ids, self._corpus, settings)
+        if not division and settings.mean_messages_per_phone is None:
+            for index, segments in divide_messages(
+                self._corpus, settings.phones or len(self._corpus)
+            ).items():
+                for segment in segments:
+                    division.setdefault(segment.user, {})[index] = segment.indexes
+        owners = {index: user for user, ranges in division.items() for index in ranges}
+        existing_indexes = self._existing_keys.keys()
+        if settings.phones or list_old_files(self._directory) or existing_indexes & owners.keys():
+            part_keys = {index: index for index in owners}
+        else:
+            part_keys = {index: _compute_part_key(user) for index, user in owners.items()}
+        if self._is_evaluating:
+            # Unlike a number alone, such a directory's name shows that it is the fleet's.
+            part_keys |= {index: index for index in existing_indexes}
+        return _StoredAssignment(
+            run_id=self._run_id,
+            night_count=settings.nights,
+            mean_messages_per_phone=settings.mean_messages_per_phone,
+            part_keys=part_keys,
+            shares={user: self._create_shares(user, ranges) for user, ranges in division.items()},
+        )
+
+    def _create_shares(self, user: str, ranges: dict[int, Sequence[int]]) -> list[_Share]:
+        if len(ranges) == 1:
+            return list(map(_Share, ranges))
+        digests = _hash_messages(user, self._corpus.get(user, ()))
+        return [_Share(index, _join_digests(digests, indexes)) for index, indexes in ranges.items()]
+
+    def _add_new_users(self) -> None:
+        stored = self._stored
+        candidates = itertools.count(max(stored.part_keys, default=-1) + 1)
+        unused_indexes = (index for index in candidates if index not in self._existing_keys)
+        for user in self._corpus:
+            if user not in stored.shares:
+                index = next(unused_indexes)
+                stored.shares[user] = [_Share(index)]
+                stored.part_keys[index] = _compute_part_key(user)
+
+    def _select_messages(self) -> dict[int, list[Segment]]:
+        """Return the segments of each phone that has a user, and update the shares' digests."""
+        segments = defaultdict[int, list[Segment]](list)
+        is_new_run = self._stored.run_id != self._run_id
+        for user, shares in self._stored.shares.items():
+            messages = self._corpus.get(user, ())
+            if len(shares) == 1 and self._settings.nights == 1:
+                shares[0].message_digests = None
+                segments[shares[0].phone_index].append(Segment(user, messages, range(len(messages))))
+                continue
+            digests = _hash_messages(user, messages)
+            for share, (indexes, added_indexes) in zip(shares, _match_digests(shares, digests), strict=True):
+                if is_new_run or share.message_digests is None:
+                    indexes = sorted({*indexes, *added_indexes} - {MISSING_INDEX})
+                    added_indexes = []
+                share.message_digests = _join_digests(digests, indexes)
+                segments[share.phone_index].append(Segment(user, messages, indexes, added_indexes))
+        return {
+            index: segments[index]
+            for index in sorted(segments)
+            if any(segment.user in self._corpus for segment in segments[index])
+        }
+
+
+def _match_digests(shares: Sequence[_Share], digests: Sequence[bytes]) -> list[tuple[list[int], list[int]]]:
+    """Return each share's `indexes` and `added_indexes`. An added message's digest selects its share."""
+    unmatched = defaultdict[bytes, list[int]](list)
+    for index in reversed(range(len(digests))):
+        unmatched[digests[index]].append(index)
+    results: list[tuple[list[int], list[int]]] = []
+    for share in shares:
+        joined = share.message_digests or b""
+        matches = (unmatched.get(joined[i : i + _DIGEST_BYTES]) for i in range(0, len(joined), _DIGEST_BYTES))
+        results.append(([match.pop() if match else MISSING_INDEX for match in matches], []))
+    for index in sorted(itertools.chain.from_iterable(unmatched.values())):
+        results[int.from_bytes(digests[index]) % len(shares)][1].append(index)
+    return results
+
+
+def _join_digests(digests: Sequence[bytes], indexes: Sequence[int]) -> bytes:
+    return b"".join(bytes(_DIGEST_BYTES) if index == MISSING_INDEX else digests[index] for index in indexes)
+
+
+def _hash_messages(user: str, messages: Collection[str]) -> list[bytes]:
+    return [
+        hashlib.blake2s(f"{user}{text}".encode(), digest_size=_DIGEST_BYTES).digest() for text in messages
+    ]
 
 
 def _hash_user(user: str) -> str:
     return hashlib.sha256(user.encode()).hexdigest()[:32]
 
 
-def _read_assignment(path: Path) -> dict[str, str]:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=dict[str, str]) if path.exists() else {}
-    except DECODE_ERRORS as error:
-        raise ConfigurationError(f"{path} is damaged ({error}); restore or delete it") from None
+def _compute_part_key(user_digest: str) -> int:
+    """Parts with separate state directories agree on it, whichever files each has seen."""
+    return int(user_digest[:8], 16)

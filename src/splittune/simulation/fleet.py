@@ -19,14 +19,10 @@ from splittune.config.simulation import FleetSettings
 from splittune.errors import RefusalCode, RefusalError, SplittuneError
 from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.session.opening import has_held_phone
+from splittune.phone.session.withdrawal import withdraw_phone
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue
-from splittune.simulation.assignment import (
-    list_assigned_phones,
-    lock_assignment,
-    register_assignment,
-    require_same_owners,
-)
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.population import Population
@@ -37,7 +33,6 @@ from splittune.simulation.simulated_phone import (
     SessionOutcome,
     SimulatedPhone,
     erase_phone_text,
-    list_phone_keys,
 )
 from splittune.simulation.worker_pool import ProcessPool, WorkerExit
 
@@ -76,16 +71,23 @@ class Fleet:
         self._settings = settings
         self._phone_settings = phone_settings
         self._slots = ComputeSlots(directory, settings)
-        self._message_count = sum(map(population.count_messages, range(population.phone_count)))
+        self._message_count = sum(map(population.count_messages, population.phone_indexes))
         self._crash_counts = Counter[PhoneKey]()
 
     def run_phones(
-        self, phone_indexes: Sequence[int], evaluating_indexes: Sequence[int] = ()
+        self,
+        phone_indexes: Sequence[int],
+        evaluating_indexes: Sequence[int] = (),
+        removed_keys: Sequence[PhoneKey] = (),
     ) -> Counter[SessionEnd]:
-        """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails."""
-        require_same_owners(self._directory, self._runtime.bundle.manifest.previous_runs, self._population)
-        register_assignment(self._directory, self._runtime.bundle.run_id, self._population)
-        self._erase_removed_users()
+        """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails.
+
+        The phones of `removed_keys` have no user. Their text is erased first.
+        """
+        for key in removed_keys:
+            erase_phone_text(key.get_directory(self._directory), self._runtime)
+        # A phone that never reports again would otherwise count towards the quorum of `export`.
+        evaluating_indexes = [*(key.index for key in removed_keys if key.is_evaluating), *evaluating_indexes]
         self._prepare_fork()
         slot_count = self._settings.active_phones
         order = random.Random(self._runtime.settings.seed).sample(phone_indexes, len(phone_indexes))
@@ -117,20 +119,6 @@ class Fleet:
         self._write_status(training)
         return state_counts
 
-    def _erase_removed_users(self) -> None:
-        """No session runs for a phone past the file's users. An unassigned directory is not the fleet's."""
-        bundle = self._runtime.bundle
-        run_ids = [*bundle.manifest.previous_runs, bundle.run_id.hex()]
-        with lock_assignment(self._directory):
-            assigned_indexes = list_assigned_phones(self._directory, run_ids)
-            for key in list_phone_keys(self._directory):
-                if key.is_evaluating:
-                    is_removed = 0 < self._evaluating_population.phone_count <= key.index
-                else:
-                    is_removed = key.index in assigned_indexes and key.index >= self._population.phone_count
-                if is_removed:
-                    erase_phone_text(key.get_directory(self._directory), self._runtime)
-
     def _write_status(self, training: ArrivalQueue) -> None:
         status = FleetStatus(active_phone_count=training.active_count, is_training_finished=training.is_empty)
         write_fleet_status(self._directory, status)
@@ -138,9 +126,14 @@ class Fleet:
     def _run_session(self, key: PhoneKey) -> SessionOutcome:
         """Runs in a worker process."""
         torch.set_num_threads(1)
+        directory = key.get_directory(self._directory)
+        if key.is_evaluating and key.index not in self._evaluating_population.phone_indexes:
+            if has_held_phone(directory):
+                withdraw_phone(self._runtime, directory)
+            return SessionOutcome(SessionEnd.WITHDRAWN)
         phone = SimulatedPhone(
             key=key,
-            directory=key.get_directory(self._directory),
+            directory=directory,
             runtime=self._runtime,
             population=self._evaluating_population if key.is_evaluating else self._population,
             settings=self._settings,
@@ -161,7 +154,7 @@ class Fleet:
         """With spare cores, a phone with much of the text gets several slots, or it would finish alone."""
         if key.is_evaluating or (self._runtime.compute.threads_per_step or 1) == 1:
             return 1
-        fraction = self._population.count_messages(key.index) / self._message_count
+        fraction = self._population.count_messages(key.index) / max(self._message_count, 1)
         return min(1 + int(fraction * self._slots.slot_count), MAX_COMPUTATIONS_PER_PHONE)
 
     def _select_phone_settings(self, key: PhoneKey) -> PhoneSettings:

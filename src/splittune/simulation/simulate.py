@@ -247,7 +247,8 @@ def _start_processes(
     for index in range(settings.cluster.aggregators):
         cluster.start_process(f"aggregator-{index}", ["aggregator", run.path])
     options = ["--data", run.path / TRAINING_TEXT_PATH, "--config", settings_path]
-    options += ["--state-dir", run.path / FLEET_DIRECTORY_NAME]
+    # A resumed simulation may have other held-out users.
+    options += ["--state-dir", run.path / FLEET_DIRECTORY_NAME, "--replace-users"]
     if (run.path / EVALUATING_TEXT_PATH).stat().st_size:
         options += ["--eval-data", run.path / EVALUATING_TEXT_PATH]
     cluster.start_process(FLEET_PROCESS_NAME, ["fleet", run.phone_path, *options])

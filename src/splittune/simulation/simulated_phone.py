@@ -73,6 +73,7 @@ class SessionEnd(enum.StrEnum):
     FINISHED = "finished"
     SUSPENDED = "suspended"
     ABANDONED = "abandoned"
+    WITHDRAWN = "withdrawn"
 
 
 class SessionOutcome(msgspec.Struct, frozen=True):
@@ -110,10 +111,11 @@ class SimulatedPhone:
     def run_session(self) -> SessionOutcome:
         _delete_previous_run_state(self.directory, self.runtime)
         has_dropped_out = (self.directory / _DROPOUT_FILE_NAME).exists()
-        if has_dropped_out and self._create_random("abandon").random() < self.settings.abandon_fraction:
-            return SessionOutcome(SessionEnd.ABANDONED)
         night_index = self._read_night_index()
         messages = self._get_messages(night_index)
+        if has_dropped_out and self._create_random("abandon").random() < self.settings.abandon_fraction:
+            erase_unlisted_messages(lambda: self.runtime, messages, self.directory, self.runtime.bundle)
+            return SessionOutcome(SessionEnd.ABANDONED)
         self._wait_for_start(messages)
         link = create_link(self.settings.link, self._create_random("link"))
         self._download_package(link)
