@@ -148,7 +148,7 @@ def record_connections(write_row: Callable[[Row], None], contains_text: Callable
 
         def _record_request(self, head: str, body: bytes) -> None:
             name, _, attempt_id = head.split()[1].removeprefix("/v4/").partition("/")
-            if name.startswith("ping"):
+            if name.startswith(("ping", "extend")):
                 return
             self._request = {
                 "event": "request",

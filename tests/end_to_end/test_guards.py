@@ -47,6 +47,7 @@ def test_each_endpoint_needs_its_own_credential(phone, harness):
         phone.token = token
         assert_refused(RefusalCode.UNAUTHORIZED, phone.forward)
         assert_refused(RefusalCode.UNAUTHORIZED, phone.admit)
+        assert_refused(RefusalCode.UNAUTHORIZED, phone.send_request, "extend", messages.Message())
         assert_refused(RefusalCode.UNAUTHORIZED, phone.send_update, update)
         assert_refused(RefusalCode.UNAUTHORIZED, phone.leave, messages.LeaveReason.FINISHED)
     assert_refused(RefusalCode.MALFORMED, phone.join)
@@ -191,10 +192,10 @@ def test_oversized_updates_are_clipped_in_both_streams(phone, harness):
         assert max_norm <= 1.01 * clip_norm * TOKEN_COUNT**0.5
 
 
-def test_late_request_is_refused_and_the_shard_doubles_the_timeout(phone):
+def test_silent_phone_loses_its_attempt_and_gets_no_longer_timeout(phone):
     reply = phone.start_step()
     time.sleep(TURN_TIMEOUT_SECONDS + 0.5)
 
     assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.backward, reply)
     assert not phone.list_saved_steps()
-    assert phone.admit().turn_timeout_milliseconds == 2000 * TURN_TIMEOUT_SECONDS
+    assert phone.admit().turn_timeout_milliseconds == 1000 * TURN_TIMEOUT_SECONDS

@@ -50,3 +50,13 @@ def test_step_starts_only_if_the_budget_covers_it_and_those_in_flight():
     window.record_step(1.0, 1000)
     assert count_steps(window, step_count=1, budget_bytes=3999) == 2
     assert count_steps(window, budget_bytes=999) == 0
+
+
+def test_extension_limits_the_depth_until_a_step_needs_none():
+    window = create_window()
+    window.record_extension()
+    counts = [count_steps(window, step_count=1)]
+    for _ in range(2):
+        window.record_step(1.0, 1000)
+        counts.append(count_steps(window, step_count=1))
+    assert counts == [0, 0, 7]

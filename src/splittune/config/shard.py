@@ -26,7 +26,7 @@ class ShardSettings:
     audit_fraction: float = 0.01
     """Share of the uplink that is spent on auditing the error bound."""
     turn_timeout_seconds: float = 30.0
-    """Time that a phone has for each of its parts of a step, transfers excluded."""
+    """Silence after which a phone loses its attempt, transfers excluded. A slow phone extends it."""
 
     def __post_init__(self) -> None:
         require_range(

@@ -318,17 +318,16 @@ def test_overdue_phones_are_no_load_until_they_return():
     assert driver.queue.remaining_token_count == 12_000
 
 
-def test_shard_counts_expired_attempts_and_then_admits_one_step_at_a_time():
+def test_phone_gets_one_step_at_a_time_from_an_expired_attempt_to_a_completed_one():
     driver = QueueDriver(10_000)
-    factors = []
-    for outcome in [Outcome.EXPIRED] * 6 + [Outcome.COMPLETED] * 2:
+    second_admissions = []
+    for outcome in [Outcome.EXPIRED] * 2 + [Outcome.COMPLETED] * 2:
         assert driver.request_step("slow")
         slot = driver.slots["slow"]
-        factors.append(slot.timeout_factor)
-        assert driver.request_step("slow") == (slot.timeout_factor == 1)
+        second_admissions.append(driver.request_step("slow"))
         driver.release_step("slow", 1.0, outcome)
         driver.queue.release_slot(slot, outcome, 1.0)
-    assert factors == [1, 2, 4, 8, 16, 16, 16, 1]
+    assert second_admissions == [True, False, False, True]
 
 
 def test_small_phone_is_delayed_behind_large_phones_until_their_capacity_goes_unused():

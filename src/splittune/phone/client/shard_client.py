@@ -46,7 +46,7 @@ WATCHED_TCP_TIMEOUT_SECONDS = 120
 REPLY_TIMEOUT_SECONDS = 1800.0
 """For a shard that keeps confirming that it has the request."""
 HANDSHAKE_RETRY_SECONDS = 1.0
-SMALL_REPLY_PATHS = ("ping", "update", "leave")
+SMALL_REPLY_PATHS = ("ping", "extend", "update", "leave")
 
 
 class ShardClient:

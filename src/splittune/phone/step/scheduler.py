@@ -28,9 +28,10 @@ from splittune.phone.history import build_refusal_event
 from splittune.phone.step.admission import AdmissionClient, AdmittedStep, PendingAdmission
 from splittune.phone.step.runner import run_step
 from splittune.phone.step.stop_timing import compute_grace_seconds
+from splittune.phone.step.turns import TurnExtender
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.phone.step.window import PipelineLoad, StepWindow
-from splittune.protocol.messages import AdmitReply, StepReply, StepRequest
+from splittune.protocol.messages import AdmitReply, Message, StepReply, StepRequest
 from splittune.protocol.refusals import RefusalKind, get_refusal_kind
 
 RECOVERABLE_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError, FrameError, ReferenceMismatchError)
@@ -57,6 +58,7 @@ class StepScheduler:
         self._plan = context.plan
         self._window = window
         self._outbox = outbox
+        self._turns = TurnExtender(self._send_extension)
         self._tasks: set[asyncio.Task[None]] = set()
         self._steps: dict[asyncio.Task[None], _RunningStep] = {}
         """In order of admission."""
@@ -76,6 +78,7 @@ class StepScheduler:
         self._next_admission_time = 0.0
         self._is_admitting = False
         self._is_sending_update = False
+        extender = asyncio.create_task(self._turns.extend_turns())
         try:
             while self._error is None or isinstance(self._error, RECOVERABLE_ERRORS):
                 delay_seconds = self._next_admission_time - time.monotonic()
@@ -94,9 +97,9 @@ class StepScheduler:
             await self._finish_uploaded_steps()
             raise
         finally:
-            for task in self._tasks:
+            for task in (*self._tasks, extender):
                 task.cancel()
-            await asyncio.gather(*self._tasks, return_exceptions=True)
+            await asyncio.gather(*self._tasks, extender, return_exceptions=True)
             self._error = None
 
     async def _finish_uploaded_steps(self) -> None:
@@ -182,6 +185,9 @@ class StepScheduler:
     async def _accept_admission(
         self, admission: PendingAdmission, reply: AdmitReply, start_time: float
     ) -> None:
+        if reply.grants:
+            self._turns.timeout_seconds = reply.turn_timeout_milliseconds / 1000
+            self._turns.start_turns(step.attempt_id for step in admission.offered_steps[: len(reply.grants)])
         attempts = await self.admissions.accept_grants(admission, reply)
         for attempt in attempts:
             self._plan.start_times.setdefault((attempt.step.batch_id, attempt.step.epoch_index), start_time)
@@ -227,6 +233,7 @@ class StepScheduler:
             self._window.record_activation(len(request.frame))
         self._set_unsent_bytes(step, len(request.frame))
         step.has_sent_last_request = is_last
+        self._turns.end_turn(step.attempt.attempt_id)
         admission = self._open_piggybacked_admission(step) if is_last else None
         with self._outbox.take_update() as update:
             reply = await self._context.call_shard(
@@ -237,6 +244,8 @@ class StepScheduler:
                 on_progress=functools.partial(self._set_unsent_bytes, step),
             )
         step.is_saved = reply.receipt is not None
+        if not step.is_saved:
+            self._turns.start_turns([step.attempt.attempt_id])
         step.wire_bytes += len(request.frame) + len(reply.frame) + HEAD_BYTES
         if update and reply.update and (refusal := self._outbox.accept_reply(update, reply.update)):
             self._record_error(refusal)
@@ -245,6 +254,10 @@ class StepScheduler:
         if step.successor is not None and step.is_saved and not self._is_stopping:
             self._start_task(self._accept_admission(*step.successor, time.monotonic()))
         return reply
+
+    async def _send_extension(self) -> None:
+        self._window.record_extension()
+        await self._context.call_shard("extend", Message(), Message)
 
     async def _send_update(self) -> None:
         await self._outbox.send_update()
@@ -263,6 +276,7 @@ class StepScheduler:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
         if step := self._steps.pop(task, None):
+            self._turns.end_turn(step.attempt.attempt_id)
             self._plan.release_batch(step.attempt.step.batch_id)
         if not task.cancelled() and (error := task.exception()):
             if isinstance(error, RECOVERABLE_ERRORS):

@@ -24,7 +24,9 @@ class PipelineLoad:
 
 class StepWindow:
     def __init__(self, max_depth: int) -> None:
-        self.max_depth = max_depth
+        self.max_depth = self._configured_depth = max_depth
+        self._has_extension = False
+        """Whether a turn was extended since the last step ended."""
         self._offer_limit = float(max_depth)
         self.admission_seconds = 0.0
         """The shortest so far, since a wait in the shard's queue is no reason to hold more of its slots."""
@@ -58,7 +60,14 @@ class StepWindow:
     def record_activation(self, byte_count: int) -> None:
         self._activation_bytes = byte_count
 
+    def record_extension(self) -> None:
+        """Further steps would hold the shard's slots, and only wait for this phone's processor."""
+        self._has_extension = True
+        self.max_depth = 1
+
     def record_step(self, compute_seconds: float, byte_count: int) -> None:
+        self.max_depth = 1 if self._has_extension else self._configured_depth
+        self._has_extension = False
         self._step_compute_seconds = compute_seconds
         self._max_step_bytes = max(self._max_step_bytes or 0, byte_count)
 

@@ -47,7 +47,7 @@ class QueuedPhone:
     slot_count: int = 0
     """Admitted and waiting steps."""
     has_completed_step: bool = False
-    expired_attempt_count: int = 0
+    has_expired_attempt: bool = False
     """Since the phone's last completed step."""
 
 

@@ -21,7 +21,6 @@ MAX_EARLY_SECONDS = 3.0
 """A step that is due later than this, and later than two step durations, is refused as ahead of the run."""
 MAX_DISPLACED_RUN_LENGTH = 3
 """Consecutive admissions of displaced phones, after which another phone is served."""
-MAX_TIMEOUT_DOUBLINGS = 4
 LARGE_PHONE_FRACTION = 1 / 3
 """Of the shard's remaining tokens. With only `phone_token_count`, a larger phone would finish alone."""
 
@@ -45,7 +44,7 @@ class Outcome(enum.Enum):
 
 @dataclass(eq=False, kw_only=True)
 class Slot:
-    """One attempt's claim on a shard's capacity. The queue sets the fields from `timeout_factor` on."""
+    """One attempt's claim on a shard's capacity. The queue sets the last three fields."""
 
     phone_id: bytes
     token_count: int
@@ -60,8 +59,6 @@ class Slot:
     """Whether the phone comes from another shard, on which it has already waited."""
     precedes_retry: bool = False
     """Whether the phone's next step had a grant before, so that it is already due."""
-    timeout_factor: int = 1
-    """Doubles with each of the phone's expired attempts, so that a slow phone is never starved."""
     next_step_delay_seconds: float | None = None
     """None if the phone may request its next step at once."""
     admitted_at: float = math.inf
@@ -222,7 +219,7 @@ class AdmissionQueue:
         phone = self._get_phone(slot)
         if not phone.admitted_token_count:
             return False
-        if phone.expired_attempt_count:
+        if phone.has_expired_attempt:
             return True
         is_large = phone.remaining_token_count > LARGE_PHONE_FRACTION * self._order.count_remaining_tokens()
         capacity = self.capacity
@@ -270,7 +267,6 @@ class AdmissionQueue:
         )
         slot.admitted_at = now
         slot.concurrent_token_count = self.admitted_token_count
-        slot.timeout_factor = 2 ** min(phone.expired_attempt_count, MAX_TIMEOUT_DOUBLINGS)
         has_predecessor = any(position < phone.position for position in positions)
         if slot.remaining_token_count and (has_predecessor or self._is_ahead(slot)):
             slot.next_step_delay_seconds = self._issue_hint(slot, now)
@@ -290,13 +286,11 @@ class AdmissionQueue:
         self._keyframes.release_bytes(slot, now, completed=outcome is Outcome.COMPLETED)
         if outcome is Outcome.COMPLETED:
             phone.has_completed_step = True
-            phone.expired_attempt_count = 0
+            phone.has_expired_attempt = False
             self._rate.record_completion(slot.admitted_at, slot.concurrent_token_count, now)
             return
         self._order.undo_admission(phone)
-        if outcome is Outcome.EXPIRED:
-            # Concurrent attempts had the same timeout, so together they double it once.
-            phone.expired_attempt_count = slot.timeout_factor.bit_length()
+        phone.has_expired_attempt |= outcome is Outcome.EXPIRED
 
     def _remove_overdue_phones(self, now: float) -> None:
         if now - self._swept_at < RANK_TIMEOUT_SECONDS / 2:

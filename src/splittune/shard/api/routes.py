@@ -88,6 +88,7 @@ class HttpApi:
             "withdraw": self._handle_withdraw,
             "check": self._handle_check,
             "admit": self._handle_admit,
+            "extend": self._handle_extend,
             f"forward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "forward"),
             f"backward/{ATTEMPT_PATTERN}": functools.partial(self._handle_step, "backward"),
             "admin": self._handle_admin,
@@ -189,6 +190,11 @@ class HttpApi:
         async with self.reader.receive_message(request, phone_id, AdmitRequest, payload_bytes) as message:
             reply = await self.steps.grants.admit_steps(phone_id, message, is_connected, may_wait=True)
         return reply.refusal if reply.refusal and not reply.grants else reply
+
+    async def _handle_extend(self, request: web.Request) -> Message:
+        phone_id = self.authenticator.authenticate_phone(request)
+        self.steps.attempts.extend_turns(phone_id, watch_connection(request, is_proxied=bool(self.url_path)))
+        return Message()
 
     async def _handle_step(self, name: RequestName, request: web.Request) -> Message:
         phone_id = self.authenticator.authenticate_phone(request)

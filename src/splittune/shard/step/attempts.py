@@ -18,6 +18,8 @@ from splittune.shard.refusals import build_retryable_refusal
 TICK_SECONDS = 0.05
 MIN_LINK_BYTES_PER_SECOND = 30_000
 """A third of a 3G uplink. Each transfer extends an attempt's deadline by its duration at this rate."""
+MAX_TURN_TIMEOUT_FACTOR = 16
+"""Turn timeouts up to which `extend` prolongs a turn, for each attempt that shares the phone's processor."""
 
 RequestName = Literal["forward", "backward"]
 
@@ -36,6 +38,7 @@ class Attempt:
     next_request: RequestName | None = None
     """None while the shard works on the attempt, during which it cannot expire."""
     deadline: float = 0.0
+    max_deadline: float = 0.0
     is_lease_expired: bool = False
     """Whether the shard's lease has expired since the admission, so that other shards may use its slot."""
     replies: AsyncGenerator[StepReply, StepRequest] | None = None
@@ -53,7 +56,7 @@ class AttemptTable:
 
     def __init__(self, admission: Admission, turn_timeout_seconds: float) -> None:
         self._admission = admission
-        self._turn_timeout_seconds = turn_timeout_seconds
+        self.turn_timeout_seconds = turn_timeout_seconds
         self._expired_count = 0
         self._attempts: dict[bytes, dict[bytes, Attempt]] = {}
         """By phone ID, then attempt ID."""
@@ -85,14 +88,25 @@ class AttemptTable:
         """Return whether the phone has an attempt that `attempt` would not replace."""
         return not all(map(attempt.is_retry_of, self._attempts.get(attempt.phone_id, {}).values()))
 
-    def get_turn_timeout(self, attempt: Attempt) -> float:
-        return self._turn_timeout_seconds * attempt.slot.timeout_factor
-
     def expect_request(self, attempt: Attempt, name: RequestName, reply_bytes: int) -> None:
         """Start the timeout for the phone's next request, which follows a reply of `reply_bytes`."""
         attempt.next_request = name
         transfer_seconds = reply_bytes / MIN_LINK_BYTES_PER_SECOND
-        attempt.deadline = time.monotonic() + self.get_turn_timeout(attempt) + transfer_seconds
+        start_time = time.monotonic() + transfer_seconds
+        attempt_count = max(len(self._attempts.get(attempt.phone_id, {})), 1)
+        attempt.deadline = start_time + self.turn_timeout_seconds
+        attempt.max_deadline = (
+            start_time + attempt_count * MAX_TURN_TIMEOUT_FACTOR * self.turn_timeout_seconds
+        )
+
+    def extend_turns(self, phone_id: bytes, is_connected: Callable[[], bool]) -> None:
+        """Restart the timeout of each attempt that awaits a request of the phone."""
+        deadline = time.monotonic() + self.turn_timeout_seconds
+        for attempt in self._attempts.get(phone_id, {}).values():
+            if attempt.next_request is not None:
+                attempt.deadline = min(max(attempt.deadline, deadline), attempt.max_deadline)
+                # A NAT may drop the attempt's own connection, which stays idle.
+                attempt.is_connected = is_connected
 
     def claim_attempt(
         self, phone_id: bytes, attempt_id: bytes, name: RequestName, is_connected: Callable[[], bool]

@@ -128,7 +128,7 @@ class GrantService:
         delay_seconds = admitted[-1].slot.next_step_delay_seconds
         return AdmitReply(
             grants=tuple(Grant(reference.version, reference.digest) for reference in references),
-            turn_timeout_milliseconds=round(1000 * min(map(self.attempts.get_turn_timeout, admitted))),
+            turn_timeout_milliseconds=round(1000 * self.attempts.turn_timeout_seconds),
             max_update_token_count=round_plan.max_summed_token_count,
             run_progress_percent=round(100 * admitted[0].context.run_progress),
             gradient_noise_percent=round(100 * admitted[0].context.gradient_noise_factor),
