@@ -3,6 +3,7 @@ import json
 from contextlib import nullcontext
 
 from splittune.errors import RefusalCode, RefusalError
+from splittune.ledger.records import RunState
 from splittune.phone.history import CommitEvent, RefusalEvent
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.run.directory import RunDirectory
@@ -14,6 +15,7 @@ from tests.cluster_harness import (
     write_config_file,
     write_data_file,
 )
+from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
 
 MAX_PHONE_TOKEN_COUNT = 900
@@ -86,8 +88,8 @@ def test_update_that_awaits_a_round_at_the_participation_limit_is_still_saved(tm
     assert 0 < status.phone_stream.token_count == status.token_count <= 400
 
 
-def test_waves_of_phones_that_do_not_overlap_stay_near_round_count(tmp_path):
-    """Each wave is one phone with `round_count` steps. The hint is too high to fill any round."""
+def test_waves_of_phones_that_do_not_overlap_stop_the_run_at_its_round_limit(tmp_path):
+    """Each wave is one phone with `round_count` steps, so all five would need five times as many rounds."""
     round_count = 2
     values = {
         "training.planned_token_count": 1,
@@ -99,4 +101,9 @@ def test_waves_of_phones_that_do_not_overlap_stay_near_round_count(tmp_path):
     with start_harness(tmp_path, values) as harness:
         for index in range(5):
             harness.train_phone(index, ["hello there"])
-        assert harness.ledger.read_adapters().shard_version_number <= 2 * round_count
+        wait_until(lambda: harness.ledger.read_status().state is RunState.SEALED)
+        status = harness.ledger.read_status()
+        assert status.has_reached_round_limit and 0 < status.update_count < 5 * round_count
+        assert max(status.version_number, status.phone_stream.version_number) <= 2 * round_count
+        assert f"limit of {2 * round_count} noisy rounds" in run_command("status", harness.run.path).stdout
+        assert run_command("verify", harness.run.path).returncode == 0

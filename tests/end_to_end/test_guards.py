@@ -159,7 +159,6 @@ def test_invalid_phone_update_is_refused_and_its_step_continues(phone, harness):
     for update in (
         phone.build_update(0, gradient_frame=build_frame(AdapterKind.ADAPTER_GRADIENT, not_finite)),
         phone.build_update(0, gradient_frame=b"broken"),
-        phone.build_update(0, gradient_value=1e30),
         phone.build_update(0, token_count=0),
         phone.build_update(0, weighted_token_count=TOKEN_COUNT + 1),
         miscounted,
@@ -183,7 +182,7 @@ def test_activation_outside_the_error_bound_fails_the_audit(phone, harness):
 def test_oversized_updates_are_clipped_in_both_streams(phone, harness):
     frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(1e12 * phone.activation.numpy()))
     assert phone.backward(phone.start_step(), frame=frame).receipt
-    assert phone.send_update(phone.build_update(0, gradient_value=1e15)).receipt
+    assert phone.send_update(phone.build_update(0, gradient_value=1e30)).receipt
 
     for stream in Stream:
         group_ids = [group.group_id for group in harness.ledger.peek_backlog().groups[stream]]

@@ -29,7 +29,7 @@ def test_repetitive_first_phone_has_little_effect_in_both_streams(tmp_path, phra
             harness.train_phone(index, create_messages(30, index))
         for weights in list_weights_by_phone(harness):
             assert statistics.median(weights.pop(first_phone_id)) < 0.05
-            assert min(map(min, weights.values())) == 1
+            assert min(map(statistics.median, weights.values())) == 1
 
 
 @pytest.mark.parametrize("factor", [-1, 100])
@@ -43,7 +43,7 @@ def test_three_faulty_first_phones_have_no_effect_and_the_fourth_phone_has(tmp_p
         for weights in list_weights_by_phone(harness):
             assert [set(weights.pop(phone_id)) for phone_id in faulty_phone_ids] == [{0}] * 3
             (honest_weights,) = weights.values()
-            assert set(honest_weights) == {1}
+            assert min(honest_weights) > 0 and statistics.median(honest_weights) == 1
 
 
 @pytest.mark.parametrize("restarts_shard", [False, True])
@@ -63,4 +63,4 @@ def test_phone_update_has_the_repetition_weight_of_its_step(tmp_path, restarts_s
             retry_refused(phone.join)
             phone.send_update(phone.build_update(0, weighted_token_count=reply.weighted_token_count))
         (step,), (update,) = harness.ledger.iterate_updates(), harness.ledger.iterate_phone_updates()
-        assert step.weight == update.weight == pytest.approx(0.5, abs=0.1)
+        assert 0 < step.weight == update.weight < 0.6

@@ -111,7 +111,7 @@ def test_honest_step_is_never_discarded(models, codec, noise_factor):
     groups = [texts[start : start + count] for count in (1, 3, 60) for start in range(0, 400, 80)]
     for group in one_row_groups + unusual_groups + groups:
         batch = build_batch(models[0].spec, group)
-        assert list_step_weights(models, codec, batch, noise_factor=noise_factor) == [1] * VISIT_COUNT, group
+        assert min(list_step_weights(models, codec, batch, noise_factor=noise_factor)) > 0, group
 
 
 @pytest.mark.parametrize("gradient_factor", [-0.1, -1, -3, -100, 100])

@@ -59,7 +59,7 @@ class ChainPhone:
                 with state.run.mark_sent(batch_id, 0):
                     marker.commit_marks()
         layouts = [batch.layout for batch in read_marked_batches(self.directory, self.runtime)]
-        return [count_weighted_tokens(layout, is_plausible=True) / layout.token_count for layout in layouts]
+        return [count_weighted_tokens(layout, 0, 2) / layout.token_count for layout in layouts]
 
     def compute_second_weights(self, first_settings, second_settings, first_messages, second_messages):
         self.start_run(first_settings)

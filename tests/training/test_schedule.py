@@ -175,6 +175,13 @@ def test_average_hardly_lags_a_run_that_still_improves(reported_round_counts, to
     assert average_distance > 0.985 * distance
 
 
+def test_average_does_not_follow_the_versions_after_a_late_plan_has_raised_the_rate():
+    """The late plan's own rounds have the weight 0, so nothing lowers the rate of the other phones again."""
+    rounds = run_schedule([1000] * 960 + [1060] * 100, get_weight=lambda index: index < 1000)
+    assert rounds[960].learning_rate > 5 * rounds[959].learning_rate
+    assert math.prod(1 - schedule.average_weight for schedule in rounds[960:]) > 0.8
+
+
 def test_run_of_only_low_weights_has_a_positive_rate():
     assert min(list_rates([200] * 50, get_weight=lambda index: 0.04)) > 0
 

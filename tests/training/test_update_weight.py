@@ -12,6 +12,7 @@ from splittune.training.stream_optimizer import RoundSum, StreamOptimizer
 from splittune.training.update_weight import compute_norm, count_weighted_tokens, weigh_update
 
 CLIP_NORM = 3.0
+VOCABULARY_SIZE = 50_257
 
 
 def create_gradient(norm):
@@ -50,8 +51,21 @@ def test_first_labels_do_not_raise_the_weight_of_short_repeated_messages(
     copy_count, marked_row_count, expected_token_count
 ):
     layout = BatchLayout((3,) * 50, tuple((row, copy_count) for row in range(1, 1 + marked_row_count)))
-    assert count_weighted_tokens(layout, is_plausible=True) == expected_token_count
-    assert count_weighted_tokens(layout, is_plausible=False) == 0
+    assert count_weighted_tokens(layout, 0, VOCABULARY_SIZE) == expected_token_count
+
+
+@pytest.mark.parametrize(
+    ("loss", "expected_token_count"),
+    [(-50, 1000), (8.9, 1000), (math.log(VOCABULARY_SIZE), 1000), (12, 128), (14, 6), (1e30, 1)],
+)
+def test_only_a_loss_above_that_of_a_uniform_prediction_lowers_the_weight(loss, expected_token_count):
+    """Loss spikes of distilgpt2 have reached 8.9, and random tokens have 14."""
+    assert count_weighted_tokens(BatchLayout((999,)), 1000 * loss, VOCABULARY_SIZE) == expected_token_count
+
+
+@pytest.mark.parametrize("loss_sum", [math.nan, math.inf, -math.inf])
+def test_loss_that_is_not_finite_gives_a_valid_count(loss_sum):
+    assert 0 <= count_weighted_tokens(BatchLayout((9,)), loss_sum, VOCABULARY_SIZE) <= 10
 
 
 @pytest.mark.parametrize("low_weight", [0.0, 1e-30, 0.01])

@@ -142,7 +142,9 @@ def _compute_average_exponent(state: ScheduleState) -> float:
 
     Otherwise the falling rate removes the noise, and a long average lags (journal/export-average.md).
     """
-    overlap = (state.peak_remaining_token_count + 1) / (state.reported_token_count + 1)
+    # A late plan raises the rate again, and so lowers `decay_token_count`. Later versions are then noisy.
+    open_token_count = min(state.peak_remaining_token_count, state.decay_token_count)
+    overlap = (open_token_count + 1) / (state.reported_token_count + 1)
     return max(
         AVERAGE_EXPONENT * min(overlap / FULL_OVERLAP_FRACTION, 1.0) ** 3,
         SHORT_RUN_TOKEN_COUNT / max(state.averaged_token_count, 1),

@@ -65,7 +65,9 @@ def run_step(
     if shard_coder.context.sends_cut_gradient:
         cut_gradient = transfer_tensor(TensorKind.CUT_GRADIENT, cut_gradient, shard_coder, phone_coder)
         phone_gradient = phone_pass.backward(cut_gradient)
-    is_plausible = is_head_gradient_plausible(received, phone_model.head)
+    weighted_token_count = 0
+    if is_head_gradient_plausible(received, phone_model.head):
+        weighted_token_count = count_weighted_tokens(batch.layout, loss_sum, shard_model.spec.vocabulary_size)
     return StepResult(
         frames=frames,
         cut_activation=cut_activation,
@@ -74,5 +76,5 @@ def run_step(
         phone_gradient=phone_gradient,
         shard_gradient=shard_gradient,
         loss_sum=loss_sum,
-        weighted_token_count=count_weighted_tokens(batch.layout, is_plausible),
+        weighted_token_count=weighted_token_count,
     )

@@ -10,6 +10,9 @@ from splittune.model.batch import BatchLayout
 
 FULL_WEIGHT_UNMARKED_FRACTION = 0.5
 """Ordinary text has some marks too, and a later run's phrase filter marks an eighth of all new rows."""
+LOSS_MARGIN_NATS = 0.5
+LOSS_EXPONENT = 4
+"""A loss that is 1 nat past the margin has a sixteenth of the weight. No loss has the weight 0."""
 
 
 class WeightedUpdate(NamedTuple):
@@ -19,15 +22,17 @@ class WeightedUpdate(NamedTuple):
     is_clipped: bool
 
 
-def count_weighted_tokens(layout: BatchLayout, is_plausible: bool) -> int:
-    """Return a step's tokens times its weight, which follows the fraction of rows without a repetition mark.
+def count_weighted_tokens(layout: BatchLayout, loss_sum: float, vocabulary_size: int) -> int:
+    """Return a step's tokens times its weight, if `is_head_gradient_plausible`. Otherwise the count is 0.
 
-    The optimizer normalizes every round, so it would scale the gradient of repeated text to a full step.
-    `is_plausible` is the result of `is_head_gradient_plausible`.
+    The optimizer normalizes every round, so it would take a full step on repeated text or on garbage. Random
+    tokens have a higher loss than a uniform prediction has, under any model. Language has a far lower one.
     """
     unmarked_fraction = 1 - len(layout.repetitions) / (layout.row_count - 1)
-    weight = min(unmarked_fraction / FULL_WEIGHT_UNMARKED_FRACTION, 1) if is_plausible else 0
-    return round(weight * layout.token_count)
+    repetition_factor = min(unmarked_fraction / FULL_WEIGHT_UNMARKED_FRACTION, 1)
+    excess_loss = loss_sum / layout.token_count - math.log(vocabulary_size) - LOSS_MARGIN_NATS
+    loss_factor = (1 + max(0, excess_loss)) ** -LOSS_EXPONENT
+    return math.ceil(repetition_factor * loss_factor * layout.token_count)
 
 
 def weigh_update(

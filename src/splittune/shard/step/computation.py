@@ -83,7 +83,7 @@ class ShardComputation:
         self._input: PassInput | None = None
         self._cancelled_rows: torch.Tensor | None = None
         self._label_term: torch.Tensor | None = None
-        self._weighted_token_count = 0
+        self._is_plausible = False
         self._cut_gradient: torch.Tensor | None = None
 
     @property
@@ -118,9 +118,8 @@ class ShardComputation:
         passes = self._resources.passes
         received = decode_head_gradient(self._coder, head_gradient_frame, passes, self._cancelled_rows)
         with self._resources.measure_model_time():
-            is_plausible = passes.is_head_gradient_plausible(received)
-        self._resources.add_count("implausible_steps_total", not is_plausible)
-        self._weighted_token_count = count_weighted_tokens(self._layout, is_plausible)
+            self._is_plausible = passes.is_head_gradient_plausible(received)
+        self._resources.add_count("implausible_steps_total", not self._is_plausible)
         self._label_term = received.compute_label_term()
         self._cancelled_rows = None
 
@@ -137,11 +136,12 @@ class ShardComputation:
             # A step whose reply cannot be encoded must fail before its commit.
             require_finite(cut_gradient.numpy(), TensorKind.CUT_GRADIENT.name)
             self._cut_gradient = cut_gradient
+        weighted_token_count = count_weighted_tokens(self._layout, loss_sum, resources.passes.vocabulary_size)
         return GradientResult(
             version=version,
             adapter_gradient=adapter_gradient,
             loss_sum=loss_sum,
-            weighted_token_count=self._weighted_token_count,
+            weighted_token_count=weighted_token_count if self._is_plausible else 0,
         )
 
     def encode_reply(self) -> EncodedReply:

@@ -68,6 +68,7 @@ class LocalPasses:
     """Thread-safe."""
 
     def __init__(self, model: ShardModel, phone_head: OutputHead, graph_budget_bytes: int) -> None:
+        self.vocabulary_size = model.spec.vocabulary_size
         self._model = model
         self._phone_head = phone_head
         self._cache = PassCache(graph_budget_bytes)
