@@ -11,10 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
 from splittune.ledger.records import AnyUpdate, Outcome, PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate
 from splittune.ledger.submissions import RunConstants, Submission, plan_submissions
+from splittune.protocol.commit_pipeline import CommitPipeline
 from splittune.protocol.refusals import REFUSAL_RULES
 
 logger = logging.getLogger(__name__)
 
+MAX_COMMIT_COUNT = 3
 MAX_PENDING_UPDATE_COUNT = 1024
 MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
@@ -47,7 +49,7 @@ class GroupCommitter:
         self._queued: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._committing: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._pending_bytes = 0
-        self._has_updates = asyncio.Event()
+        self._pipeline = CommitPipeline(MAX_COMMIT_COUNT)
         self._is_stopped = False
         self._is_store_available = True
         self._failure_time = -math.inf
@@ -86,7 +88,7 @@ class GroupCommitter:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._queued[future] = update
         self._pending_bytes += update.gradient.nbytes
-        self._has_updates.set()
+        self._pipeline.announce_work()
         try:
             async with asyncio.timeout(self.timeout_seconds):
                 outcome = await future
@@ -102,18 +104,22 @@ class GroupCommitter:
     async def run(self) -> None:
         """Commit groups until cancelled."""
         try:
-            while True:
-                await self._has_updates.wait()
-                self._has_updates.clear()
-                self._committing, self._queued = self._queued, {}
-                if updates := list(self._committing.values()):
-                    _resolve_futures(list(self._committing), await self._commit_group(updates))
-                    self._committing = {}
+            await self._pipeline.run(lambda: self._queued, self._start_commit)
         finally:
             self._is_stopped = True
             futures = [*self._committing, *self._queued]
             _resolve_futures(futures, [RefusalCode.STORE_UNAVAILABLE] * len(futures))
             self._executor.shutdown(wait=False)
+
+    def _start_commit(self) -> tuple[Awaitable[None], float]:
+        batch, self._queued = self._queued, {}
+        self._committing |= batch
+        return self._commit_batch(batch), 0.0
+
+    async def _commit_batch(self, batch: dict[asyncio.Future[Outcome], AnyUpdate]) -> None:
+        _resolve_futures(list(batch), await self._commit_group(list(batch.values())))
+        for future in batch:
+            del self._committing[future]
 
     async def _commit_group(self, updates: list[AnyUpdate]) -> list[Outcome]:
         plan = plan_submissions(self._get_run(), self._shard_id, updates)
