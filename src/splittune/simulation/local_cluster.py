@@ -75,13 +75,17 @@ class LocalCluster:
             for standby in self._standbys.popitem()[1]:
                 standby.kill()
                 standby.communicate()
-        for process in self.processes.values():
-            process.terminate()
+        aggregators = [process for name, process in self.processes.items() if name.startswith("aggregator")]
+        others = [process for process in self.processes.values() if process not in aggregators]
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
         try:
-            for process in self.processes.values():
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    process.wait(max(0.0, deadline - time.monotonic()))
+            # A shard that stops sends the leader its last traffic counts.
+            for processes in (others, aggregators):
+                for process in processes:
+                    process.terminate()
+                for process in processes:
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        process.wait(max(0.0, deadline - time.monotonic()))
         finally:
             for process in self.processes.values():
                 process.kill()
