@@ -36,7 +36,9 @@ class AggregatorClient:
         self._rounds_weights = rounds_weights
         self._demotion_times: dict[AggregatorContact, float] = {}
         """Of every aggregator, in this shard's order of preference."""
-        self._mean_commit_seconds = MIN_HEDGE_SECONDS / HEDGE_LATENCY_RATIO
+        self._mean_commit_seconds = MIN_HEDGE_SECONDS
+        """Until the first answer, a guess at which a distant store causes no hedging."""
+        self._averaged_count = 0
 
     def follow_membership(self, membership: Membership, shard_id: str) -> None:
         """Spread the shards evenly over the aggregators, and each aggregator's shards over the others."""
@@ -111,7 +113,8 @@ class AggregatorClient:
         self, contacts: Sequence[AggregatorContact], winner: AggregatorContact, start_time: float
     ) -> None:
         duration_seconds = time.monotonic() - start_time
-        self._mean_commit_seconds += (duration_seconds - self._mean_commit_seconds) / AVERAGED_COMMIT_COUNT
+        self._averaged_count = min(self._averaged_count + 1, AVERAGED_COMMIT_COUNT)
+        self._mean_commit_seconds += (duration_seconds - self._mean_commit_seconds) / self._averaged_count
         for contact in contacts[: contacts.index(winner)]:
             self._demote_aggregator(contact)
 
