@@ -21,14 +21,23 @@ _REPORT_BYTES = 128
 
 
 class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Each field only grows at its end, so two parts of a history are joined by concatenation."""
+    """Records are only appended, so two parts of a history are joined by concatenation."""
 
+    max_step_index: int = -1
+    """No step has a higher index, so that a new one needs no search. The next is the same for `covers`."""
+    max_covered_index: int = -1
     steps: bytes = b""
     covers: bytes = b""
     reports: tuple[EvaluationReport, ...] = ()
 
     def __add__(self, later: "History") -> "History":
-        return History(self.steps + later.steps, self.covers + later.covers, self.reports + later.reports)
+        return History(
+            max(self.max_step_index, later.max_step_index),
+            max(self.max_covered_index, later.max_covered_index),
+            self.steps + later.steps,
+            self.covers + later.covers,
+            self.reports + later.reports,
+        )
 
     @property
     def lengths(self) -> tuple[int, int, int]:
@@ -39,12 +48,15 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return len(self.steps) + len(self.covers) + _REPORT_BYTES * len(self.reports)
 
     def remove_prefix(self, lengths: tuple[int, int, int]) -> "History":
-        return History(self.steps[lengths[0] :], self.covers[lengths[1] :], self.reports[lengths[2] :])
+        parts = self.steps[lengths[0] :], self.covers[lengths[1] :], self.reports[lengths[2] :]
+        return History(self.max_step_index, self.max_covered_index, *parts)
 
     def has_visit(self, batch_id: bytes, epoch_index: int) -> bool:
         return _find_record(self.steps, _STEP, _VISIT.pack(batch_id, epoch_index), _INDEX.size) is not None
 
     def find_step(self, step_index: int) -> SavedStep | None:
+        if step_index > self.max_step_index:
+            return None
         if (fields := _find_record(self.steps, _STEP, _INDEX.pack(~step_index))) is None:
             return None
         cover = self._find_cover(step_index)
@@ -72,18 +84,22 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return None if (step := self.find_step(step_index)) is None else step.attempt_id
 
     def _find_cover(self, step_index: int) -> tuple | None:
+        if step_index > self.max_covered_index:
+            return None
         return _find_record(self.covers, _COVER, _INDEX.pack(~step_index))
 
 
 def pack_step(
     step_index: int, attempt_id: bytes, batch_id: bytes, epoch_index: int, sample_count: int, token_count: int
 ) -> History:
-    return History(_STEP.pack(~step_index, batch_id, epoch_index, attempt_id, sample_count, token_count))
+    record = _STEP.pack(~step_index, batch_id, epoch_index, attempt_id, sample_count, token_count)
+    return History(max_step_index=step_index, steps=record)
 
 
 def pack_phone_update(step_indices: Iterable[int], attempt_id: bytes) -> History:
     indices = sorted(step_indices)
-    return History(covers=b"".join(_COVER.pack(~index, indices[0], attempt_id) for index in indices))
+    records = b"".join(_COVER.pack(~index, indices[0], attempt_id) for index in indices)
+    return History(max_covered_index=indices[-1], covers=records)
 
 
 def _find_record(records: bytes, layout: struct.Struct, key: bytes, key_offset: int = 0) -> tuple | None:
