@@ -178,7 +178,7 @@ class HistoriesArchived(Event, tag=11, frozen=True):
     """The blob has the whole history of these phones, but for the rest of their tails."""
 
     blob_name: str
-    tail_lengths: Mapping[bytes, tuple[int, int, int]]
+    tail_lengths: Mapping[bytes, tuple[int, int]]
     """By phone ID, the `History.lengths` of the part of its tail that the blob includes."""
 
 

@@ -1,11 +1,11 @@
-"""One phone's saved steps, phone updates and evaluation reports, packed in about 60 bytes a step."""
+"""One phone's saved steps and phone updates, packed in about 60 bytes a step."""
 
 import struct
 from collections.abc import Iterable
 
 import msgspec
 
-from splittune.ledger.records import EvaluationReport, SavedPhoneUpdate, SavedStep, Stream
+from splittune.ledger.records import SavedPhoneUpdate, SavedStep, Stream
 
 MAX_ATTEMPT_ID_BYTES = 8
 MAX_BATCH_ID_BYTES = 16
@@ -17,7 +17,6 @@ _STEP = struct.Struct(f"<i{MAX_BATCH_ID_BYTES + 1}pi{MAX_ATTEMPT_ID_BYTES + 1}pi
 """Step index, batch ID, epoch index, attempt ID, sample count and token count."""
 _COVER = struct.Struct(f"<ii{MAX_ATTEMPT_ID_BYTES + 1}p")
 """Step index, and the lowest step index and attempt ID of the phone update that covers the step."""
-_REPORT_BYTES = 128
 
 
 class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -28,7 +27,6 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
     max_covered_index: int = -1
     steps: bytes = b""
     covers: bytes = b""
-    reports: tuple[EvaluationReport, ...] = ()
 
     def __add__(self, later: "History") -> "History":
         return History(
@@ -36,19 +34,18 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
             max(self.max_covered_index, later.max_covered_index),
             self.steps + later.steps,
             self.covers + later.covers,
-            self.reports + later.reports,
         )
 
     @property
-    def lengths(self) -> tuple[int, int, int]:
-        return len(self.steps), len(self.covers), len(self.reports)
+    def lengths(self) -> tuple[int, int]:
+        return len(self.steps), len(self.covers)
 
     @property
     def byte_count(self) -> int:
-        return len(self.steps) + len(self.covers) + _REPORT_BYTES * len(self.reports)
+        return len(self.steps) + len(self.covers)
 
-    def remove_prefix(self, lengths: tuple[int, int, int]) -> "History":
-        parts = self.steps[lengths[0] :], self.covers[lengths[1] :], self.reports[lengths[2] :]
+    def remove_prefix(self, lengths: tuple[int, int]) -> "History":
+        parts = self.steps[lengths[0] :], self.covers[lengths[1] :]
         return History(self.max_step_index, self.max_covered_index, *parts)
 
     def has_visit(self, batch_id: bytes, epoch_index: int) -> bool:

@@ -15,7 +15,7 @@ from splittune.ledger import events
 from splittune.ledger.encoding import decode_value
 from splittune.ledger.events import Participant
 from splittune.ledger.history import History, pack_phone_update, pack_step
-from splittune.ledger.records import PhoneRecord, StoredReceipt, Stream
+from splittune.ledger.records import EvaluationReport, PhoneRecord, StoredReceipt, Stream
 from splittune.ledger.tables import Table
 
 ACTIVE_WINDOW_SECONDS = 300
@@ -44,7 +44,6 @@ class Phone(msgspec.Struct, array_like=True, gc=False):
     last_phone_update: tuple[int, bytes] | None = None
     traffic: tuple[int, int] | None = None
     segment_number: int | None = None
-    has_reports: bool = False
 
     @property
     def planned_token_count(self) -> int:
@@ -97,11 +96,13 @@ class PhoneState:
         self.phones = Table(Phone)
         self.tails = Table(History)
         """In the order of their last change."""
+        self.reports = Table(list[EvaluationReport])
         self._request_times = Table(float)
         """Of the training phones that were active recently, in the order of their last traffic report."""
         self.tables: dict[str, Table[Any]] = {
             "phones": self.phones,
             "tails": self.tails,
+            "reports": self.reports,
             "request_times": self._request_times,
         }
         self._cache: OrderedDict[bytes, History] = OrderedDict()
@@ -186,10 +187,8 @@ class PhoneState:
 
     def add_report(self, event: events.ReportSaved) -> None:
         self.summary.report_count += 1
-        phone = self.phones[event.report.phone_id]
-        phone.has_reports = True
-        self.phones[event.report.phone_id] = phone
-        self._extend_tail(event.report.phone_id, History(reports=(event.report,)))
+        phone_id = event.report.phone_id
+        self.reports[phone_id] = [*(self.reports.get(phone_id) or ()), event.report]
 
     def add_traffic(self, event: events.TrafficAdded) -> None:
         sequence_numbers = self.summary.sequence_numbers

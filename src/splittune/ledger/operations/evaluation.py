@@ -46,11 +46,9 @@ def count_evaluation_reports(state: LedgerState) -> int:
 
 @query
 def list_phone_reports(state: LedgerState, phone_id: bytes) -> list[EvaluationReport]:
-    return list(state.phones.get_history(phone_id).reports)
+    return state.phones.reports.get(phone_id) or []
 
 
 @scan
 def list_all_reports(state: LedgerState) -> list[EvaluationReport]:
-    phone_ids = [key for key, phone in state.phones.phones.items() if phone.has_reports]
-    state.phones.require_histories(phone_ids)
-    return [report for key in phone_ids for report in list_phone_reports(state, key)]
+    return [report for _, reports in state.phones.reports.items() for report in reports]
