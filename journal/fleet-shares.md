@@ -40,3 +40,8 @@ The two changes were made together, so the gain is not the first one's alone.
 Shares, loads and the bucket live only in the leader's memory. But a new leader that knew no shard could grant the whole limit to the first one that reports, while
 another still uses its old share. Waiting one lease period after every election would fix that, and delay every start by 5 s. So the log has the list of leases, which changes only when
 a shard joins or leaves. A new leader waits for exactly those shards, which takes one renewal, and they keep their shares meanwhile. The bucket is not saved: an election adds at most one burst.
+
+## Cost
+
+A renewal's shares and its encoded list of shards take 0.17 ms of processor time with 50 shards, and 0.35 ms with 500 (a loop over the pure code, without HTTP or TLS). The list has 75 kB
+at 500 shards, and each of them gets it every second: 37 MB/s from the leader, by arithmetic. Sending it only when it changes is the next step for large fleets.

@@ -50,3 +50,20 @@ A position is an index and an epoch, and the log knows where each epoch ends. So
 
 Shards cannot commit without an aggregator any more, so one must run whenever shards do, also after the run is sealed. In exchange, a shard holds no store
 connection, and its commit is one hop to a thread for the sum, where it was two round trips between the loop and a thread.
+
+## Measurements
+
+With sums of the 1B shape, three replicas and two aggregators on 6 loaded cores, the longest gap between receipts was 1.49, 1.93 and 1.34 s after the leader was killed, and 3.39,
+3.59 and 2.75 s after it was paused. The goal was 5 s. Phones on 4G had their next receipt 3.2 to 4.1 s after either fault, where a paused primary of 0.3.0 took 6.9 to 8.3 s.
+
+One figure got worse. A shard that is cut off from the aggregators now keeps its 4G phones for 6.7 to 7.0 s, because its commits wait for their 5 s timeout. The nearest fault of
+0.3.0, a shard without the store, took 2.0 to 2.8 s. It is not the same fault, since that shard still reached the aggregators.
+
+## What the ported tests found
+
+| Test | Finding | Change |
+| --- | --- | --- |
+| The store is replaced by a backup under a running leader | The leader appended an entry before its listing showed the loss. The log then had a gap, and no aggregator could load it to record a halt. | None: the run stops, and every error names the missing entry. The test accepts that end beside the halt. |
+| A trial restore | The copy's leader inherited the original's leases, and `join` sent phones to those shards. | A shard routes to an inherited lease only if it knew that shard before. |
+| Bytes counted at the shards | 4% of the downlink was missing. The ledger ignores phones that it does not know, and a first `join` can be refused. | Those bytes count with the connection's next request. |
+| Recurring stalls in a cool-down | I had reset the idle timeouts in an outage, so a run with a stall every few seconds never ended. | They stand still instead. |

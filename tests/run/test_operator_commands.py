@@ -92,6 +92,20 @@ def test_next_run_is_refused_if_the_store_lacks_a_rotation(run):
         initialize_next_run(run, previous=_read_previous_run(run.path))
 
 
+def test_actions_reach_the_store_while_no_server_runs(run):
+    phone_id = bytes(16)
+    with run.open_ledger() as ledger:
+        ledger.enrol_phone(phone_id)
+    with reserve_shard_urls(1) as (url,):
+        run.replace_shard_urls([url])
+        for arguments in (["pause"], ["revoke-phone", phone_id.hex()]):
+            run_command("admin", run.path, *arguments).check_returncode()
+        for arguments in (["resume", "--shard-url", url], ["drain-shard", "a"], ["revoke-phone", "text"]):
+            assert run_command("admin", run.path, *arguments).returncode == 2
+    with run.open_ledger() as ledger:
+        assert ledger.read_status().state is RunState.PAUSED and ledger.is_phone_revoked(phone_id)
+
+
 def test_edited_manifest_is_refused(run):
     run.manifest_path.write_text(run.manifest_path.read_text().replace('"epochs": ', '"epochs": 1'))
     with pytest.raises(ConfigurationError), RunDirectory(run.path).open_ledger() as ledger:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from splittune.cli import options
 from splittune.cli.output import print_warnings
 from splittune.config.store_url import FILE_PREFIX, resolve_store_url
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, ShardUnreachableError
 
 if TYPE_CHECKING:
     from splittune.config.store import StoreSettings
@@ -99,14 +99,29 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.cli.admin_client import send_admin_request
     from splittune.files import read_text_file
     from splittune.protocol.messages import AdminRequest
+    from splittune.run.admin_actions import DRAIN_ACTION, select_operation
     from splittune.run.revocation_records import PHONE_KIND, record_revoked_values
 
-    send_admin_request(
-        [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,
-        run.bundle.authority_pem,
-        read_text_file(run.admin_secret_path).strip(),
-        AdminRequest(arguments.action, getattr(arguments, "target", "")),
-    )
+    request = AdminRequest(arguments.action, getattr(arguments, "target", ""))
+    try:
+        send_admin_request(
+            [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,
+            run.bundle.authority_pem,
+            read_text_file(run.admin_secret_path).strip(),
+            request,
+        )
+    except ShardUnreachableError:
+        if (
+            arguments.shard_url
+            or request.action == DRAIN_ACTION
+            or not run.server_configuration_path.exists()
+        ):
+            raise
+        print_warnings(["No shard confirmed the action, so it is written to the run's store."])
+        operation, values = select_operation(request)
+        run.upgrade_store()
+        with run.open_ledger() as ledger:
+            ledger.connection.call(operation, *values)
     if arguments.action == "revoke-phone":
         record_revoked_values(run, PHONE_KIND, [bytes.fromhex(arguments.target)])
     print(f"{arguments.action}: done")
