@@ -1,0 +1,1 @@
+"""Measurements of the phone client's state and sessions."""
