@@ -83,7 +83,9 @@ def main() -> None:
         "phone_update_count": update_count,
         "uncovered_step_fraction": round(uncovered_count / len(steps), 3),
         "phone_round_count": len(rounds),
-        "phone_mean_staleness": round(statistics.fmean(item.mean_staleness for item in rounds) if rounds else 0, 2),
+        "phone_mean_staleness": round(
+            statistics.fmean(item.mean_staleness for item in rounds) if rounds else 0, 2
+        ),
     }
     print(json.dumps(figures))
 

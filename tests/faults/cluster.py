@@ -292,7 +292,7 @@ class FaultCluster(contextlib.ExitStack):
             assert "Traceback" not in path.read_text(), path.read_text()[-3000:]
 
     def _check_phone_updates(self, index):
-        """A session that is not killed delivers the gradient of every step that it has completed."""
+        """Only a kill loses the gradient of a completed step, and only before the step has stored it."""
         uncovered = {
             (step.phone_id.hex(), step.step_index) for step in self.list_steps_without_phone_update()
         }

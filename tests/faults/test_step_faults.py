@@ -122,7 +122,7 @@ def test_phone_killed_at_every_stage(tmp_path):
         cluster.finish_and_check()
 
 
-def test_phone_killed_between_the_two_updates_of_a_step_loses_only_its_summed_gradient(tmp_path):
+def test_phone_killed_between_the_two_updates_of_a_step_loses_only_that_gradient(tmp_path):
     with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
         phone = cluster.start_phone(0, breakpoint_at=(StepStage.COMMITTED, LATER_EPOCH_STEP_INDEX))
         cluster.wait_until(phone.is_held)
@@ -135,7 +135,9 @@ def test_phone_killed_between_the_two_updates_of_a_step_loses_only_its_summed_gr
         commit_indexes = [commit.step_index for commit in cluster.read_events(0, CommitEvent)]
         assert commit_indexes == saved_indexes
         assert list(dict.fromkeys(commit_indexes)) == list(range(len(saved_indexes)))
-        assert [step.step_index for step in cluster.list_steps_without_phone_update()] == uncovered_indexes
+        assert [step.step_index for step in cluster.list_steps_without_phone_update()] == [
+            LATER_EPOCH_STEP_INDEX
+        ]
 
 
 @pytest.mark.parametrize("stage", [StepStage.BEFORE_PHONE_UPDATE, StepStage.PHONE_UPDATE_COMMITTED])

@@ -1,5 +1,6 @@
 """A phone update is applied exactly once if it is acknowledged, and at most once otherwise."""
 
+import shutil
 import threading
 
 import pytest
@@ -7,10 +8,10 @@ from msgspec.structs import replace
 
 from splittune.errors import ShardUnreachableError
 from splittune.phone.client.shard_client import ShardClient
-from splittune.phone.history import CommitEvent, PhoneReceiptEvent, RefusalEvent
+from splittune.phone.history import CommitEvent, GrantEvent, PhoneReceiptEvent, ReceiptEvent, RefusalEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepReply, StepStage, UpdateReply
-from tests.cluster_harness import create_messages, start_harness
+from tests.cluster_harness import create_messages, list_files, start_harness
 from tests.phone.harness_phone import (
     EPOCH_COUNT,
     HarnessPhone,
@@ -45,16 +46,50 @@ def test_session_without_a_fault_covers_every_step(phone):
 @pytest.mark.parametrize("stage", [StepStage.COMMITTED, StepStage.REFERENCE_STORED])
 @pytest.mark.parametrize("count", [2, EPOCH_COUNT])
 @pytest.mark.parametrize("loses_progress", [False, True])
-def test_crash_loses_only_the_update_that_was_not_sent(phone, stage, count, loses_progress):
+def test_crash_loses_only_the_gradient_of_its_own_step(phone, stage, count, loses_progress):
     crash_session(phone, ["hello there"], stage, count)
-    covered_indexes = phone.list_covered_step_indexes()
     if loses_progress:
         phone.delete_progress()
     result = phone.train(None)
     assert result.is_finished and result.acknowledged_step_count == EPOCH_COUNT
     assert_each_step_is_sent_once(phone)
-    assert phone.list_covered_step_indexes() == [*covered_indexes, *range(count, EPOCH_COUNT)]
+    assert phone.list_covered_step_indexes() == [index for index in range(EPOCH_COUNT) if index != count - 1]
     wait_until(lambda: not phone.list_shard_references())
+
+
+def test_stored_gradient_is_erased_with_a_message_of_its_batch(phone):
+    with pytest.raises(SimulatedCrashError):
+        hooks = create_crash_hooks(StepStage.BEFORE_PHONE_UPDATE)
+        phone.train(["keep this", "delete that one"], max_epochs=1, hooks=hooks)
+    with phone.edit_state() as state:
+        gradient = state.run.read_sums()[0].gradient
+    phone.train(["keep this"], max_bytes=0)
+    assert any(gradient[-64:]) and not any(
+        gradient[-64:] in path.read_bytes() for path in list_files(phone.directory)
+    )
+    assert phone.train(None).is_finished
+    assert phone.list_covered_step_indexes() == [1, 2]
+
+
+def test_phone_sends_an_update_for_each_step_in_three_sessions_after_a_kill(phone, tmp_path):
+    def copy_and_crash(stage):
+        if stage is StepStage.REFERENCE_STORED:
+            # A kill leaves the directory as it is now.
+            shutil.copytree(phone.directory, tmp_path / "killed")
+            raise SimulatedCrashError
+
+    with pytest.raises(SimulatedCrashError):
+        phone.train(["hello"], hooks=PhoneHooks(observe_stage=copy_and_crash))
+    phone.directory = tmp_path / "killed"
+    for index in range(3):
+        with phone.edit_state() as state:
+            assert state.run.expects_kill
+        assert phone.train(create_messages(20 * (index + 1))).is_finished
+    events = phone.read_events(GrantEvent | ReceiptEvent)
+    assert list(map(type, events)) == [GrantEvent, ReceiptEvent] * (len(events) // 2)
+    assert len(phone.list_phone_updates()) == len(phone.list_saved_steps()) - 1
+    with phone.edit_state() as state:
+        assert not state.run.expects_kill
 
 
 def test_lost_replies_lose_only_the_gradients_of_their_steps(phone, monkeypatch):

@@ -95,6 +95,7 @@ class TrainingSession:
                     await self._leave_run()
         finally:
             self._context.client.close_connections()
+            self._context.run.record_session_end()
             self._context.run.try_commit(self._scheduler.admissions.unstored_adapters)
 
     async def _train_with_retries(self) -> None:
@@ -107,6 +108,7 @@ class TrainingSession:
                 if self._progress.is_evaluating:
                     await self._run_evaluations()
                     return
+                await self._outbox.encode_closed_sums()
                 await self._run_steps()
                 await self._outbox.close_sum()
                 if self._outbox.unsent_update_count and self._membership.accepts_updates:
@@ -258,8 +260,8 @@ class TrainingSession:
     def _compute_max_depth(self) -> int:
         settings, run = self._context.settings, self._context.run
         batches = run.list_planned_batches()
-        if run.record.is_text_erased or not batches:
-            return settings.pipeline_depth
+        if run.record.is_text_erased or not batches or run.expects_kill:
+            return 1
         layout = build_token_batch(
             self._read_samples(max(batches, key=lambda key: batches[key].token_count))
         ).layout

@@ -210,7 +210,7 @@ class PhoneState:
                     erased.append(segment)
             if len(kept) < len(text.segments):
                 delete_reference_files(self.directory, [batch_id])
-                run.drop_shard_references([batch_id])
+                run.drop_derived_data(batch_id)
                 text = BatchText(segments=kept)
             run.stage_text(batch_id, text)
         self._stage_filter(erased)

@@ -136,6 +136,10 @@ class Progress(msgspec.Struct, kw_only=True):
     """Shards that may hold references of the phone."""
     dropped_batch_ids: set[bytes] = set()
     """Batches whose references the phone's shard has yet to delete."""
+    has_open_session: bool = False
+    """Set from a receipt with a cut gradient to the end of its session, so the next one learns of a kill."""
+    cautious_session_count: int = 0
+    """Sessions with steps that must end without a kill before the phone stops expecting one."""
     is_run_closed: bool = False
     is_membership_ended: bool = False
     """The run is closed, and either refuses this phone or was replaced by a later one."""
@@ -150,3 +154,18 @@ class Progress(msgspec.Struct, kw_only=True):
 class HeldAdapters(msgspec.Struct, frozen=True, kw_only=True):
     version: VersionStamp
     canonical: bytes
+
+
+class GradientSum(msgspec.Struct, kw_only=True):
+    """The gradient of the phone's adapters, summed over saved steps."""
+
+    gradient: bytes
+    """float32."""
+    version_number: int
+    """The oldest that any of the steps used."""
+    step_indexes: list[int] = []
+    batch_ids: set[bytes] = set()
+    token_count: int = 0
+    weighted_token_count: int = 0
+    epoch_index: int = 0
+    noise_factor: float = 1.0

@@ -8,7 +8,14 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from splittune.phone.data.batches import split_samples
 from splittune.phone.data.dataset import Segment, join_copy_counts
 from splittune.phone.state.database import Database
-from splittune.phone.state.records import BatchRecord, BatchText, HeldAdapters, Progress, RunRecord
+from splittune.phone.state.records import (
+    BatchRecord,
+    BatchText,
+    GradientSum,
+    HeldAdapters,
+    Progress,
+    RunRecord,
+)
 from splittune.protocol.messages import (
     JoinReply,
     LeaveReason,
@@ -17,6 +24,8 @@ from splittune.protocol.messages import (
     Receipt,
     VersionStamp,
 )
+
+CAUTIOUS_SESSION_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +39,17 @@ class PhoneRun:
         self.batches = self.record.batches
         self.progress = database.find_record("progress", run_id, Progress) or Progress()
         self.progress.is_run_closed |= self.record.is_text_erased
+        if self.progress.has_open_session:
+            self.progress.has_open_session, self.progress.cautious_session_count = (
+                False,
+                CAUTIOUS_SESSION_COUNT,
+            )
         self._database = database
+
+    @property
+    def expects_kill(self) -> bool:
+        """If so, steps run one at a time, each with its own phone update (journal/phone-updates.md)."""
+        return self.progress.cautious_session_count > 0
 
     @property
     def saved_step_count(self) -> int:
@@ -65,6 +84,13 @@ class PhoneRun:
 
     def read_adapters(self) -> HeldAdapters | None:
         return self._database.find_record("adapters", self.run_id, HeldAdapters)
+
+    def read_sums(self) -> list[GradientSum]:
+        """Return the gradients that no shard has answered."""
+        return self._database.find_record("sums", self.run_id, list[GradientSum]) or []
+
+    def stage_sums(self, sums: Iterable[GradientSum]) -> None:
+        self._database.stage_record("sums", self.run_id, list(sums) or None)
 
     def read_count_tables(self) -> list[bytes]:
         indexes = range(self.record.count_table_count)
@@ -106,6 +132,7 @@ class PhoneRun:
             self._database.stage_record("text", batch_id, None)
         self._stage_count_tables({}, 0)
         self._database.stage_record("adapters", self.run_id, None)
+        self.stage_sums(())
         self.record.is_text_erased = self.progress.is_run_closed = True
         self.stage_run()
 
@@ -154,9 +181,11 @@ class PhoneRun:
         self.batches[batch_id].sent_step_index = None
         self.try_commit()
 
-    def drop_shard_references(self, batch_ids: Iterable[bytes]) -> None:
+    def drop_derived_data(self, batch_id: bytes) -> None:
+        """Call for a batch that has lost a message. The next request deletes the shard's references."""
+        self.stage_sums(total for total in self.read_sums() if batch_id not in total.batch_ids)
         if self.progress.used_shard_ids:
-            self.progress.dropped_batch_ids.update(batch_ids)
+            self.progress.dropped_batch_ids.add(batch_id)
 
     def record_join_reply(self, reply: JoinReply) -> None:
         progress = self.progress
@@ -219,6 +248,14 @@ class PhoneRun:
         progress.highest_shard_version = _select_highest(progress.highest_shard_version, shard_version)
         progress.next_step_index = max(progress.next_step_index, step.receipt.step_index + 1)
         progress.first_unconfirmed_index = min([progress.next_step_index, *open_step_indexes])
+
+    def record_cut_gradient(self) -> None:
+        self.progress.has_open_session = True
+
+    def record_session_end(self) -> None:
+        if self.progress.has_open_session:
+            self.progress.has_open_session = False
+            self.progress.cautious_session_count -= self.expects_kill
 
     def record_update_receipt(self, receipt: Receipt) -> None:
         """Commit the receipt."""

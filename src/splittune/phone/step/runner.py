@@ -77,6 +77,8 @@ async def run_step(
     if reply.receipt is None or reply.receipt.step_index != step.step_index:
         raise FrameError(f"the last reply of step {step.step_index} does not carry its receipt")
     hooks.observe_stage(StepStage.COMMITTED)
+    if reply.frame:
+        run.record_cut_gradient()
     record_receipt(context, ListedStep(reply.receipt, step.batch_id, step.epoch_index), reply.shard_version)
 
     # The phone's backward pass. If an earlier attempt was saved, the batch's reference stays unchanged.

@@ -1,6 +1,6 @@
 """The phone's updates: adapter gradients summed over saved steps, until a shard acknowledges them.
 
-They are held in memory only. An update that the session does not deliver is lost.
+They are stored after each step, so a kill loses only the gradients of the steps in flight.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import functools
 import math
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -18,34 +17,25 @@ from splittune.errors import RefusalError
 from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import PhoneReceiptEvent, PhoneUpdateEvent, build_refusal_event
+from splittune.phone.state.records import GradientSum
 from splittune.phone.step.admission import AdmittedStep
 from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.protocol.messages import MAX_LIST_LENGTH, StepStage, UpdateReply, UpdateRequest
 from splittune.protocol.refusals import REFUSAL_RULES
 
 
-@dataclass(kw_only=True)
-class _GradientSum:
-    gradient: np.ndarray
-    version_number: int
-    """The oldest that any of the steps used."""
-    step_indexes: list[int] = field(default_factory=list)
-    token_count: int = 0
-    weighted_token_count: int = 0
-    epoch_index: int = 0
-    noise_factor: float = 1.0
-
-
 class UpdateOutbox:
     def __init__(self, context: SessionContext) -> None:
         self._context = context
-        self._open_sum: _GradientSum | None = None
-        self._closed_sums: deque[_GradientSum] = deque()
+        self._open_sum: GradientSum | None = None
+        self._sums = context.run.read_sums()
+        """All without a final answer. One from an earlier session may be saved, so it gets no more steps."""
+        self._closed_sums = deque(self._sums)
         self._unsent_updates: deque[UpdateRequest] = deque()
 
     @property
     def is_empty(self) -> bool:
-        return not (self._open_sum or self._closed_sums or self._unsent_updates)
+        return not self._sums
 
     @property
     def unsent_update_count(self) -> int:
@@ -62,18 +52,29 @@ class UpdateOutbox:
             return
         total = self._open_sum
         if total is None:
-            total = self._open_sum = _GradientSum(gradient=gradient, version_number=attempt.version_number)
+            total = self._open_sum = GradientSum(
+                gradient=gradient.tobytes(), version_number=attempt.version_number
+            )
+            self._sums.append(total)
         else:
-            total.gradient += gradient
+            total.gradient = (np.frombuffer(total.gradient, np.float32) + gradient).tobytes()
+        total.batch_ids.add(step.batch_id)
         total.version_number = min(total.version_number, attempt.version_number)
         total.step_indexes.append(step.step_index)
         total.token_count += step.token_count
         total.weighted_token_count += weighted_token_count
         total.epoch_index = step.epoch_index
         total.noise_factor = attempt.coder_context.gradient_noise_factor
+        self._context.run.stage_sums(self._sums)
+        self._context.run.try_commit()
         is_full = total.token_count >= attempt.max_update_token_count
         is_stale = attempt.version_number > total.version_number
-        if is_full or is_stale or len(total.step_indexes) == MAX_LIST_LENGTH:
+        if (
+            is_full
+            or is_stale
+            or self._context.run.expects_kill
+            or len(total.step_indexes) == MAX_LIST_LENGTH
+        ):
             await self.close_sum()
 
     async def close_sum(self) -> None:
@@ -81,10 +82,15 @@ class UpdateOutbox:
         if self._open_sum is not None:
             self._closed_sums.append(self._open_sum)
             self._open_sum = None
+        await self.encode_closed_sums()
+
+    async def encode_closed_sums(self) -> None:
         while self._closed_sums:
             total = self._closed_sums.popleft()
             try:
-                gradient = self._context.hooks.transform_gradient(total.gradient)
+                gradient = self._context.hooks.transform_gradient(
+                    np.frombuffer(total.gradient, np.float32).copy()
+                )
                 frame = await self._encode_gradient(
                     gradient, math.ceil(total.token_count / total.noise_factor)
                 )
@@ -95,6 +101,7 @@ class UpdateOutbox:
 
     def discard_updates(self) -> None:
         self._unsent_updates.clear()
+        self._sums.clear()
 
     async def estimate_update_bytes(self) -> int:
         """Return the size of a frame of white noise, which compresses worse than a gradient."""
@@ -117,16 +124,18 @@ class UpdateOutbox:
     def accept_reply(self, update: UpdateRequest, reply: UpdateReply) -> RefusalError | None:
         """Return the refusal if the update must be sent again."""
         context = self._context
-        if reply.receipt is not None:
-            context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
-            context.run.record_update_receipt(reply.receipt)
-            context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
-        elif reply.refusal is not None:
+        if reply.refusal is not None:
             refusal = convert_refusal(reply.refusal)
             context.history.record_event(build_refusal_event("update", refusal, len(update.gradient_frame)))
             if REFUSAL_RULES[refusal.code].is_temporary:
                 self._unsent_updates.appendleft(update)
                 return refusal
+        self._sums = [total for total in self._sums if update.step_indexes[0] not in total.step_indexes]
+        context.run.stage_sums(self._sums)
+        if reply.receipt is not None:
+            context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
+            context.run.record_update_receipt(reply.receipt)
+            context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         return None
 
     async def send_update(self) -> None:
@@ -145,7 +154,7 @@ class UpdateOutbox:
             functools.partial(encode, gradient, np.random.default_rng(), token_count)
         )
 
-    def _create_update(self, total: _GradientSum, frame: bytes) -> UpdateRequest:
+    def _create_update(self, total: GradientSum, frame: bytes) -> UpdateRequest:
         fields = (min(total.step_indexes), total.token_count, total.version_number)
         update = UpdateRequest(
             update_id=create_attempt_id(self._context.attempt_key, *fields),
