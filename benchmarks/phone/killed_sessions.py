@@ -21,8 +21,8 @@ from pathlib import Path
 
 import splittune
 from benchmarks.package.deployment import build_parser, start_deployment
+from splittune.ledger.records import Stream
 from splittune.phone.data.reader import read_messages
-from splittune.store.records import Stream
 
 
 class SessionKiller(splittune.ProgressObserver):

@@ -23,9 +23,9 @@ LATER_EPOCH_STEP_INDEX = 5
 MAX_BACKLOG_TOKEN_COUNT = 2048
 
 
-def assert_one_replay(events):
-    """Only the step whose reply was lost has a second attempt."""
-    assert [event.step_index for event in events] == sorted([*range(len(events) - 1), LATER_EPOCH_STEP_INDEX])
+def assert_one_attempt_each(events):
+    """`join` lists the step whose reply was lost, so it has no second attempt."""
+    assert [event.step_index for event in events] == list(range(len(events)))
 
 
 def test_shard_killed_at_every_stage(tmp_path):
@@ -47,7 +47,7 @@ def test_only_shard_killed_after_commit_keeps_its_references(tmp_path):
         cluster.start_shard(0)
         cluster.finish_and_check()
         grants = cluster.read_events(0, GrantEvent)
-        assert_one_replay(grants)
+        assert_one_attempt_each(grants)
         assert all(grant.shard_reference_version for grant in grants[LATER_EPOCH_STEP_INDEX:])
 
 
@@ -169,9 +169,9 @@ def test_lost_acknowledgement_is_recovered_and_the_reference_prefix_matches(tmp_
         cluster.finish_and_check()
         assert {"forward", "backward"} & {failure.request for failure in cluster.read_events(0, FailureEvent)}
         commits = cluster.read_events(0, CommitEvent)
-        assert_one_replay(commits)
+        assert_one_attempt_each(commits)
         lost = commits[LATER_EPOCH_STEP_INDEX]
-        next_visit = next(item for item in commits[lost.step_index + 2 :] if item.batch_id == lost.batch_id)
+        next_visit = next(item for item in commits[lost.step_index + 1 :] if item.batch_id == lost.batch_id)
         assert next_visit.reference_digest == lost.reference_digest
         assert next_visit.reference_version > 0
 

@@ -392,6 +392,34 @@ def test_app_reaches_the_current_run_whatever_it_has_lost_or_ships(tmp_path, mon
             ).read_bytes() == harness.run.bundle.manifest_json
 
 
+def test_next_run_repeats_no_id_after_an_edit_an_empty_list_or_a_restore(tmp_path):
+    with start_own_harness(tmp_path) as harness:
+        phones = {
+            name: AppPhone(harness, tmp_path / name) for name in ("edited", "empty", "synced", "withdrawn")
+        }
+        for phone in phones.values():
+            phone.run_app([FIRST])
+        assert phones["withdrawn"].app.withdraw_user()
+        for name in ("synced", "withdrawn"):
+            directory, backup = phones[name].directory, tmp_path / f"{name}-backup"
+            shutil.copytree(directory, backup)
+            assert phones[name].run_app([FIRST, SECOND]) == get_texts(SECOND)
+            # As `rsync --checksum --delete` does.
+            for path in list_files(directory):
+                if not (source := backup / path.relative_to(directory)).exists():
+                    path.unlink()
+                elif source.read_bytes() != path.read_bytes():
+                    shutil.copy2(source, path)
+        harness.seal_run()
+        start_next_run(harness, "second")
+        phones["edited"].ship_enrolment()
+        assert not phones["edited"].run_app([Message(FIRST.id, "edited")])
+        assert not phones["empty"].run_app([]) and not phones["empty"].run_app([FIRST])
+        for name in ("synced", "withdrawn"):
+            assert not phones[name].run_app([FIRST, SECOND])
+            assert phones[name].run_app(MESSAGES) == get_texts(THIRD)
+
+
 def test_phrase_of_a_step_without_a_receipt_is_marked_in_the_next_run(tmp_path):
     messages = [Message(index, "the code of my new locker is 739184") for index in (1, 2)]
     with start_own_harness(tmp_path) as harness:

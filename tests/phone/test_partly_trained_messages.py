@@ -6,7 +6,7 @@ from splittune import Message, withdraw_phone
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages, start_harness
-from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError
+from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
@@ -32,3 +32,11 @@ def test_each_token_of_a_partly_trained_message_is_trained_once_over_two_withdra
         expected = [*phone.encode_text(text), harness.runtime.spec.eos_token_id]
         assert sum(step.token_count for step in harness.ledger.iterate_updates()) == len(expected)
     assert sorted(token_id for sample in samples for token_id in sample[1:]) == sorted(expected)
+
+
+def test_edited_message_is_skipped_if_a_part_of_its_old_text_was_sent(phone):
+    text = " ".join(create_messages(60))
+    with pytest.raises(SimulatedCrashError):
+        phone.train([Message(1, text)], {"pipeline_depth": 1}, hooks=create_crash_hooks(StepStage.COMMITTED))
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not phone.list_trained_texts([Message(1, f"so {text}")])

@@ -122,6 +122,7 @@ def test_withdrawal_erases_the_state_and_the_references(phone):
         "unrelated.txt",
         "splittune-phone.db",
         "splittune-phone.db-journal",
+        "splittune-stamp",
         "splittune-withdrawn",
     }
     assert not phone.list_shard_references(shard_index, phone_id)

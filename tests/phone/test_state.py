@@ -11,7 +11,7 @@ import sqlite3
 import msgspec
 import pytest
 
-from splittune import Message, read_phone_run_id, train_phone
+from splittune import Message, erase_deleted_messages, read_phone_run_id, train_phone, withdraw_phone
 from splittune.errors import ConfigurationError, PhoneStorageError
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.database import Database
@@ -94,6 +94,59 @@ def test_restored_backup_trains_no_newer_message_twice(phone, tmp_path, caplog, 
     assert len(phone.list_saved_steps()) == expected_count + 1
     assert phone.list_trained_texts(list_messages(5)) == {"number 4"}
     assert_run_verifies(phone.harness)
+
+
+@pytest.mark.parametrize("first_list", [None, []])
+def test_restored_backup_trains_no_message_twice_after_a_call_without_messages(phone, tmp_path, first_list):
+    messages = [Message(1, "older"), Message(2, "newer")]
+    phone.train(messages[:1])
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    phone.train(messages)
+    phone.directory = tmp_path / "backup"
+    phone.train(first_list)
+    assert not phone.list_trained_texts(messages)
+    assert phone.list_trained_texts([*messages, Message(3, "newest")]) == {"newest"}
+
+
+@pytest.mark.parametrize("is_lost_first", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_no_id_is_trained_again_after_a_withdrawal_and_a_lost_database(phone, is_lost_first, is_deleted):
+    phone.train([Message(1, "hello")])
+    path = phone.directory / DATABASE_FILE_NAME
+    actions = [
+        path.unlink if is_deleted else lambda: path.write_bytes(b""),
+        lambda: withdraw_phone(phone.harness.runtime, phone.directory),
+    ]
+    for action in actions if is_lost_first else reversed(actions):
+        action()
+    phone.train([])
+    assert not phone.list_trained_texts([Message(1, "hello")])
+
+
+@pytest.mark.parametrize(
+    ("name", "offset", "value"),
+    [
+        (DATABASE_FILE_NAME, 18, 3),
+        (DATABASE_FILE_NAME, 63, 7),
+        (MARKER_FILE_NAME, 16, 7),
+        (MARKER_FILE_NAME, 16, 2),
+    ],
+)
+def test_flipped_bit_in_a_version_prevents_no_erasure(phone, name, offset, value):
+    phone.train(["keep this", "delete that one"], max_bytes=0)
+    content = (phone.directory / name).read_bytes()
+    (phone.directory / name).write_bytes(content[:offset] + bytes([value]) + content[offset + 1 :])
+    with contextlib.suppress(PhoneStorageError):
+        phone.train(["keep this"], max_bytes=0)
+    assert not phone.has_text_on_disk("delete that one")
+    assert phone.train(["keep this"]).is_finished
+
+
+def test_message_that_loses_and_regains_its_id_keeps_its_epochs(phone):
+    phone.train([Message(1, "hello")], max_epochs=1)
+    erase_deleted_messages(phone.harness.run.phone_path, ["hello"], phone.directory)
+    assert phone.train([Message(1, "hello")]).acknowledged_step_count == EPOCH_COUNT
+    assert len({step.batch_id for step in phone.list_saved_steps()}) == 1
 
 
 def test_current_copy_of_a_directory_skips_no_message(phone, tmp_path):

@@ -142,6 +142,8 @@ def test_power_loss_after_a_withdrawal_cannot_restore_the_state(phone, phone_id,
 
     monkeypatch.setattr(os, "fsync", record_entries)
     assert call_withdrawal(phone)
-    assert [name.endswith(".pending") for name in durable_entries[-1] if DATABASE_FILE_NAME not in name] == [
-        True
-    ]
+    assert [
+        name.endswith(".pending")
+        for name in durable_entries[-1] - {"splittune-stamp"}
+        if DATABASE_FILE_NAME not in name
+    ] == [True]

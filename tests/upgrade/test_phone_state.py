@@ -228,6 +228,21 @@ def test_example_app_keeps_its_record_of_trained_messages(harness, tmp_path, tim
     assert not list(phone.app.directory.glob("*time*"))
 
 
+def test_times_that_the_first_list_lacks_stay_used(harness, tmp_path):
+    phone = AppPhone(harness, tmp_path)
+    (tmp_path / "used-times").write_text("1.0 2.0")
+    assert not phone.run_app(MESSAGES[:1])
+    assert phone.run_app(MESSAGES) == get_texts(MESSAGES[2])
+
+
+def test_app_that_is_upgraded_after_the_library_keeps_its_remaining_epochs(harness, tmp_path):
+    phone = AppPhone(harness, tmp_path)
+    phone.train([message.text for message in MESSAGES], max_epochs=1)
+    (tmp_path / "sent-times").write_text("1.0 2.0 3.0")
+    assert phone.run_app(MESSAGES) == get_texts(*MESSAGES)
+    assert [step.epoch_index for step in phone.list_saved_steps()] == [0, 1]
+
+
 def test_next_run_gets_only_the_tokens_that_an_earlier_release_has_not_sent(tmp_path):
     text = " ".join(create_messages(8))[:200]
     with start_own_harness(tmp_path) as harness:

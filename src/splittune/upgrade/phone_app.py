@@ -1,6 +1,6 @@
 """Converts the lists of message times that the example app kept in releases 0.3.0 and 0.4.0.
 
-The times become message IDs. The first call's messages are all that they are compared with.
+The times become message IDs. A cutoff applies to the first list of messages that is not empty.
 """
 
 import contextlib
@@ -8,7 +8,7 @@ import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from splittune.phone.data.dataset import Message, parse_messages
+from splittune.phone.data.dataset import Message, encode_message_id, parse_messages
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state.phone_state import open_database_state
 from splittune.phone.state.records import MessageRecord
@@ -38,15 +38,19 @@ def import_app_files(
             def mark_trained(file_names: Sequence[str]) -> None:
                 for name in file_names:
                     times = _read_times(directory / name)
-                    cutoff_time = max(times) if times and "cutoff" in name else None
-                    for (message_id, _), item in zip(messages, listed, strict=True):
-                        is_number = isinstance(message_id, int | float)
-                        is_used = message_id in times or (
-                            is_number and cutoff_time is not None and float(message_id) <= cutoff_time
-                        )
-                        if is_used and state.messages.get_record(item.key) is None:
-                            state.messages.set_record(item.key, MessageRecord(True, is_trained=True))
+                    if "cutoff" in name and times:
+                        times = {
+                            item
+                            for item, _ in messages
+                            if isinstance(item, int | float) and item <= max(times)
+                        }
+                    for key in (state.messages.compute_digest(encode_message_id(item)) for item in times):
+                        if state.messages.get_record(key) is None:
+                            state.messages.set_record(key, MessageRecord(True, is_trained=True))
 
+            if state.database.is_empty:
+                # These lists are the record of a phone that has withdrawn.
+                state.identity.skips_new_ids = False
             mark_trained(_EARLIER_RUN_FILE_NAMES)
             match_imported_text(state, listed, load_runtime)
             mark_trained(_CURRENT_RUN_FILE_NAMES)
@@ -54,7 +58,8 @@ def import_app_files(
     if (directory / "erasure-enrolment.json").exists():
         shutil.rmtree(directory / "files", ignore_errors=True)
     for name in ("erasure-enrolment.json", *names):
-        (directory / name).unlink(missing_ok=True)
+        if messages or "cutoff" not in name:
+            (directory / name).unlink(missing_ok=True)
 
 
 def _read_times(path: Path) -> set[float]:

@@ -67,7 +67,7 @@ def match_imported_text(
     for message in messages:
         if message.text and state.messages.get_record(message.key) is None:
             token_ids = encode_text(message.text)
-            record = MessageRecord(message.has_id, message.text_digest)
+            record = MessageRecord(message.has_id, message.text_digest, text_length=len(message.text))
             # A last part with only EOS repeated the token before it.
             copies = chains.get(tuple(token_ids)) or chains.get((*token_ids[:-1], *token_ids[-2:]))
             if copies and token_ids:

@@ -173,7 +173,7 @@ def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: Tex
     progress.is_run_closed |= snapshot.is_run_closed or not is_current
     with contextlib.closing(Database(directory)) as database:
         state = PhoneState(directory, database)
-        state.identity.secret = snapshot.secret
+        state.identity.secret, state.identity.skips_new_ids = snapshot.secret, False
         state.identity.former_role = (
             "train" if "train" in roles else "evaluate" if "evaluate" in roles else "auto"
         )

@@ -84,7 +84,7 @@ class MembershipClient:
         if run.progress.is_membership_ended:
             return
         assert run.progress.enrolment is not None
-        run.record_listing(steps, is_final)
+        run.record_listing(steps, is_final, context.state.has_messages)
         for step in steps:
             record_receipt(context, step)
         batches = run.list_planned_batches().values()

@@ -11,7 +11,12 @@ from typing import Any, NoReturn, TypeVar
 import msgspec
 
 from splittune.errors import ConfigurationError, PhoneStorageError
-from splittune.phone.state.files import DATABASE_FILE_NAME, LOST_DATABASE_FILE_NAME, STATE_FORMAT_VERSION
+from splittune.phone.state.files import (
+    DATABASE_FILE_NAME,
+    LOST_DATABASE_FILE_NAME,
+    STATE_FORMAT_VERSION,
+    read_marker,
+)
 
 PAGE_BYTES = 4096
 RESERVED_PAGE_COUNT = 8
@@ -41,7 +46,7 @@ class Database:
             for pragma in (f"page_size={PAGE_BYTES}", "temp_store=MEMORY", *_PRAGMAS):
                 self._read_pragma(pragma)
             self._version = self._read_pragma("user_version")
-            if self._version > STATE_FORMAT_VERSION:
+            if self._version > STATE_FORMAT_VERSION and not read_marker(directory):
                 raise ConfigurationError(f"{self._path} has format {self._version}; upgrade splittune")
             # A kill may have interrupted an erasure, and recovery deletes the journal.
             with contextlib.suppress(OSError):
@@ -153,8 +158,9 @@ class Database:
             yield
         except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            has_damaged_header = code == sqlite3.SQLITE_READONLY and os.access(self._path, os.W_OK)
             # The message for a damaged schema quotes its bytes.
-            if code in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
+            if code in _CORRUPTION_CODES or has_damaged_header or isinstance(error, UnicodeDecodeError):
                 self._raise_corruption(str(error))
             raise PhoneStorageError(f"cannot use {self._path}: {error}") from error
 

@@ -19,6 +19,7 @@ DATABASE_FILE_NAME = "splittune-phone.db"
 LOST_DATABASE_FILE_NAME = "splittune-phone.lost"
 MARKER_FILE_NAME = "snapshot.msgpack"
 """Has a copy of the identity. Its name and format version make earlier releases refuse the directory."""
+STAMP_FILE_NAME = "splittune-stamp"
 REFERENCES_DIRECTORY_NAME = "references"
 FAILED_ERASURE_FILE_NAME = "splittune-failed-erasure"
 """An empty file that exists while the directory holds messages that the user has deleted."""
@@ -44,7 +45,7 @@ class Marker(msgspec.Struct, kw_only=True):
 
 
 def write_marker(directory: Path, run_id: bytes, secret: bytes) -> Marker:
-    marker = Marker(checksum=zlib.crc32(run_id + secret), run_id=run_id, secret=secret)
+    marker = Marker(checksum=zlib.crc32(run_id + secret, STATE_FORMAT_VERSION), run_id=run_id, secret=secret)
     replace_file(directory / MARKER_FILE_NAME, msgspec.msgpack.encode(marker))
     return marker
 
@@ -56,10 +57,11 @@ def read_marker(directory: Path) -> Marker | None:
         marker = msgspec.msgpack.decode(path.read_bytes(), type=Marker)
     except (FileNotFoundError, *DECODE_ERRORS):
         return None
+    if marker.checksum == zlib.crc32(marker.run_id + marker.secret, STATE_FORMAT_VERSION):
+        return marker if marker.format_version == STATE_FORMAT_VERSION else None
     if marker.format_version > STATE_FORMAT_VERSION:
         raise ConfigurationError(f"{path} has format version {marker.format_version}; upgrade splittune")
-    is_intact = marker.secret and marker.checksum == zlib.crc32(marker.run_id + marker.secret)
-    return marker if is_intact or marker.format_version < STATE_FORMAT_VERSION else None
+    return marker if marker.format_version < STATE_FORMAT_VERSION else None
 
 
 def matches_signature(path: Path, signature: bytes) -> bool:

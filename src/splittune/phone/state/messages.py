@@ -71,26 +71,26 @@ class MessageIndex:
             key: record
             for bucket in self._buckets
             for key, record in bucket.items()
-            if (key not in digests and not record.is_deleted)
-            or (record.text_digest and record.text_digest != digests[key])
+            if record.text_digest and record.text_digest != digests.get(key)
         }
         successors: dict[tuple[bytes, bool], list[bytes]] = {}
         for message in reversed(messages) if unlisted else ():
-            if self.get_record(message.key) is None:
-                successors.setdefault((message.text_digest, not message.has_id), []).append(message.key)
+            existing = self.get_record(message.key)
+            if existing is None or not existing.text_digest:
+                # The last key is taken first.
+                keys = successors.setdefault((message.text_digest, not message.has_id), [])
+                keys.insert(0 if existing else len(keys), message.key)
         new_keys: dict[bytes, bytes | None] = {}
         for key, record in unlisted.items():
             is_sent = any(batches[batch_id].may_be_trained for batch_id in record.batch_ids)
             is_remembered = record.has_id and bool(is_sent or record.is_trained or record.trained_ranges)
-            self.set_record(
-                key, MessageRecord(True, is_trained=True, is_deleted=True) if is_remembered else None
-            )
-            if keys := successors.get((record.text_digest, record.has_id)):
+            self.set_record(key, MessageRecord(True, is_trained=True) if is_remembered else None)
+            new_keys[key] = None
+            if keys := successors.get((record.text_digest, record.has_id), []):
+                new_keys[key] = new_key = keys.pop()
                 record.has_id = not record.has_id
-                self.set_record(new_key := keys.pop(), record)
-                new_keys[key] = new_key
-            elif record.text_digest:
-                new_keys[key] = None
+                record.is_trained |= getattr(self.get_record(new_key), "is_trained", False)
+                self.set_record(new_key, record)
         return new_keys, {batch_id for record in unlisted.values() for batch_id in record.batch_ids}
 
     def select_new(
@@ -100,10 +100,10 @@ class MessageIndex:
         selected = []
         for message in messages:
             record = self.get_record(message.key) or MessageRecord(message.has_id)
-            if record.text_digest or not message.text or (record.is_trained and not record.is_deleted):
+            if record.text_digest or not message.text or record.is_trained:
                 continue
-            has_foreign_ranges = record.trained_ranges and record.tokenizer_id != tokenizer_id
-            if record.is_trained or has_foreign_ranges or (skips_ids and message.has_id):
+            is_changed = (record.tokenizer_id, record.text_length) != (tokenizer_id, len(message.text))
+            if (record.trained_ranges and is_changed) or (skips_ids and message.has_id):
                 self.set_record(message.key, MessageRecord(True, is_trained=True))
             else:
                 selected.append((message, record))
@@ -117,14 +117,18 @@ class MessageIndex:
     ) -> None:
         """End a run. Of its messages, only the keys of IDs and the ranges of sent tokens remain."""
         for key, record in [item for bucket in self._buckets for item in bucket.items()]:
-            if record.is_deleted or not record.has_id:
+            if not record.has_id:
                 self.set_record(key, None)
             elif record.text_digest:
                 ranges = (*record.trained_ranges, *sent_ranges.get(key, ()))
-                if all(batches[batch_id].may_be_trained for batch_id in record.batch_ids):
+                if record.is_trained or all(
+                    batches[batch_id].may_be_trained for batch_id in record.batch_ids
+                ):
                     self.set_record(key, MessageRecord(True, is_trained=True))
                 else:
-                    partial = MessageRecord(True, trained_ranges=ranges, tokenizer_id=tokenizer_id)
+                    partial = MessageRecord(
+                        True, trained_ranges=ranges, tokenizer_id=tokenizer_id, text_length=record.text_length
+                    )
                     self.set_record(key, partial if ranges else None)
 
     def is_covered(self, message: ListedMessage, pending_batch_ids: set[bytes]) -> bool:

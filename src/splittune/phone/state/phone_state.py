@@ -3,7 +3,7 @@
 import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from splittune.errors import ConfigurationError, PhoneStorageError
@@ -30,13 +30,15 @@ class PhoneState:
     def __init__(self, directory: Path, database: Database) -> None:
         self.directory = directory
         self.database = database
+        self.has_messages = False
+        """Whether this call has a list that is not empty."""
         self._marker = files.read_marker(directory)
         self.identity = identity = self._read_identity(self._marker)
         self.messages = MessageIndex(database, identity.message_secret)
         self.run = PhoneRun(database, identity.run_id) if identity.run_id else None
         if any(item.enrolment_key == identity.enrolment_key for item in read_withdrawals(directory).values()):
             self.erase_identity()
-        elif identity.marker_change_time not in (None, self._read_marker_change_time()):
+        elif not database.is_empty and identity.stamp_change_time != self._read_stamp():
             identity.is_copy = True
 
     @property
@@ -63,18 +65,14 @@ class PhoneState:
             self.database.commit()
         if self._marker is None or self._marker.run_id != run.run_id:
             self._marker = files.write_marker(self.directory, run.run_id, identity.secret)
-        if identity.marker_change_time != (change_time := self._read_marker_change_time()):
-            identity.marker_change_time = change_time
-            self._stage_identity()
-            self.database.try_commit()
         (self.directory / files.LOST_DATABASE_FILE_NAME).unlink(missing_ok=True)
         return run
 
     def start_run(self, run_id: bytes, record: RunRecord) -> PhoneRun:
         # No server lists the steps of an earlier run.
         self.identity.skips_new_ids |= self.identity.is_copy
-        self.identity.run_id, self.identity.is_copy, self.identity.marker_change_time = run_id, False, None
-        self._stage_identity()
+        self.identity.run_id, self.identity.is_copy = run_id, False
+        self._renew_stamp()
         self.run = PhoneRun(self.database, run_id, record)
         self.run.stage_run()
         return self.run
@@ -89,7 +87,7 @@ class PhoneState:
             self._commit_erasure()
         return sum(key is None for key in new_keys.values())
 
-    def add_messages(self, messages: Iterable[ListedMessage], runtime: TextRuntime) -> int:
+    def add_messages(self, messages: Sequence[ListedMessage], runtime: TextRuntime) -> int:
         """Commit batches of all tokens that no run holds or has trained on. Return the message count."""
         run, identity = self.run, self.identity
         assert run is not None
@@ -103,10 +101,11 @@ class PhoneState:
             for message, record in selected
         ]
         for message, record in selected:
-            record.text_digest = message.text_digest
+            record.text_digest, record.text_length = message.text_digest, len(message.text)
             self.messages.set_record(message.key, record)
         self.add_batches(create_batches(encoded, run.record.samples))
-        if identity.skips_new_ids:
+        self.has_messages = bool(messages)
+        if identity.skips_new_ids and messages:
             logger.warning("%s was restored or damaged; its untrained messages are skipped", self.directory)
             identity.skips_new_ids = False
             self._stage_identity()
@@ -147,7 +146,7 @@ class PhoneState:
         is_training = identity.former_role == "train" or not run.progress.is_evaluating
         identity.former_role = "train" if is_training else "evaluate"
         identity.is_copy &= run.progress.is_run_closed
-        self._stage_identity()
+        self._renew_stamp()
         run.try_commit()
 
     def read_filter(self) -> bytes:
@@ -171,6 +170,7 @@ class PhoneState:
         self.identity = Identity(
             message_secret=old.message_secret,
             former_role="train",
+            stamp_change_time=self._read_stamp(),
             skips_new_ids=old.skips_new_ids or old.is_copy,
         )
         self._stage_identity()
@@ -179,7 +179,8 @@ class PhoneState:
     def _read_identity(self, marker: files.Marker | None) -> Identity:
         if not self.database.is_empty:
             return self.database.read_record("identity", b"", Identity)
-        identity = Identity(skips_new_ids=(self.directory / files.LOST_DATABASE_FILE_NAME).exists())
+        is_lost = (self.directory / files.LOST_DATABASE_FILE_NAME).exists() or has_withdrawals(self.directory)
+        identity = Identity(skips_new_ids=is_lost, stamp_change_time=self._read_stamp())
         if marker is not None and marker.format_version == files.STATE_FORMAT_VERSION:
             # The database is lost. With the same secret, `join` lists the phone's saved steps.
             identity = Identity(secret=marker.secret, former_role="train", skips_new_ids=True)
@@ -188,8 +189,16 @@ class PhoneState:
         self.database.stage_record("identity", b"", identity)
         return identity
 
-    def _read_marker_change_time(self) -> int:
-        return (self.directory / files.MARKER_FILE_NAME).stat().st_ctime_ns if self._marker else 0
+    def _read_stamp(self) -> int:
+        path = self.directory / files.STAMP_FILE_NAME
+        return path.stat().st_ctime_ns if path.exists() else 0
+
+    def _renew_stamp(self) -> None:
+        """Until the commit that follows, the directory looks like a copy."""
+        with contextlib.suppress(OSError):
+            (self.directory / files.STAMP_FILE_NAME).touch(0o600)
+        self.identity.stamp_change_time = self._read_stamp()
+        self._stage_identity()
 
     def _stage_identity(self) -> None:
         self.database.stage_record("identity", b"", self.identity)

@@ -24,8 +24,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """Of the latest session. Empty before the first, and after a withdrawal."""
     former_role: PhoneRole = "auto"
     """`train` if the phone may have trained in any run, and `evaluate` if it has only evaluated."""
-    marker_change_time: int | None = None
-    """No copy of the marker file has the original's."""
+    stamp_change_time: int = 0
+    """Each `join` changes it, and no copy of the stamp file has the original's."""
     is_copy: bool = False
     """The directory may be a backup, and no open run has listed the phone's steps since."""
     skips_new_ids: bool = False
@@ -47,12 +47,11 @@ class MessageRecord(msgspec.Struct, array_like=True, gc=False):
     batch_ids: tuple[bytes, ...] = ()
     is_trained: bool = False
     """If so, no run takes the message."""
-    is_deleted: bool = False
-    """The app no longer lists the ID. The record ends with the run."""
     trained_ranges: tuple[tuple[int, int], ...] = ()
     """The tokens that ended runs may have trained on, if those are not all."""
     tokenizer_id: str = ""
-    """Of `trained_ranges`."""
+    text_length: int = 0
+    """The ranges are valid only for the same tokenizer and text, of which nothing else is kept."""
 
 
 class BatchText(msgspec.Struct, kw_only=True):
@@ -92,6 +91,8 @@ class RunRecord(msgspec.Struct, kw_only=True):
     cohort_count: int = 0
     joined_cohort_count: int = 0
     """`cohort_count` at the latest `join`."""
+    skips_next_cohort: bool = False
+    """A `join` has listed unknown batches in a call that had no messages."""
     saved_token_count: int = 0
     count_table_count: int = 0
     """The run's records of phrase counts."""

@@ -111,9 +111,12 @@ class PhoneRun:
     def add_batches(self, batches: Iterable[list[Segment]]) -> list[bytes]:
         texts = {secrets.token_bytes(16): BatchText(segments=segments) for segments in batches}
         for batch_id, text in texts.items():
-            self.batches[batch_id] = BatchRecord(cohort_index=self.record.cohort_count)
+            self.batches[batch_id] = BatchRecord(
+                cohort_index=self.record.cohort_count, is_skipped=self.record.skips_next_cohort
+            )
             self.stage_text(batch_id, text)
         self.record.cohort_count += 1
+        self.record.skips_next_cohort = False
         return list(texts)
 
     def stage_text(self, batch_id: bytes, text: BatchText) -> None:
@@ -199,7 +202,7 @@ class PhoneRun:
             progress.highest_phone_version = renewed.highest_phone_version
             progress.highest_shard_version = renewed.highest_shard_version
 
-    def record_listing(self, steps: Sequence[ListedStep], is_final: bool) -> None:
+    def record_listing(self, steps: Sequence[ListedStep], is_final: bool, has_messages: bool) -> None:
         """Call before `record_saved_step` for each of `steps`. `is_final` says that no other can be saved."""
         listed_ids = {step.batch_id for step in steps}
         unknown_ids = listed_ids - self.batches.keys()
@@ -210,6 +213,7 @@ class PhoneRun:
                 batch.sent_step_index = None if is_final else batch.sent_step_index
         if unknown_ids:
             logger.warning("the phone's state is older than its saved steps; its newest messages are skipped")
+            self.record.skips_next_cohort = not has_messages
         self.batches |= {batch_id: BatchRecord() for batch_id in unknown_ids}
         self.record.joined_cohort_count = self.record.cohort_count
         if self.record.first_proven_step_index is None:
