@@ -121,9 +121,14 @@ def test_edited_long_message_is_counted_once():
 
 @pytest.mark.parametrize(
     ("messages", "pattern"),
-    [([Message(1, "a"), Message(1.0, "b")], "two messages have the ID"), ([Message(None, "a")], "NoneType")],
+    [
+        ([Message(1, "a"), Message(1.0, "b")], "two messages have the ID"),
+        ([Message(None, "a")], "NoneType"),
+        ({"id": "a"}, "type dict"),
+        (Message("id", "a"), "type Message"),
+    ],
 )
-def test_invalid_id_is_refused(messages, pattern):
+def test_invalid_id_or_list_is_refused(messages, pattern):
     with pytest.raises(DataError, match=pattern):
         parse_messages(messages)
 

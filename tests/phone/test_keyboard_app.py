@@ -104,6 +104,15 @@ def test_plain_string_is_refused(harness, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_state_directory_of_train_phone_is_refused(phone):
+    phone.train([FIRST], max_bytes=0)
+    path = phone.harness.run.enrolment_path
+    with pytest.raises(splittune.SplittuneError, match="move it to `state`"):
+        splittune.run_phone_session(path, MESSAGES, phone.directory)
+    with pytest.raises(splittune.SplittuneError, match="move it to `state`"):
+        splittune.withdraw_user(path, phone.directory)
+
+
 def test_calls_within_max_bytes_complete_the_download_and_then_train(harness, tmp_path):
     call = functools.partial(splittune.run_phone_session, harness.run.enrolment_path, MESSAGES, tmp_path)
     results = [call(max_bytes=60_000)]

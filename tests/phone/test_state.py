@@ -5,6 +5,7 @@ import copy
 import dataclasses
 import json
 import random
+import re
 import shutil
 import sqlite3
 
@@ -140,6 +141,21 @@ def test_flipped_bit_in_a_version_prevents_no_erasure(phone, name, offset, value
         phone.train(["keep this"], max_bytes=0)
     assert not phone.has_text_on_disk("delete that one")
     assert phone.train(["keep this"]).is_finished
+
+
+@pytest.mark.parametrize("copy_index", [0, 1], ids=["table", "index"])
+def test_withdrawal_erases_a_record_whose_key_is_damaged(phone, copy_index):
+    phone.train(["never sent"], max_bytes=0)
+    with phone.edit_state() as state:
+        (batch_id,) = state.run.batches
+    path = phone.directory / DATABASE_FILE_NAME
+    content = bytearray(path.read_bytes())
+    content[
+        [match.end() for match in re.finditer(re.escape(b"text" + batch_id), content)][copy_index] - 1
+    ] ^= 1
+    path.write_bytes(content)
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not phone.has_text_on_disk("never sent")
 
 
 def test_message_that_loses_and_regains_its_id_keeps_its_epochs(phone):

@@ -6,7 +6,7 @@ import hashlib
 import logging
 import random
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -70,9 +70,7 @@ def run_phone_session(
 
     `messages` are all that the app has, and `enrolment_path` may be from any earlier run.
     """
-    messages = (
-        list(messages) if isinstance(messages, Iterable) and not isinstance(messages, str) else messages
-    )
+    messages = list(messages) if isinstance(messages, Iterator) else messages
     if any(message_id is None for message_id, _ in parse_messages(messages)):
         raise DataError("a message is a plain string; pass Message(id, text), so that no run repeats it")
     if not isinstance(settings, Settings | None):
@@ -80,7 +78,7 @@ def run_phone_session(
     require_limit("max_bytes", max_bytes)
     require_methods("stop_event", stop_event, "is_set", "wait")
     require_methods("fetch_enrolment_token", fetch_enrolment_token, "__call__")
-    shipped_path, directory = parse_path("enrolment_path", enrolment_path), parse_path("directory", directory)
+    shipped_path, directory = parse_path("enrolment_path", enrolment_path), _parse_app_directory(directory)
     state_directory, package_directory = directory / "state", directory / "package"
     timeout_seconds = (settings.phone if settings else PhoneSettings()).offline_timeout_seconds
     link = Link()
@@ -162,13 +160,24 @@ def run_phone_session(
 
 def withdraw_user(enrolment_path: str | Path, directory: str | Path) -> bool:
     """`withdraw_phone` for a directory of `run_phone_session`. It returns True if no phone was enrolled."""
-    shipped_path, directory = parse_path("enrolment_path", enrolment_path), parse_path("directory", directory)
+    shipped_path, directory = parse_path("enrolment_path", enrolment_path), _parse_app_directory(directory)
     with lock_phone_directory(directory), report_storage_errors(directory):
         return not has_held_phone(directory / "state") or withdraw_identity(
             lambda: _select_enrolment(shipped_path, directory)[0].create_bundle(directory),
             directory / "state",
             Link(),
         )
+
+
+def _parse_app_directory(value: object) -> Path:
+    directory = parse_path("directory", value)
+    with report_storage_errors(directory):
+        if has_held_phone(directory):
+            raise ConfigurationError(
+                f"{directory} is a state directory of train_phone; "
+                "move it to `state` in a new directory, and pass that one"
+            )
+    return directory
 
 
 def _select_enrolment(shipped_path: Path, directory: Path) -> tuple[EnrolmentFile, bytes]:

@@ -1,7 +1,7 @@
 """An app's messages, and their division into the segments of batches. No I/O."""
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -43,12 +43,12 @@ def parse_messages(messages: Iterable[str | Message]) -> list[tuple[bytes | None
     """Return each message's encoded ID, or None for a plain string, and its cleaned text."""
     if isinstance(messages, str | bytes):
         raise DataError("messages is one string; pass a list with one string or Message for each message")
-    if not isinstance(messages, Iterable):
+    if not isinstance(messages, Iterable) or isinstance(messages, Mapping | Message):
         raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings or of Message")
     parsed: list[tuple[bytes | None, str]] = []
     encoded_ids = set()
     for message in messages:
-        if not (isinstance(message, tuple) and len(message) == 2):
+        if not (isinstance(message, tuple | list) and len(message) == 2):
             parsed.append((None, clean_message(message)))
             continue
         encoded_id = encode_message_id(message[0])

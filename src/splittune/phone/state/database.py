@@ -128,6 +128,9 @@ class Database:
             execute(f"DELETE FROM records {condition}", row[:2])
             if content:
                 execute("INSERT INTO records VALUES (?1, ?2, ?3, ?4)", row)
+            else:
+                # A damaged index must not hide a row from an erasure.
+                execute(f"DELETE FROM records NOT INDEXED {condition}", row[:2])
 
     def _read_pragma(self, pragma: str) -> Any:
         rows = self._connection.execute(f"PRAGMA {pragma}").fetchall()

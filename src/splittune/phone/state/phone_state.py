@@ -225,8 +225,12 @@ class PhoneState:
         self._stage_filter(erased)
 
     def _release_text(self, run: PhoneRun) -> None:
-        sent_ids = [key for key, batch in run.batches.items() if batch.has_text and batch.may_be_trained]
-        segments = [segment for batch_id in sent_ids for segment in run.read_text(batch_id).segments]
+        # Reading a record shows damage to its key, which would keep it from being deleted.
+        run.read_count_tables()
+        texts = {key: run.read_text(key) for key, batch in run.batches.items() if batch.has_text}
+        segments = [
+            item for key, text in texts.items() if run.batches[key].may_be_trained for item in text.segments
+        ]
         ranges = defaultdict(list)
         for segment in segments:
             ranges[segment.message_key].append((segment.start, segment.start + len(segment.token_ids)))
