@@ -27,6 +27,9 @@ Here an idle leader writes almost nothing. A follower has two signs of life: the
 leader. The second covers a busy one that only this follower cannot reach. With neither for 2 s, it claims. Time counts only between successful reads of the store,
 and at most 0.5 s for each, so a follower that was paused or starved itself has no evidence against anybody.
 
+Claims that keep fencing each other double the timeout. At first an aggregator counted its own failed claims too, so after an outage of the store it could wait 16 s for itself.
+Its own claim, or that of a process that has exited, now gets the short timeout.
+
 What remains: two aggregators that reach the store but not each other depose each other every 2 to 3 s while the run is idle. Under load, the log grows and they do not.
 
 ## A copy of the store names the original's leader

@@ -13,7 +13,7 @@ def find_claim_time(observe, interval_seconds=0.1):
     detector = FailureDetector(random.Random(0))
     for index in range(round(60 / interval_seconds)):
         now = index * interval_seconds
-        if detector.should_claim(observe(detector, now), now):
+        if detector.should_claim(observe(detector, now), "own", now):
             return now
     return None
 
@@ -28,6 +28,15 @@ def test_leader_whose_process_is_gone_is_replaced_sooner():
 
 def test_log_without_an_aggregator_is_claimed_sooner():
     assert find_claim_time(lambda detector, now: LogTip("1", "", 5)) < 1
+
+
+@pytest.mark.parametrize("address", ["own", "gone"])
+def test_failed_claims_during_an_outage_do_not_delay_the_next_one(address):
+    detector = FailureDetector(random.Random(0))
+    detector.gone_address = "gone"
+    for epoch in range(10):
+        tip = LogTip(str(epoch), address, 5)
+        assert any(detector.should_claim(tip, "own", epoch + index / 10) for index in range(8))
 
 
 def test_idle_leader_that_answers_is_kept():
@@ -51,6 +60,6 @@ def test_claims_that_take_longer_than_the_timeout_stop_fencing_each_other(claim_
         now = index / 10
         if now > claim_time + claim_seconds:
             return
-        if detector.should_claim(LogTip(str(epoch), "rival", 5), now):
+        if detector.should_claim(LogTip(str(epoch), "rival", 5), "own", now):
             epoch, claim_time = epoch + 1, now
     pytest.fail("no claim was left alone for long enough")

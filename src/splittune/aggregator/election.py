@@ -6,7 +6,7 @@ from splittune.commitlog import LogTip
 
 SILENCE_TIMEOUT_SECONDS = 2.0
 GONE_TIMEOUT_SECONDS = 0.5
-"""Applies instead while the leader's port refuses connections."""
+"""Applies instead if the last claimant is known not to lead."""
 MAX_JITTER_FRACTION = 0.25
 MAX_CLOCK_STEP_SECONDS = 0.5
 """A longer gap between two observations counts as this long: this process or the store was slow."""
@@ -29,13 +29,13 @@ class FailureDetector:
         self._silent_seconds = 0.0
         self._jitter_factor = 1.0
         self._failed_claim_count = 0
-        """Claims since the log last grew. On a slow store, they would otherwise fence each other forever."""
+        """Others' claims since the log last grew. On a slow store, they could fence each other forever."""
 
     def record_answer(self) -> None:
         self._silent_seconds = 0.0
         self._failed_claim_count = 0
 
-    def should_claim(self, tip: LogTip, now: float) -> bool:
+    def should_claim(self, tip: LogTip, own_address: str, now: float) -> bool:
         """Call it after each successful read of the log."""
         previous, self._tip = self._tip, tip
         step_seconds, self._observation_time = now - self._observation_time, now
@@ -46,10 +46,11 @@ class FailureDetector:
             self._jitter_factor = 1 + self._random.uniform(0, MAX_JITTER_FRACTION)
             if previous is None or previous.index != tip.index:
                 self._failed_claim_count = 0
-            else:
+            elif tip.address != own_address:
                 self._failed_claim_count += 1
-        # `init` and commands of operators publish no address.
-        is_gone = tip.address in ("", self.gone_address)
-        timeout_seconds = GONE_TIMEOUT_SECONDS if is_gone else SILENCE_TIMEOUT_SECONDS
         doubling_count = min(max(self._failed_claim_count - 1, 0), MAX_TIMEOUT_DOUBLINGS)
-        return bool(self._silent_seconds > timeout_seconds * self._jitter_factor * 2**doubling_count)
+        timeout_seconds = SILENCE_TIMEOUT_SECONDS * 2.0**doubling_count
+        # `init` and operators' commands publish no address. The own one is that of a claim that has failed.
+        if tip.address in ("", own_address, self.gone_address):
+            timeout_seconds = GONE_TIMEOUT_SECONDS
+        return self._silent_seconds > timeout_seconds * self._jitter_factor

@@ -40,7 +40,7 @@ class Following:
     async def wait_for_failure(self, node: LedgerNode, contact: AggregatorContact) -> None:
         """Return when this aggregator, which has `contact`, should claim the log."""
         await run_until_first_ends(
-            self._follow_log(node),
+            self._follow_log(node, aggregation.encode_address(contact)),
             self._renew_periodically(node, contact),
             *(self._follow_versions(stream) for stream in Stream),
         )
@@ -55,8 +55,8 @@ class Following:
             raise NotLeaderError("the client and this aggregator have not yet reached the same leader")
         self._watermark.record_position(position)
 
-    async def _follow_log(self, node: LedgerNode) -> None:
-        while not self._detector.should_claim(node.follower.tip, time.monotonic()):
+    async def _follow_log(self, node: LedgerNode, own_address: str) -> None:
+        while not self._detector.should_claim(node.follower.tip, own_address, time.monotonic()):
             await asyncio.sleep(POLL_SECONDS)
             await node.catch_up()
 
