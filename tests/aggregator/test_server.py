@@ -17,6 +17,7 @@ from splittune.aggregator.combiner import CommitCombiner
 from splittune.errors import (
     ConfigurationError,
     FrameError,
+    LedgerRollbackError,
     NotLeaderError,
     RefusalCode,
     RefusalError,
@@ -311,3 +312,34 @@ def test_half_uploaded_submission_times_out(tmp_path):
             assert b" 408 " in await reader.readline()
 
     run_with_servers(create_access(tmp_path, timeout_seconds=5), send_half_of_a_body)
+
+
+@pytest.mark.parametrize("keeps_last_entry", [False, True])
+def test_aggregators_stop_while_the_store_lacks_a_recent_entry(access, tmp_path, keeps_last_entry):
+    """They have its records in memory, but would acknowledge updates that no restarted one can load."""
+
+    async def scenario(servers):
+        def count_damage_reports():
+            return sum(server.collect_metrics()["store_damaged"] for server in servers.tasks)
+
+        await servers.renew_lease()
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        contents = {path: path.read_bytes() for path in sorted(tmp_path.rglob("*.entry"))}
+        if keeps_last_entry:
+            # An idle leader writes its last entry again after a rollback.
+            contents.popitem()
+        # The names remain, as in the memory of a replica, so the leader's listings show no loss.
+        for path, content in contents.items():
+            path.write_bytes(bytes(len(content)))
+        await wait_for_condition(lambda: count_damage_reports() == 2)
+        assert not any(server.leadership for server in servers.tasks)
+        with pytest.raises(LedgerRollbackError, match="missing or damaged"):
+            await servers.leader.transport.call_method(servers.leader.leader, aggregation.RENEW_SHARD, None)
+
+        for path, content in contents.items():
+            path.write_bytes(content)
+        await wait_for_condition(lambda: any(server.leadership for server in servers.tasks))
+        status = await read_status(servers)
+        assert (status.state, status.update_count) == (RunState.OPEN, 1)
+
+    run_with_servers(access, scenario, count=2)

@@ -33,6 +33,7 @@ from splittune.rpc.leader import LeaderClient
 from splittune.rpc.watermark import Watermark
 
 RETRY_SECONDS = 0.25
+ENTRY_CHECK_SECONDS = 1.0
 MAX_CONTACT_AGE_SECONDS = 2.5
 MIN_STALL_TIMEOUT_SECONDS = 10.0
 MAX_STALL_TIMEOUT_SECONDS = 600.0
@@ -85,6 +86,7 @@ class AggregatorServer:
         self._following = Following(self._leader, self._feeds, random.Random())
         self._loss: Exception | None = None
         """Why the log cannot be loaded, if it is missing or damaged."""
+        self._unchecked_name: str | None = None
         self._stall_timeout_seconds = MIN_STALL_TIMEOUT_SECONDS
         self._counters = Counter(dict.fromkeys([*COUNTER_NAMES, "elections_won_total"], 0))
 
@@ -135,9 +137,7 @@ class AggregatorServer:
             try:
                 await self._node.catch_up()
                 self._loss, last_failure = None, ""
-                await self._following.wait_for_failure(self._node, contact)
-                await self._node.claim_leadership(aggregation.encode_address(contact))
-                await self._lead(contact)
+                await run_until_first_ends(self._follow_then_lead(contact), self._check_entries())
             except NotLeaderError as error:
                 logger.info("the aggregator follows: %s", error)
                 continue
@@ -151,6 +151,31 @@ class AggregatorServer:
                     # A node without watermarks loads whatever is left, in which `_lead` records the halt.
                     self._connection.node = self._create_node()
             await asyncio.sleep(RETRY_SECONDS)
+
+    async def _follow_then_lead(self, contact: AggregatorContact) -> None:
+        await self._following.wait_for_failure(self._node, contact)
+        await self._node.claim_leadership(aggregation.encode_address(contact))
+        await self._lead(contact)
+
+    async def _check_entries(self) -> NoReturn:
+        """Raise LedgerRollbackError if an entry that was recent at the previous check is lost.
+
+        A commit reads only names, which a replica lists from memory, and a follower only new entries. Without
+        this check, a run would continue on a log that no restarted aggregator can load.
+        """
+        while True:
+            node = self._node
+            next_name = (node.leader or node.follower).get_parent_name() if node.has_state else None
+            try:
+                if self._unchecked_name:
+                    await self._stores.read_object(self._unchecked_name)
+                self._unchecked_name = next_name
+            except ObjectLostError as error:
+                self._unchecked_name = None
+                raise LedgerRollbackError(str(error)) from None
+            except StoreUnavailableError:
+                pass
+            await asyncio.sleep(ENTRY_CHECK_SECONDS)
 
     async def _lead(self, contact: AggregatorContact) -> None:
         node = self._node

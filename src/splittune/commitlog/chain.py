@@ -64,6 +64,11 @@ class ChainReader:
         """Whether `position` is at or before `self.position`, in the same history."""
         return self.chain.contains_position(position)
 
+    def get_parent_name(self) -> str:
+        """Return the name of the entry before `position`, which no leader writes again if it is lost."""
+        index = max(self.position.index - 1, 0)
+        return format_entry_name(find_epoch(self.chain.epoch_starts, index), index)
+
     async def iterate_entries(
         self, first_index: int = 0
     ) -> AsyncGenerator[tuple[LogPosition, list[bytes]], None]:
