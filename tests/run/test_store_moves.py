@@ -222,6 +222,23 @@ def test_only_an_incomplete_backup_is_written_again_and_only_a_complete_one_is_r
     assert stores.count_steps("first", "backup") == [2, 1]
 
 
+@pytest.mark.parametrize("has_later_commit", [False, True])
+def test_restore_puts_back_lost_objects_and_keeps_later_commits(stores, has_later_commit):
+    stores.back_up("first", "backup")
+    backup, store = (ObjectDirectory(stores.directory / name, create=False) for name in ("backup", "first"))
+    if has_later_commit:
+        stores.add_step("first")
+    names = list(backup.iterate_names(""))
+    for name in names[::2]:
+        store.write_object(name, b"damaged")
+    store.delete_objects(names[1::2])
+    # The last entry of the backup may be missing, in which case the copy counts as an extension.
+    _, repaired_count = restore_run(stores.get_access("first"), stores.get_settings("backup"))
+    assert repaired_count >= len(names[::2])
+    assert all(store.read_object(name) == backup.read_object(name) for name in names)
+    assert stores.count_steps("first") == [1 + has_later_commit]
+
+
 @pytest.mark.parametrize(
     ("url", "expected"),
     [

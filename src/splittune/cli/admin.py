@@ -55,7 +55,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparser.add_argument("location", metavar="LOCATION", help="a new directory, or a store's URL")
     subparser.set_defaults(run_action=_back_up)
 
-    subparser = subparsers.add_parser("restore", help="copy a backup into an empty store")
+    subparser = subparsers.add_parser(
+        "restore", help="copy a backup into an empty store, or put lost objects back"
+    )
     subparser.add_argument("location", metavar="LOCATION", help="as given to `backup`")
     subparser.add_argument("--store", metavar="URL", help="default: the run's store")
     subparser.set_defaults(run_action=_restore_backup)
@@ -170,9 +172,11 @@ def _restore_backup(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     if arguments.store:
         store = run.resolve_store(dataclasses.replace(access.store, url=arguments.store))
         access = dataclasses.replace(access, store=store)
-    position = restore_run(access, _build_backup_settings(run, arguments.location))
+    position, repaired_count = restore_run(access, _build_backup_settings(run, arguments.location))
     next_step = ". `set-store` makes the run use that store" if arguments.store else ""
-    print(f"restore: done, up to entry {position.index}{next_step}")
+    extent = f"up to entry {position.index}" if position else "and the store keeps its later commits"
+    repairs = f". {repaired_count} lost objects are back" if repaired_count else ""
+    print(f"restore: done, {extent}{repairs}{next_step}")
 
 
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:

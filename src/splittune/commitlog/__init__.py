@@ -1,7 +1,7 @@
 """A single-writer log of immutable objects. docs/reference/commit-log.md describes the protocol."""
 
 from splittune.commitlog.blobs import read_blob, write_blob
-from splittune.commitlog.copying import copy_log
+from splittune.commitlog.copying import copy_log, repair_log
 from splittune.commitlog.creation import create_log, has_log
 from splittune.commitlog.follower import LogFollower, LogTip, StateMachine, read_tip
 from splittune.commitlog.format import LogPosition
@@ -20,5 +20,6 @@ __all__ = [
     "has_log",
     "read_blob",
     "read_tip",
+    "repair_log",
     "write_blob",
 ]

@@ -3,10 +3,10 @@
 import collections
 import contextlib
 import itertools
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from splittune.commitlog import snapshots
-from splittune.commitlog.chain import ENTRY_PREFETCH_COUNT, find_epoch, map_concurrently
+from splittune.commitlog.chain import ENTRY_PREFETCH_COUNT, Chain, find_epoch, map_concurrently
 from splittune.commitlog.follower import LogFollower
 from splittune.commitlog.format import (
     BLOB_PREFIX,
@@ -19,7 +19,7 @@ from splittune.commitlog.format import (
     parse_index,
 )
 from splittune.commitlog.store_set import Member, StoreSet
-from splittune.errors import LogExistsError, StoreUnavailableError
+from splittune.errors import LogExistsError, LogNotFoundError, ObjectLostError, StoreUnavailableError
 
 CONCURRENT_BLOB_COUNT = 8
 MAX_BLOB_ROUND_COUNT = 20
@@ -61,13 +61,48 @@ async def copy_log(
     await _copy_live_blobs(follower, copy_object)
 
     # With the last entry first and the snapshot last, a partial copy has a gap that stops every replay.
-    position, epoch_starts = follower.position, follower.chain.epoch_starts
+    position = follower.position
     await copy_object(format_entry_name(position.epoch, position.index))
-    names = (format_entry_name(find_epoch(epoch_starts, index), index) for index in range(position.index))
+    names = itertools.islice(_iterate_entry_names(follower.chain), position.index)
     await _run_concurrently(copy_object, names, ENTRY_PREFETCH_COUNT)
     if manifest:
         await snapshots.write_manifest(destination, manifest)
     return position
+
+
+async def repair_log(source: StoreSet, destination: StoreSet) -> int:
+    """Put back the entries and live blobs that `destination` has lost, and return their number.
+
+    Its last entry stays the same, so it is safe beside a leader. Raises `ObjectLostError` if it cannot be
+    opened afterwards.
+    """
+    _, last_name = await _list_destination(destination)
+    original, repaired = LogFollower(source), LogFollower(destination)
+    await original.catch_up()
+    repaired_names: set[str] = set()
+
+    async def repair_object(name: str) -> None:
+        try:
+            await destination.read_object(name)
+        except ObjectLostError:
+            await destination.write_object(name, await source.read_object(name))
+            repaired_names.add(name)
+
+    names = (name for name in _iterate_entry_names(original.chain) if name <= last_name)
+    await _run_concurrently(repair_object, names, ENTRY_PREFETCH_COUNT)
+    with contextlib.suppress(LogNotFoundError):
+        await repaired.catch_up()
+    # Where the two histories differ, the entries were not lost, and no reader follows them.
+    repaired_names.intersection_update(_iterate_entry_names(repaired.chain))
+    blob_names = repaired.chain.live_blobs & original.chain.live_blobs
+    await _run_concurrently(repair_object, blob_names, CONCURRENT_BLOB_COUNT)
+    return len(repaired_names)
+
+
+def _iterate_entry_names(chain: Chain) -> Iterator[str]:
+    return (
+        format_entry_name(find_epoch(chain.epoch_starts, index), index) for index in range(chain.next_index)
+    )
 
 
 async def _list_destination(stores: StoreSet) -> tuple[set[str], str]:

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import dataclasses
 import re
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
-from splittune.commitlog import LogFollower, LogPosition, StoreSet, copy_log
+from splittune.commitlog import LogFollower, LogPosition, StoreSet, copy_log, repair_log
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import StoreKind, get_store_kind
 from splittune.errors import (
@@ -26,6 +28,8 @@ from splittune.upgrade.store.migration import open_readable_store, upgrade_store
 MIN_COPY_TIMEOUT_SECONDS = 60.0
 """A copy has many requests in progress, and nothing waits for its failure."""
 
+Result = TypeVar("Result")
+
 
 def back_up_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
     """Copy all that was acknowledged before the call. Servers may run, and the store is not written."""
@@ -38,15 +42,21 @@ def back_up_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
         return _copy_log(source, backup, access.run_id)
 
 
-def restore_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
-    """Copy a backup into `access.store`, which must have nothing that the backup lacks."""
+def restore_run(access: RunAccess, backup: StoreSettings) -> tuple[LogPosition | None, int]:
+    """Copy a backup into `access.store`. A store with later commits only gets back the objects it has lost.
+
+    Return the last position unless the store has later commits, and the number of objects that were lost.
+    """
     if not _has_whole_log(backup, access.run_id):
         raise ConfigurationError(
             f"{describe_store(backup.url)} has no complete backup of run {access.run_id.hex()}"
         )
+    repaired_count = _transfer_log(repair_log, backup, access.store, access.run_id)
     try:
-        return _copy_log(backup, access.store, access.run_id)
+        return _copy_log(backup, access.store, access.run_id), repaired_count
     except LogExistsError:
+        if repaired_count:
+            return None, repaired_count
         raise ConfigurationError(
             f"{describe_store(access.store.url)} has commits that the backup lacks; "
             "restore into an empty store with --store"
@@ -142,14 +152,23 @@ def _open_for_copy(settings: StoreSettings, run_id: bytes, *, create: bool = Fal
 
 
 def _copy_log(source: StoreSettings, destination: StoreSettings, run_id: bytes) -> LogPosition:
-    async def copy_and_close() -> LogPosition:
+    return _transfer_log(copy_log, source, destination, run_id)
+
+
+def _transfer_log(
+    transfer: Callable[[StoreSet, StoreSet], Awaitable[Result]],
+    source: StoreSettings,
+    destination: StoreSettings,
+    run_id: bytes,
+) -> Result:
+    async def transfer_and_close() -> Result:
         stores = [_open_for_copy(source, run_id), _open_for_copy(destination, run_id, create=True)]
         try:
-            return await copy_log(stores[0], stores[1])
+            return await transfer(stores[0], stores[1])
         finally:
             await asyncio.gather(*(each.close() for each in stores))
 
-    return asyncio.run(copy_and_close())
+    return asyncio.run(transfer_and_close())
 
 
 def _has_whole_log(settings: StoreSettings, run_id: bytes) -> bool:
