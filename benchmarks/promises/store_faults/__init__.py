@@ -1,0 +1,1 @@
+"""Fault campaigns against the commit log, on real store and aggregator processes."""

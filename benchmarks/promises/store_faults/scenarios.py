@@ -1,0 +1,66 @@
+"""The list of scenarios, and the report of one."""
+
+import fnmatch
+import functools
+import itertools
+import json
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+from benchmarks.promises.store_faults import campaign, commands, losses
+from benchmarks.promises.store_faults.deployment import Deployment
+from benchmarks.promises.store_faults.faults import FaultInjector
+from benchmarks.promises.store_faults.sequences import SEQUENCES
+
+MAX_EXAMPLE_COUNT = 3
+
+Scenario = Callable[[FaultInjector], dict[str, Any]]
+
+
+def select_scenarios(patterns: Sequence[str], store_kind: str, fault_count: int) -> dict[str, Scenario]:
+    scenarios: dict[str, Scenario] = {
+        "random": functools.partial(campaign.run_campaign, fault_count=fault_count),
+        "control": losses.run_control,
+        "restoration": losses.run_restoration,
+        "backups": commands.run_backups,
+        "offline": commands.run_offline_commands,
+    }
+    for kind, survivor in itertools.product(losses.LOSS_KINDS, losses.SURVIVORS):
+        scenarios[f"loss-{kind}-{survivor}"] = functools.partial(
+            losses.run_loss, kind=kind, survivor=survivor
+        )
+    if store_kind == "replicas":
+        scenarios["sequences"] = functools.partial(campaign.run_sequences, names=list(SEQUENCES))
+        for name in SEQUENCES:
+            scenarios[f"sequence-{name}"] = functools.partial(campaign.run_sequences, names=[name])
+    return {name: scenarios[name] for pattern in patterns for name in fnmatch.filter(scenarios, pattern)}
+
+
+def run_scenario(scenario: Scenario, directory: Path, store_kind: str, seed: int) -> bool:
+    """Print the result, and return whether it has no violation."""
+    start_time = time.monotonic()
+    result: dict[str, Any] = {"scenario": directory.name, "store": store_kind, "seed": seed}
+    with Deployment(directory, store_kind) as deployment:
+        deployment.start_run()
+        injector = FaultInjector(deployment, seed)
+        try:
+            result |= scenario(injector)
+        except Exception:
+            deployment.violations["incomplete_check"].append(traceback.format_exc())
+    events, violations = deployment.read_new_events(), deployment.violations
+    result |= {
+        "seconds": round(time.monotonic() - start_time),
+        "fault_count": injector.counts.total(),
+        "fault_counts": injector.counts,
+        "max_repair_seconds": round(max(injector.repair_seconds, default=0), 1),
+        "receipt_count": sum(event["kind"] == "receipt" for event in events),
+        "repeated_receipt_count": sum(event.get("is_new") is False for event in events),
+        "version_count": len({event["digest"] for event in events if event["kind"] == "version"}),
+        "violation_counts": {kind: len(details) for kind, details in violations.items()},
+        "violations": {kind: details[:MAX_EXAMPLE_COUNT] for kind, details in violations.items()},
+    }
+    print(json.dumps(result), flush=True)
+    return not violations
