@@ -20,7 +20,7 @@ from tests.cluster_harness import create_messages
 from tests.phone.harness_phone import read_marked_batches
 from tests.tiny_models import create_tiny_model
 
-MAX_OLD_TEXT_WEIGHT = 0.2
+MAX_OLD_TEXT_WEIGHT = 0.02
 """In a packed sample, a message's first label has a row, and no mark."""
 
 
@@ -79,7 +79,7 @@ def phone(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("is_packed", [False, True])
 @pytest.mark.parametrize(
-    ("new_message_count", "min_weight", "max_weight"), [(0, 0, 0.2), (10, 0.4, 1), (20, 1, 1)]
+    ("new_message_count", "min_weight", "max_weight"), [(0, 0, 0.2), (10, 0.2, 1), (20, 1, 1)]
 )
 def test_second_run_weights_down_only_the_text_of_the_first(
     phone, is_packed, new_message_count, min_weight, max_weight

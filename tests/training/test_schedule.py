@@ -125,7 +125,8 @@ def test_cool_down_ends_with_its_tokens_or_with_the_plans(start, acknowledged, e
         ({"token_count": FULL_RATE_ROUND_TOKEN_COUNT * 4}, 1),
         ({"regularization": replace(REGULARIZATION, visit_factor=0.5)}, 0.5),
         ({"staleness": 4 * MAX_UNDAMPED_STALENESS}, 0.25),
-        ({"get_weight": lambda index: 0.1}, 0.1),
+        ({"get_weight": lambda index: 0.1 if index == 49 else 1}, 0.1),
+        ({"get_weight": lambda index: 0.001}, 0.01 / WARM_UP_ROUND_COUNT),
         ({"get_weight": lambda index: 0}, 0),
     ],
 )
@@ -180,6 +181,17 @@ def test_average_does_not_follow_the_versions_after_a_late_plan_has_raised_the_r
     rounds = run_schedule([1000] * 960 + [1060] * 100, get_weight=lambda index: index < 1000)
     assert rounds[960].learning_rate > 5 * rounds[959].learning_rate
     assert math.prod(1 - schedule.average_weight for schedule in rounds[960:]) > 0.8
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_tokens_with_the_weight_0_do_not_shorten_the_path_of_a_small_run(is_mixed):
+    """A repetitive phone has four fifths of the tokens, in rounds of its own or in the others' rounds."""
+    expected_distance = sum(list_rates([30] * 30, token_count=500))
+    if is_mixed:
+        rates = list_rates([30] * 30, token_count=2500, get_weight=lambda index: 0.2)
+    else:
+        rates = list_rates([150] * 150, token_count=500, get_weight=lambda index: index % 5 == 0)
+    assert sum(rates) == pytest.approx(expected_distance, rel=0.1)
 
 
 def test_run_of_only_low_weights_has_a_positive_rate():

@@ -45,7 +45,7 @@ def test_weight_above_1_is_refused():
 
 @pytest.mark.parametrize("copy_count", [4, EARLIER_RUN_COPY_COUNT])
 @pytest.mark.parametrize(
-    ("marked_row_count", "expected_token_count"), [(0, 200), (75, 200), (135, 40), (150, 0)]
+    ("marked_row_count", "expected_token_count"), [(0, 200), (75, 200), (140, 4), (150, 0)]
 )
 def test_first_labels_do_not_raise_the_weight_of_short_repeated_messages(
     copy_count, marked_row_count, expected_token_count
@@ -61,6 +61,11 @@ def test_first_labels_do_not_raise_the_weight_of_short_repeated_messages(
 def test_only_a_loss_above_that_of_a_uniform_prediction_lowers_the_weight(loss, expected_token_count):
     """Loss spikes of distilgpt2 have reached 8.9, and random tokens have 14."""
     assert count_weighted_tokens(BatchLayout((999,)), 1000 * loss, VOCABULARY_SIZE) == expected_token_count
+
+
+def test_single_rows_between_marks_do_not_count_as_new_text():
+    layout = BatchLayout((99,), tuple((row, EARLIER_RUN_COPY_COUNT) for row in range(1, 100, 2)))
+    assert count_weighted_tokens(layout, 0, VOCABULARY_SIZE) == 0
 
 
 @pytest.mark.parametrize("loss_sum", [math.nan, math.inf, -math.inf])

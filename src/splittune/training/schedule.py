@@ -18,6 +18,8 @@ MIN_WARM_UP_WEIGHT = 0.05
 """A round with a lower mean weight barely moves the adapters, so it does not count."""
 MIN_ROUND_WEIGHT = 1e-6
 """Keeps the covariances of a first round within the range of float32."""
+MIN_TRAINED_FRACTION = 0.1
+"""A run in which all weights are low must still take short steps."""
 MIN_DECAY_FACTOR = 0.05
 MAX_UNDAMPED_STALENESS = 3.0
 """In rounds. Past it the learning rate falls in proportion, to avoid divergence (journal/staleness.md)."""
@@ -95,8 +97,9 @@ def schedule_round(
     remaining_fraction = progress.remaining_token_count / state.decay_token_count
     decay = max(remaining_fraction * (1 - progress.cool_down_fraction), MIN_DECAY_FACTOR)
     damping = MAX_UNDAMPED_STALENESS / max(counts.mean_staleness, MAX_UNDAMPED_STALENESS)
-    factor = warm_up * decay * damping * counts.mean_weight
-    size_factor = _compute_size_factor(regularization, counts.token_count, run_fraction)
+    trained_fraction = _estimate_trained_fraction(settings, state, progress)
+    factor = warm_up * decay * damping * min(counts.mean_weight / trained_fraction, 1.0)
+    size_factor = _compute_size_factor(regularization, counts.token_count, run_fraction / trained_fraction)
     epoch_fraction = regularization.visit_factor * settings.epochs * run_fraction
     weight_decay = regularization.weight_decay * min(epoch_fraction, MAX_DECAY_EPOCH_FRACTION)
     average_exponent = _compute_average_exponent(state)
@@ -135,6 +138,19 @@ def _advance_state(state: ScheduleState, counts: RoundCounts, progress: RunProgr
         ),
         decay_token_count=max(decay_token_count, remaining_token_count),
     )
+
+
+def _estimate_trained_fraction(
+    settings: TrainingSettings, state: ScheduleState, progress: RunProgress
+) -> float:
+    """Return the part of the run's tokens that have had a weight (journal/update-weights.md).
+
+    The others would make a short run look long, and lower the mean weight of the rounds that they share.
+    """
+    if settings.differential_privacy.is_enabled:
+        return 1.0
+    fraction = state.averaged_token_count / max(progress.acknowledged_token_count, 1)
+    return min(max(fraction, MIN_TRAINED_FRACTION), 1.0)
 
 
 def _compute_average_exponent(state: ScheduleState) -> float:

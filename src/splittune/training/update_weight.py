@@ -28,11 +28,18 @@ def count_weighted_tokens(layout: BatchLayout, loss_sum: float, vocabulary_size:
     The optimizer normalizes every round, so it would take a full step on repeated text or on garbage. Random
     tokens have a higher loss than a uniform prediction has, under any model. Language has a far lower one.
     """
-    unmarked_fraction = 1 - len(layout.repetitions) / (layout.row_count - 1)
-    repetition_factor = min(unmarked_fraction / FULL_WEIGHT_UNMARKED_FRACTION, 1)
+    unmarked_fraction = _count_unmarked_rows(layout) / (layout.row_count - 1)
+    repetition_factor = min(unmarked_fraction / FULL_WEIGHT_UNMARKED_FRACTION, 1) ** 2
     excess_loss = loss_sum / layout.token_count - math.log(vocabulary_size) - LOSS_MARGIN_NATS
     loss_factor = (1 + max(0, excess_loss)) ** -LOSS_EXPONENT
     return math.ceil(repetition_factor * loss_factor * layout.token_count)
+
+
+def _count_unmarked_rows(layout: BatchLayout) -> int:
+    """A single row between two marks does not count. In packed old text, it has a message's first label."""
+    marked_rows = {row for row, _ in layout.repetitions}
+    single_row_count = sum(row + 2 in marked_rows and row + 1 not in marked_rows for row in marked_rows)
+    return layout.row_count - 1 - len(marked_rows) - single_row_count
 
 
 def weigh_update(
