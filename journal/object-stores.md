@@ -54,13 +54,16 @@ The supervisor, its elections and its file comparison are deleted (last in cb0ce
 - **Credentials.** Old URLs hold only a password that derives from the secret, so the TLS key derives from that password. Ed25519 signatures are deterministic, so
   every process builds the same certificate, and none is stored. It reaches OpenSSL through pipes, because a member must start on a full disk.
 - **One member under two names** would be a false majority, and a certificate's names do not cover ports. Each reply names its member, and the client refuses a repeat.
-- **The reserve is a real file.** A threshold on free space protects against our own blobs, but not against another program. The file is released at the first ENOSPC of a log object.
+- **The reserve is a real file.** A threshold on free space protects against our own blobs, but not against another program. At first it was deleted at the first ENOSPC of a log object.
+  An independent test showed the flaw: beside two healthy members, entries use it up in minutes, and after a restart of all three the claim needs the full member too. Now it shrinks in steps,
+  and only claims may take its second half.
 - **Repair is only a late PUT**, so nothing waits for it. It compares pages of names; a Merkle tree would need digests that a changed disk invalidates. Deletions spread through 100,000 tombstones in memory.
   "Copy only what both peers have" needs no tombstones, but would not repair from the last copy.
 - **Wrong at first:** a member reported its comparison as finished only after the pause that follows it, so a restart took up to 10 s longer to look healthy.
 - An idle member with 600 objects takes 72 MB and 5% of a core.
 
-CAMPAIGN
+`store_failover --faults random --repeats 30 --seed 1` overlapped 300 events (kills, pauses, restarts, deposed leaders, and two disk faults of one member in each cycle). None of 17,413 commits
+was lost or repeated, with no watermark. Gaps reached 15 s, since the schedule often has two members down.
 
 ## Moving and backing up
 

@@ -39,4 +39,5 @@ Both need at least two faulty members at the moment of the upgrade. The phones' 
 ## Checks
 
 CI builds members from stock servers. In addition, each release's own `splittune store` ran a simulation once: its primary was killed, at least 16 more receipts were acknowledged,
-and everything was killed. REAL
+and everything was killed. With all four releases (0.1.0 under Patroni 4.1.6), `verify` passed before the import, the run finished, and `verify` passed again.
+All twelve pairs of a release's fixture and a kind of store resumed once too; CI keeps six of them.

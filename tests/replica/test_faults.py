@@ -1,9 +1,12 @@
 """Faults of real members under load. The fixture `load` checks that no acknowledged commit is lost."""
 
 import contextlib
+import itertools
 
 import pytest
 
+from splittune.objects.interface import seal_object
+from splittune.replica.disk import MemberDisk
 from splittune.simulation.replicated_store import ReplicatedStore
 from tests.polling import wait_until
 from tests.replica.commit_load import CommitLoad
@@ -167,19 +170,31 @@ def test_deletions_reach_a_member_that_missed_them(store, load):
     wait_until(lambda: not any(old_blobs & read_intact_names(store, index) for index in range(3)))
 
 
-@pytest.mark.parametrize("full_count", [1, 3])
+def exhaust_reserve_of_entries(directory):
+    disk = MemberDisk(directory, "")
+    for size in (2**20, 1):
+        with contextlib.suppress(OSError):
+            for index in itertools.count():
+                name = f"other/log/{size}-{index:012}.entry"
+                disk.write_object(name, seal_object(name, bytes(size)))
+
+
+@pytest.mark.parametrize("full_count", [1, 2, 3])
 def test_full_disks_prevent_no_restart_no_takeover_and_no_deletion(tmp_path, full_count):
     directories = [tmp_path / f"member{index}" for index in range(full_count)]
     with contextlib.ExitStack() as stack:
         for directory in directories:
-            stack.enter_context(mount_small_disk(directory, 80))
+            stack.enter_context(mount_small_disk(directory, 96))
         store = stack.enter_context(ReplicatedStore(tmp_path))
         load = stack.enter_context(CommitLoad(store.url))
         store.kill_member(0, 1, 2)
         load.kill_leaders()
-        garbage = get_objects(store, 0).get_path("run/blobs/000000000000-00")
+        garbage = get_objects(store, 0).get_path(f"run/blobs/{0:012}-{0:024}")
         garbage.write_bytes(b"garbage")
         fillers = list(map(fill_disk, directories))
+        if full_count == 1:
+            # Commits continue beside one full disk, so its reserve runs out. A claim still needs it.
+            exhaust_reserve_of_entries(directories[0])
         for index in range(3):
             store.restart_member(index)
         load.start_leader()

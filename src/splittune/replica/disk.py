@@ -5,16 +5,21 @@ import errno
 import hashlib
 import os
 import shutil
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.errors import ConfigurationError
-from splittune.files import replace_file, sync_directory
+from splittune.files import replace_file
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.interface import is_intact, seal_object
 
 RESERVE_BYTES = 32 * 2**20
-"""Enough for the claim and the entries after which a leader deletes garbage."""
+"""Enough for the claims and the entries after which a leader deletes garbage."""
+CLAIM_RESERVE_BYTES = RESERVE_BYTES // 2
+"""Entries cannot release this part. They need only a majority, but a claim can need every member."""
+RELEASE_BYTES = 64 * 2**10
+"""Released beyond an object's size, for directories and for the entries that follow a claim."""
 RESERVE_FILE_NAME = "reserve"
 OBJECTS_DIRECTORY_NAME = "objects"
 
@@ -38,6 +43,7 @@ class MemberDisk:
         self.objects = ObjectDirectory(directory / OBJECTS_DIRECTORY_NAME, create=True)
         self._reserve_path = directory / RESERVE_FILE_NAME
         self._identity = seal_object(_IDENTITY_NAME, hashlib.sha256(f"identity {password}".encode()).digest())
+        self._reserve_lock = threading.Lock()
         self.has_reserve = False
 
     def write_object(self, name: str, sealed: bytes | bytearray) -> None:
@@ -52,11 +58,25 @@ class MemberDisk:
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
-            self.has_reserve = False
-            self._reserve_path.unlink(missing_ok=True)
-            # A journalling file system reuses the blocks only after it has committed their release.
-            sync_directory(self.directory)
+            min_bytes = 0 if name.endswith(".claim") else CLAIM_RESERVE_BYTES
+            if not self._release_reserve(len(sealed) + RELEASE_BYTES, min_bytes):
+                raise
             self.objects.write_object(name, sealed)
+
+    def _release_reserve(self, byte_count: int, min_bytes: int) -> bool:
+        """Shrink the reserve, but not below `min_bytes`. Return whether that freed any space."""
+        self.has_reserve = False
+        with (
+            contextlib.suppress(FileNotFoundError),
+            self._reserve_lock,
+            self._reserve_path.open("r+b") as file,
+        ):
+            if (size := file.seek(0, os.SEEK_END)) > min_bytes:
+                file.truncate(max(size - byte_count, min_bytes))
+                # A journalling file system reuses the blocks only after it has committed their release.
+                os.fsync(file.fileno())
+                return True
+        return False
 
     def read_intact_object(self, name: str) -> bytes | None:
         """Return None if the object is missing. Raises OSError if it is unreadable or damaged."""
@@ -108,16 +128,13 @@ class MemberDisk:
             replace_file(self.directory / _IDENTITY_NAME, self._identity)
 
     def _allocate_reserve(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            if self._reserve_path.stat().st_size == RESERVE_BYTES:
-                self.has_reserve = True
-                return
-        if shutil.disk_usage(self.directory).free < 2 * RESERVE_BYTES:
-            self.has_reserve = False
-            return
-        with self._reserve_path.open("wb") as file:
-            if hasattr(os, "posix_fallocate"):
-                os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
-            else:
-                file.write(os.urandom(RESERVE_BYTES))
-        self.has_reserve = True
+        """Grow the reserve to its size, if as much space then stays free."""
+        with self._reserve_lock, self._reserve_path.open("ab") as file:
+            size = file.tell()
+            if size < RESERVE_BYTES and shutil.disk_usage(self.directory).free + size >= 2 * RESERVE_BYTES:
+                if hasattr(os, "posix_fallocate"):
+                    os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+                else:
+                    file.write(os.urandom(RESERVE_BYTES - size))
+                size = RESERVE_BYTES
+            self.has_reserve = size >= RESERVE_BYTES
