@@ -18,7 +18,7 @@ from benchmarks.promises.store_faults.isolation import enter_namespaces
 def main() -> None:
     enter_namespaces()
 
-    from benchmarks.promises.store_faults.deployment import STORE_KINDS
+    from benchmarks.promises.store_faults.deployment import STORE_KINDS, Deployment
     from benchmarks.promises.store_faults.scenarios import run_scenario, select_scenarios
 
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
@@ -33,16 +33,18 @@ def main() -> None:
     )
     parser.add_argument("--faults", type=int, default=500, help="of the scenario `random`")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--small-limits", action="store_true", help="snapshot and archive every few seconds")
     arguments = parser.parse_args()
     scenarios = select_scenarios(arguments.scenarios, arguments.store, arguments.faults)
     if not scenarios:
         parser.error(
             f"--scenarios {' '.join(arguments.scenarios)} matches none for --store {arguments.store}"
         )
-    results = [
-        run_scenario(scenario, arguments.directory.resolve() / name, arguments.store, arguments.seed)
-        for name, scenario in scenarios.items()
-    ]
+    results = []
+    for name, scenario in scenarios.items():
+        directory = arguments.directory.resolve() / name
+        deployment = Deployment(directory, arguments.store, has_small_limits=arguments.small_limits)
+        results.append(run_scenario(scenario, deployment, arguments.seed))
     sys.exit(not all(results))
 
 

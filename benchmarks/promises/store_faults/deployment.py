@@ -14,9 +14,11 @@ from benchmarks.promises.store_faults.client import STEP_TOKEN_COUNT, Event, rea
 from benchmarks.promises.store_faults.isolation import LoopDisk, PacketFilter
 from benchmarks.promises.store_faults.processes import ServerProcess
 from splittune.cli.main import main as run_splittune
+from splittune.commitlog import leader
 from splittune.config.loading import build_settings
 from splittune.config.replicated_store import MEMBER_COUNT, parse_address
 from splittune.errors import StoreUnavailableError
+from splittune.ledger import paging, phone_state
 from splittune.ledger.records import RunState
 from splittune.objects.replica_protocol import build_store_url
 from splittune.replica.status import read_member_statuses
@@ -33,6 +35,14 @@ STALL_SECONDS = 60.0
 POLL_SECONDS = 0.02
 _HOST = "127.0.0.1"
 _FIRST_REPLICA_PORT, _FIRST_AGGREGATOR_PORT, _FIRST_CLIENT_PORT, _COMMAND_PORT = 7000, 7100, 7200, 7300
+
+
+def _run_with_small_limits(arguments: list[str]) -> None:
+    """Write snapshots, and archive histories and rounds, every few seconds instead of every few minutes."""
+    leader.MIN_SNAPSHOT_INTERVAL_BYTES = 2**18
+    paging.MAX_TAIL_BYTES, paging.SEGMENT_BYTES, paging.PAGE_ROUND_COUNT = 2000, 2000, 7
+    phone_state.MAX_CACHE_BYTES = 2**14
+    run_splittune(arguments)
 
 
 class StallError(Exception):
@@ -70,10 +80,11 @@ Server = ServerProcess | StoreService
 class Deployment(contextlib.ExitStack):
     """Use it after `enter_namespaces`, since its ports are fixed."""
 
-    def __init__(self, directory: Path, store_kind: str) -> None:
+    def __init__(self, directory: Path, store_kind: str, *, has_small_limits: bool) -> None:
         super().__init__()
         self.directory = directory
         self.store_kind = store_kind
+        self._run_splittune = _run_with_small_limits if has_small_limits else run_splittune
         self.violations: Violations = defaultdict(list)
         self.events: list[Event] = []
         self.packet_filter = PacketFilter()
@@ -253,7 +264,9 @@ class Deployment(contextlib.ExitStack):
         self.require_command("verify", self.run.path, expected_status=expected_verify_status)
 
     def _define_command(self, name: str, port: int, *arguments: Any) -> ServerProcess:
-        return ServerProcess(self.directory / f"{name}.log", port, run_splittune, list(map(str, arguments)))
+        return ServerProcess(
+            self.directory / f"{name}.log", port, self._run_splittune, list(map(str, arguments))
+        )
 
     def _create_store(self) -> str:
         if self.store_kind == "directory":

@@ -7,7 +7,6 @@ import json
 import time
 import traceback
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import Any
 
 from benchmarks.promises.store_faults import campaign, commands, losses
@@ -39,11 +38,15 @@ def select_scenarios(patterns: Sequence[str], store_kind: str, fault_count: int)
     return {name: scenarios[name] for pattern in patterns for name in fnmatch.filter(scenarios, pattern)}
 
 
-def run_scenario(scenario: Scenario, directory: Path, store_kind: str, seed: int) -> bool:
+def run_scenario(scenario: Scenario, deployment: Deployment, seed: int) -> bool:
     """Print the result, and return whether it has no violation."""
     start_time = time.monotonic()
-    result: dict[str, Any] = {"scenario": directory.name, "store": store_kind, "seed": seed}
-    with Deployment(directory, store_kind) as deployment:
+    result: dict[str, Any] = {
+        "scenario": deployment.directory.name,
+        "store": deployment.store_kind,
+        "seed": seed,
+    }
+    with deployment:
         deployment.start_run()
         injector = FaultInjector(deployment, seed)
         try:
