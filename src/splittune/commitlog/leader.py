@@ -36,7 +36,8 @@ RETRY_INTERVAL_SECONDS = 0.1
 MAX_BATCH_SIZE_BYTES = 4 * 2**20
 ENTRY_OVERHEAD_BYTES = 4096
 """Added to each entry's replay size, so that snapshots also bound the number of entries to list and read."""
-MIN_SNAPSHOT_INTERVAL_BYTES = 16 * 2**20
+MIN_SNAPSHOT_INTERVAL_BYTES = 2 * 2**20
+"""At most 512 entries, each of which costs a cold start one request for each copy that it tries."""
 SNAPSHOT_TO_REPLAY_RATIO = 8
 
 
