@@ -44,6 +44,7 @@ class Population:
         self._segments = segments or {}
         self.phone_indexes: Collection[int] = range(phone_count) if segments is None else segments.keys()
         self.phone_count = len(self.phone_indexes)
+        self._index_count = max(self.phone_indexes, default=-1) + 1
 
     def count_messages(self, phone_index: int) -> int:
         mean_count = self._settings.mean_messages_per_phone
@@ -77,9 +78,8 @@ class Population:
         return [text for text in current if text is not None] + added
 
     def select_harmful_phones(self, seed: int) -> list[int]:
-        phone_count = max(self.phone_indexes) + 1
-        harmful_count = round(phone_count * self._settings.harmful_fraction)
-        return random.Random(f"harm {seed}").sample(range(phone_count), harmful_count)
+        harmful_count = round(self._index_count * self._settings.harmful_fraction)
+        return random.Random(f"harm {seed}").sample(range(self._index_count), harmful_count)
 
     def _read_messages(self, phone_index: int) -> tuple[list[str | None], list[str]]:
         """Return the texts of the segments' `indexes` and `added_indexes`."""
