@@ -25,9 +25,20 @@ in its file, which looks like a shared phone. The listed user keeps it.
 **Tests.** 36 seeded sequences of 60 file changes, with two parts that miss versions of the files, over three runs. No message may change phones or nights, no phone may gain
 a user, and the phones must hold exactly the file's rows. They model the phones; `test_kept_state.py` checks erasure and withdrawal with real processes.
 
+An independent tester (a model) ran 15 starts with changed users and 6 kills, and the ledger was exact. It then deleted the assignment file. That looked like a
+directory of 0.3.0, so reordered users swapped phones and trained again. A phone of the current format without the file is now refused.
+
+**Cost of a start**, in CPU seconds on a loaded machine, one run each, without reading the data:
+
+| Fleet | First start | Restart | File |
+| --- | --- | --- | --- |
+| 1,000 users, 100,000 messages | 0.22 | 0.01 | 65 kB |
+| 200,000 users, 1,000,000 messages | 4.5 | 2.8 | 14 MB |
+| 10,000 users, 1,000,000 messages, `nights` | 2.0 | 2.0 | 11 MB |
+| 100 users, 1,000,000 messages, 10,000 phones | 5.3 | 4.1 | 11 MB |
+
 **Limits.**
 - A file with one known user erases all others. No threshold separates that from a real change.
 - The right users with a wrong `--text-column` replace all text, as they do on one phone.
 - A row that is deleted and added again may go to another phone of a divided user. If only one of two separate state directories saw the deletion, they can disagree on that phone.
 - Withdrawal ends an identity, so a returning evaluating user loses a revocation.
-- A deleted assignment file looks like a directory of 0.3.0, and is assigned by position.

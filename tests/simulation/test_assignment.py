@@ -188,6 +188,15 @@ def test_directory_of_an_unrelated_run_is_refused_before_its_conversion(tmp_path
     assert not read_files(tmp_path)
 
 
+def test_deleted_file_is_refused(tmp_path):
+    read_phone_messages(tmp_path, CORPUS)
+    (tmp_path / "000001").mkdir()
+    write_marker(tmp_path / "000001", create_bundle().run_id, b"secret")
+    (tmp_path / "training-assignment.json").unlink()
+    with pytest.raises(ConfigurationError, match="is missing"):
+        read_phone_messages(tmp_path, CORPUS)
+
+
 def test_damaged_file_is_refused(tmp_path):
     (tmp_path / "training-assignment.json").write_text("{")
     with pytest.raises(ConfigurationError, match="is damaged"):

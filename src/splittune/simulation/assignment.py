@@ -19,6 +19,7 @@ from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS, replace_file
 from splittune.phone.session.erasure import read_run_id
+from splittune.phone.state.files import STATE_FORMAT_VERSION, read_marker
 from splittune.phone.state.phone_state import require_related_run
 from splittune.protocol.manifest import PhoneBundle
 from splittune.simulation.corpus import Corpus
@@ -127,11 +128,19 @@ class _AssignmentFile:
         keys = list_phone_keys(directory)
         self._existing_keys = {key.index: key for key in keys if key.is_evaluating == is_evaluating}
         self._stored = self._read_stored() if self._path.exists() else self._create_stored(bundle)
-        own_keys = (key for index, key in self._existing_keys.items() if index in self._stored.part_keys)
-        if run_id := next(
-            filter(None, (read_run_id(key.get_directory(directory)) for key in own_keys)), None
-        ):
+        own_directories = [
+            key.get_directory(directory)
+            for index, key in self._existing_keys.items()
+            if index in self._stored.part_keys
+        ]
+        if run_id := next(filter(None, map(read_run_id, own_directories)), None):
             require_related_run(run_id, bundle, directory)
+        if not self._path.exists() and any(map(_has_current_format, own_directories)):
+            # Only the phones of an earlier release may be assigned by position.
+            raise ConfigurationError(
+                f"{self._path} is missing, so the users of the phones in {directory} are unknown; "
+                "restore it, or pass a new --state-dir"
+            )
 
     def require_known_user(self) -> None:
         """A mistaken file would erase all text, and the right one would then train it again."""
@@ -254,6 +263,11 @@ class _AssignmentFile:
             for index in sorted(segments)
             if any(segment.user in self._corpus for segment in segments[index])
         }
+
+
+def _has_current_format(phone_directory: Path) -> bool:
+    marker = read_marker(phone_directory)
+    return marker is not None and marker.format_version == STATE_FORMAT_VERSION
 
 
 def _match_digests(shares: Sequence[_Share], digests: Sequence[bytes]) -> list[tuple[list[int], list[int]]]:
