@@ -20,9 +20,8 @@ MAX_TAKEOVER_SECONDS = 8.0
 
 
 def measure_failover(injector: FaultInjector, fault_name: str) -> float:
-    """Inject only this fault of the leader, and return the longest gap between two new receipts."""
+    """Fail only the leader, perhaps during a repair. Return the longest gap between two new receipts."""
     deployment = injector.deployment
-    deployment.wait_for_health()
     deployment.wait_for_rounds()
     start_time = time.time()
     deployment.wait_for_commits()

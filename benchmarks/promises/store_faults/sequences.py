@@ -5,13 +5,14 @@ function starts with healthy replicas, and waits for commits wherever they are p
 """
 
 import contextlib
+import os
 import time
 from collections.abc import Callable
 
 from benchmarks.promises.store_faults.episodes import wait_for_claim
 from benchmarks.promises.store_faults.faults import FaultInjector
 from splittune.commitlog.leader import COLLECTION_INTERVAL_SECONDS
-from splittune.replica.disk import RESERVE_FILE_NAME
+from splittune.replica.disk import CLAIM_RESERVE_BYTES, RESERVE_BYTES, RESERVE_FILE_NAME
 
 Sequence = Callable[[FaultInjector], None]
 SEQUENCES: dict[str, Sequence] = {}
@@ -135,13 +136,12 @@ def restart_all_with_full_disk(injector: FaultInjector) -> None:
 
 @register_sequence
 def restart_all_with_exhausted_reserve(injector: FaultInjector) -> None:
-    """The second filler stands in for a few minutes of entries, which use the released reserve."""
+    """The second filler stands in for a few minutes of entries, which use their part of the reserve."""
     deployment = injector.deployment
     with injector.fill_disk(0):
         reserve_path = deployment.state_directories[0] / RESERVE_FILE_NAME
-        deadline = time.monotonic() + WAIT_SECONDS
-        while reserve_path.exists() and time.monotonic() < deadline:
-            deployment.wait_for_commits()
+        deployment.wait_until(lambda: reserve_path.stat().st_size < RESERVE_BYTES, "release of the reserve")
+        os.truncate(reserve_path, CLAIM_RESERVE_BYTES)
         with injector.fill_disk(0):
             deployment.wait_for_commits()
             injector.restart_servers(*deployment.aggregators, *deployment.stores)
