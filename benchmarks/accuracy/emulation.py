@@ -136,7 +136,7 @@ def build_batches(
             users[-1].append(counter.mark_batch(samples))
             if filters:
                 filters[user] = add_filter_hashes(
-                    filters[user], [encode_filter_hashes(counter.filter_hashes)]
+                    filters[user], [encode_filter_hashes(counter.hash_filter_phrases(samples))]
                 )
     token_count = sum(batch.layout.token_count for batches in users for batch in batches)
     progress = RunProgress(reported_token_count=settings.training.epochs * token_count)
