@@ -1,7 +1,7 @@
 # The commit path
 
 The problem: in 0.2.0 every shard wrote its own sum to the store and polled it for versions. A byte budget was divided among the
-shards, so each added shard lengthened every commit. Current figures are in docs/reference/ledger.md.
+shards, so each added shard lengthened every commit. Current figures are in docs/reference/ledger.md, and [commit-pipeline.md](commit-pipeline.md) continues this entry.
 
 ## The roofline at the pythia-1b shape
 

@@ -1,7 +1,7 @@
 # The ledger's transactions
 
 The problem: many shards and two aggregators write one store whose commits wait for a standby, and any of them
-can be paused or cut off in the middle of a transaction. Current figures are in docs/reference/ledger.md.
+can be paused or cut off in the middle of a transaction. [A state machine](ledger-state-machine.md) has since replaced these transactions.
 
 ## Confirming a read
 
