@@ -65,6 +65,8 @@ Processor time of the leader's part of a commit (decoding, rules, state, and enc
 
 A `join` takes 13 µs. So one core decides about 20,000 keys a second, and the cost is still linear in one phone's steps: the search for the visit, and copies of the tail.
 
+With 2,000,000 former phones, at which `init --after` used to fail, `create_run` took 14 s and reading the policy back 7 s, in 1.0 GB. That was one run of those two calls, not of the command.
+
 A seeded differential test ran 24 sequences of 250 random operations on the SQL ledger and on this one, half with eager paging and a third private. All outcomes, errors and rows were equal, apart from random IDs,
 digests and sketches. It was not kept, since the SQL ledger is gone.
 
