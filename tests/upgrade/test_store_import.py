@@ -15,7 +15,13 @@ import pytest
 
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import get_store_directory
-from splittune.errors import ConfigurationError, LedgerRollbackError, LogNotFoundError, StoreUnavailableError
+from splittune.errors import (
+    ConfigurationError,
+    LedgerRollbackError,
+    LogNotFoundError,
+    ObjectLostError,
+    StoreUnavailableError,
+)
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import Stream
 from splittune.ledger.vectors import decode_compact_vector
@@ -183,6 +189,20 @@ def test_interrupted_upgrade_is_repeated(last_run, monkeypatch, write_count):
         assert_ledger_is_whole(readable, last_run)
     upgrade_store(settings, last_run.run_id)
     assert_ledger_is_whole(settings, last_run)
+
+
+def test_log_with_a_damaged_last_entry_is_left_to_its_reader(last_run):
+    """An aggregator serves only after the upgrade, so it could not report the damage to its shards."""
+    settings, run_id = build_settings(last_run.sqlite_url), last_run.run_id
+    upgrade_store(settings, run_id)
+    directory = get_store_directory(settings.url)
+    for path in directory.rglob("*.manifest"):
+        path.unlink()
+    for path in directory.rglob("*.entry"):
+        path.write_bytes(b"")
+    upgrade_store(settings, run_id)
+    with open_ledger(settings, run_id) as ledger, pytest.raises(ObjectLostError):
+        ledger.read_status()
 
 
 def test_lost_log_is_not_imported_again(last_run):

@@ -102,7 +102,11 @@ def _may_be_old(url: str) -> bool:
 
 
 def _has_log(settings: StoreSettings, run_id: bytes) -> bool:
-    return _query_stores(settings, run_id, has_log)
+    """A log whose last entry is lost counts. Its reader reports that, and no import may replace it."""
+    try:
+        return _query_stores(settings, run_id, has_log)
+    except ObjectLostError:
+        return True
 
 
 def _query_stores(
