@@ -1,5 +1,7 @@
 # The trained part of a message that spans batches is trained again
 
+**Fixed in 0.5.0 for messages with IDs:** see [phone-database.md](phone-database.md). The rest describes 0.4.0.
+
 Found by an independent tester (a model), with `--pack` and random faults: 7 of 11 apps saved 4 to 96 words twice. It is open.
 
 An app tracks whole messages, and a message counts as sent only once all its parts are. After a withdrawal or in the next run, it offers the whole

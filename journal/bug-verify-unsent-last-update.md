@@ -1,5 +1,7 @@
 # `verify` does not fail on an unsent update after a history's last step
 
+**Fixed in 0.5.0 for updates that were never offered:** see [phone-database.md](phone-database.md). The rest describes 0.4.0.
+
 This is open, as a cost of [the fix of false violations](bug-verify-false-violations.md). A developer (a model) examined it.
 
 **Failed attempt.** A check that fails every ledger step past the history's last `commit` catches the planted update. It also fails

@@ -4,25 +4,30 @@ import contextlib
 import copy
 import dataclasses
 import json
+import os
 import random
 import re
 import shutil
 import sqlite3
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from splittune import Message, erase_deleted_messages, read_phone_run_id, train_phone, withdraw_phone
-from splittune.errors import ConfigurationError, PhoneStorageError
+from splittune.errors import ConfigurationError, PhoneStorageError, ShardUnreachableError
+from splittune.phone.client.transport import Connection
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.database import Database
 from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
 from tests.cluster_harness import create_messages, list_files
-from tests.phone.harness_phone import EPOCH_COUNT, assert_run_verifies, read_batch_texts
+from tests.phone.harness_phone import EPOCH_COUNT, SimulatedCrashError, assert_run_verifies, read_batch_texts
 
 
-def test_no_file_keeps_a_deleted_record_although_sqlite_moves_cells(tmp_path):
-    random_source = random.Random(0)
+@pytest.mark.parametrize("seed", [2, 3])
+def test_no_file_keeps_a_deleted_record_although_sqlite_moves_cells(tmp_path, seed):
+    """With these seeds, `secure_delete` alone leaves a copy in SQLite 3.40."""
+    random_source = random.Random(seed)
     records, deleted = {}, []
     with contextlib.closing(Database(tmp_path)) as database:
         for _ in range(40):
@@ -133,12 +138,16 @@ def test_no_id_is_trained_again_after_a_withdrawal_and_a_lost_database(phone, is
         (MARKER_FILE_NAME, 16, 2),
     ],
 )
-def test_flipped_bit_in_a_version_prevents_no_erasure(phone, name, offset, value):
+@pytest.mark.parametrize("withdraws", [False, True])
+def test_flipped_bit_in_a_version_prevents_no_erasure(phone, name, offset, value, withdraws):
     phone.train(["keep this", "delete that one"], max_bytes=0)
     content = (phone.directory / name).read_bytes()
     (phone.directory / name).write_bytes(content[:offset] + bytes([value]) + content[offset + 1 :])
-    with contextlib.suppress(PhoneStorageError):
-        phone.train(["keep this"], max_bytes=0)
+    if withdraws:
+        assert withdraw_phone(phone.harness.runtime, phone.directory)
+    else:
+        with contextlib.suppress(PhoneStorageError):
+            phone.train(["keep this"], max_bytes=0)
     assert not phone.has_text_on_disk("delete that one")
     assert phone.train(["keep this"]).is_finished
 
@@ -156,6 +165,45 @@ def test_withdrawal_erases_a_record_whose_key_is_damaged(phone, copy_index):
     path.write_bytes(content)
     assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert not phone.has_text_on_disk("never sent")
+
+
+def test_skip_after_a_restore_ends_with_a_list_that_has_no_new_message(phone, tmp_path):
+    phone.train(["older"])
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    phone.train(["older", "newer"])
+    phone.directory = tmp_path / "backup"
+    phone.train(None)
+    phone.train(["older"], max_bytes=0)
+    assert phone.list_trained_texts(["older", "newest"]) == {"newest"}
+
+
+def test_kill_during_the_renewal_of_the_stamp_skips_no_message(phone, monkeypatch):
+    def touch_and_crash(path, mode):
+        os.utime(path)
+        raise SimulatedCrashError
+
+    phone.train([Message(1, "older")])
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        patch.setattr(Path, "touch", touch_and_crash)
+        phone.train([Message(1, "older")])
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert phone.list_trained_texts([Message(1, "older"), Message(2, "newer")]) == {"newer"}
+
+
+def test_restored_phone_without_a_step_to_run_retries_its_join(phone, tmp_path, monkeypatch):
+    post, errors = Connection.post, [ShardUnreachableError("the request was lost")]
+
+    def lose_first_request(*arguments, **options):
+        if errors:
+            raise errors.pop()
+        return post(*arguments, **options)
+
+    phone.train([Message(1, "older")])
+    phone.directory = shutil.copytree(phone.directory, tmp_path / "backup")
+    monkeypatch.setattr(Connection, "post", lose_first_request)
+    phone.train([Message(1, "older")])
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert phone.list_trained_texts([Message(1, "older"), Message(2, "newer")]) == {"newer"}
 
 
 def test_message_that_loses_and_regains_its_id_keeps_its_epochs(phone):

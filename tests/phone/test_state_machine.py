@@ -21,6 +21,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+import splittune
 from examples.keyboard_app import KeyboardApp, Message
 from splittune.errors import ShardUnreachableError
 from splittune.phone.client.transport import Connection
@@ -186,7 +187,9 @@ class ModelPhone:
     def copy_or_restore_backup(self):
         backup = self.directory / "backup"
         if not backup.exists():
-            if (self.app.directory / "state").exists() and not self.is_withdrawing:
+            # A copy from before the first session has no identity, so it equals a lost directory.
+            has_identity = self.offers or splittune.read_phone_run_id(self.app.directory / "state")
+            if has_identity and not self.is_withdrawing:
                 shutil.copytree(self.app.directory, backup)
             return
         shutil.rmtree(self.app.directory)
@@ -206,7 +209,7 @@ class ModelPhone:
         )
         weights = {"add": 6, "edit": 2, "delete": 2, "fill storage": 2, "backup": 3, "withdraw": 1}
         (action,) = self.random.choices(list(weights), list(weights.values()))
-        self.log.append((action, fault.kind, fault.index))
+        self.log.append((action, fault.kind, fault.index, len(self.messages)))
         if action in ("edit", "delete", "fill storage"):
             self.delete_message()
         if action in ("add", "edit", "fill storage"):
@@ -245,7 +248,7 @@ class ModelPhone:
             skipped = set(itertools.product(expected - self.exempt_row_counts, range(EPOCH_COUNT))) - set(
                 visits
             )
-            assert not skipped, f"samples were skipped: {self.log}"
+            assert not skipped, f"{skipped} of {list(self.row_counts.values())} were skipped: {self.log}"
 
 
 def run_sequence(directory, seed):

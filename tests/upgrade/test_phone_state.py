@@ -208,7 +208,7 @@ def test_phone_of_an_earlier_release_is_revoked(phone, form):
         assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert phone.harness.ledger.is_phone_revoked(derive_phone_id(key))
     assert [path.name for path in list_files(phone.directory)] == ["splittune-withdrawn"]
-    assert not phone.has_text_on_disk(KEPT) and phone.list_trained_texts([KEPT]) == {KEPT}
+    assert not phone.has_text_on_disk(KEPT) and phone.list_trained_texts([Message(1, KEPT)]) == {KEPT}
 
 
 @pytest.mark.parametrize(

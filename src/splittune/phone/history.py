@@ -14,6 +14,7 @@ import msgspec
 from splittune.errors import DataError, RefusalError
 from splittune.files import DECODE_ERRORS
 from splittune.phone.client.transport import Link
+from splittune.upgrade.phone_history import convert_history_line
 
 HISTORY_FORMAT_VERSION = 3
 HISTORY_FILE_NAME = "history.jsonl"
@@ -177,25 +178,6 @@ class ExitEvent(Event, tag="exit"):
     """Whether every epoch of every batch of the session is saved."""
 
 
-class _Format1JoinEvent(Event, tag="join"):
-    phone_id: str
-    batch_count: int
-    sample_count: int
-    next_step_index: int
-    last_attempt_id: str | None
-    version_number: int
-    version_digest: str
-    missed_attempt_ids: list[str] = msgspec.field(default_factory=list)
-    """Of the steps just before that of `last_attempt_id`."""
-
-    def convert_event(self) -> JoinEvent:
-        fields = msgspec.structs.asdict(self)
-        del fields["next_step_index"], fields["last_attempt_id"], fields["missed_attempt_ids"]
-        attempt_ids = [*self.missed_attempt_ids, self.last_attempt_id] if self.last_attempt_id else []
-        saved_steps = list(enumerate(attempt_ids, self.next_step_index - len(attempt_ids)))
-        return JoinEvent(**fields, saved_step_count=self.next_step_index, saved_steps=saved_steps)
-
-
 AnyEvent = (
     StartEvent
     | DatasetEvent
@@ -272,19 +254,12 @@ class HistoryWriter:
 _EVENT_DECODER = msgspec.json.Decoder(AnyEvent)
 
 
-def _decode_event(line: bytes) -> AnyEvent:
-    if b'"next_step_index"' in line:
-        return msgspec.json.decode(line, type=_Format1JoinEvent).convert_event()
-    event: AnyEvent = _EVENT_DECODER.decode(line)
-    return event
-
-
 def _iterate_events(path: Path, line_prefix: bytes = b"") -> Iterator[AnyEvent]:
     with path.open("rb") as file:
         for line_number, line in enumerate(file, start=1):
             try:
                 if line.startswith(line_prefix):
-                    yield _decode_event(line)
+                    yield _EVENT_DECODER.decode(convert_history_line(line))
             except (msgspec.ValidationError, RecursionError) as error:
                 raise DataError(f"line {line_number} of {path} is not a phone's event: {error}") from None
             except DECODE_ERRORS:

@@ -48,9 +48,6 @@ def import_app_files(
                         if state.messages.get_record(key) is None:
                             state.messages.set_record(key, MessageRecord(True, is_trained=True))
 
-            if state.database.is_empty:
-                # These lists are the record of a phone that has withdrawn.
-                state.identity.skips_new_ids = False
             mark_trained(_EARLIER_RUN_FILE_NAMES)
             match_imported_text(state, listed, load_runtime)
             mark_trained(_CURRENT_RUN_FILE_NAMES)

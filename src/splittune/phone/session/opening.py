@@ -78,7 +78,7 @@ def open_state(
                 "pass the current messages"
             )
         if not messages and deleted_count:
-            logger.warning("messages is empty, so all text in %s was erased; None would keep it", directory)
+            logger.warning("messages is empty, so all text in %s was erased", directory)
         yield OpenState(state, listed, deleted_count)
 
 

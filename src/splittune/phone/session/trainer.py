@@ -113,8 +113,6 @@ def train_phone(
             with report_storage_errors(directory):
                 run = state.select_run(runtime.bundle)
                 takes_messages = messages is not None and not run.record.is_text_erased
-                # The next `join` must show a restored phone its lost steps before it has new messages.
-                is_restored = state.identity.skips_new_ids
                 added_count = state.add_messages(opened.messages, runtime) if takes_messages else 0
                 history = HistoryWriter(directory / HISTORY_FILE_NAME, link, runtime.bundle.manifest.run_id)
                 stack.callback(history.close)
@@ -150,7 +148,8 @@ def train_phone(
         progress = run.progress
         sent_indexes = None
         try:
-            # A phone enrols with its first message.
+            # A phone enrols with its first message. A restored one must learn of its lost steps.
+            is_restored = state.identity.is_copy and state.has_messages
             has_request = (
                 run.list_planned_batches() or progress.enrolment or progress.is_run_closed or is_restored
             )

@@ -125,7 +125,12 @@ class TrainingSession:
                 ):
                     # With a wrong clock, even a finished phone could never learn that the run has closed.
                     raise
-                if self.is_finished and (self._outbox.is_empty or not self._membership.accepts_updates):
+                needs_listing = self._context.state.identity.is_copy and not self._progress.is_run_closed
+                if (
+                    self.is_finished
+                    and not needs_listing
+                    and (self._outbox.is_empty or not self._membership.accepts_updates)
+                ):
                     # The request only asked for the run's state.
                     return
                 await self._recover_from_failure(error)

@@ -115,7 +115,7 @@ def _erase_phone(directory: Path) -> None:
         try:
             with open_database_state(directory):
                 pass
-        except (PhoneStorageError, OSError):
+        except (ConfigurationError, PhoneStorageError, OSError):
             discard_database(directory)
     sync_directory(directory)
 

@@ -103,7 +103,7 @@ class Database:
         if is_erasure:
             self._clear_journal()
 
-    def try_commit(self) -> None:
+    def try_commit(self) -> bool:
         """For records that a server can report again. Full storage must not stop a step that is sent."""
         try:
             self.commit()
@@ -111,6 +111,8 @@ class Database:
             if not self._path.exists():
                 raise
             self._staged.clear()
+            return False
+        return True
 
     def close(self) -> None:
         with contextlib.suppress(AttributeError):

@@ -38,7 +38,7 @@ class PhoneState:
         self.run = PhoneRun(database, identity.run_id) if identity.run_id else None
         if any(item.enrolment_key == identity.enrolment_key for item in read_withdrawals(directory).values()):
             self.erase_identity()
-        elif not database.is_empty and identity.stamp_change_time != self._read_stamp():
+        elif identity.stamp_change_time not in (None, self._read_stamp()):
             identity.is_copy = True
 
     @property
@@ -65,14 +65,16 @@ class PhoneState:
             self.database.commit()
         if self._marker is None or self._marker.run_id != run.run_id:
             self._marker = files.write_marker(self.directory, run.run_id, identity.secret)
+        if identity.stamp_change_time is None:
+            self._renew_stamp()
         (self.directory / files.LOST_DATABASE_FILE_NAME).unlink(missing_ok=True)
         return run
 
     def start_run(self, run_id: bytes, record: RunRecord) -> PhoneRun:
         # No server lists the steps of an earlier run.
         self.identity.skips_new_ids |= self.identity.is_copy
-        self.identity.run_id, self.identity.is_copy = run_id, False
-        self._renew_stamp()
+        self.identity.run_id, self.identity.stamp_change_time = run_id, None
+        self._stage_identity()
         self.run = PhoneRun(self.database, run_id, record)
         self.run.stage_run()
         return self.run
@@ -105,6 +107,8 @@ class PhoneState:
             self.messages.set_record(message.key, record)
         self.add_batches(create_batches(encoded, run.record.samples))
         self.has_messages = bool(messages)
+        if messages:
+            run.end_skipping()
         if identity.skips_new_ids and messages:
             logger.warning("%s was restored or damaged; its untrained messages are skipped", self.directory)
             identity.skips_new_ids = False
@@ -146,8 +150,11 @@ class PhoneState:
         is_training = identity.former_role == "train" or not run.progress.is_evaluating
         identity.former_role = "train" if is_training else "evaluate"
         identity.is_copy &= run.progress.is_run_closed
-        self._renew_stamp()
-        run.try_commit()
+        identity.stamp_change_time = None
+        self._stage_identity()
+        run.stage_run()
+        if self.database.try_commit():
+            self._renew_stamp()
 
     def read_filter(self) -> bytes:
         """Return the lossy, keyed record of the phrases of all runs. Only a withdrawal erases it."""
@@ -179,11 +186,14 @@ class PhoneState:
     def _read_identity(self, marker: files.Marker | None) -> Identity:
         if not self.database.is_empty:
             return self.database.read_record("identity", b"", Identity)
-        is_lost = (self.directory / files.LOST_DATABASE_FILE_NAME).exists() or has_withdrawals(self.directory)
-        identity = Identity(skips_new_ids=is_lost, stamp_change_time=self._read_stamp())
+        # Only a run creates the stamp, so a withdrawal of an earlier release has none.
+        is_lost = (self.directory / files.LOST_DATABASE_FILE_NAME).exists()
+        identity = Identity(
+            skips_new_ids=is_lost or (has_withdrawals(self.directory) and bool(self._read_stamp()))
+        )
         if marker is not None and marker.format_version == files.STATE_FORMAT_VERSION:
             # The database is lost. With the same secret, `join` lists the phone's saved steps.
-            identity = Identity(secret=marker.secret, former_role="train", skips_new_ids=True)
+            identity = Identity(secret=marker.secret, former_role="train", skips_new_ids=True, is_copy=True)
         if identity.skips_new_ids:
             files.delete_nested_files(self.directory / files.REFERENCES_DIRECTORY_NAME)
         self.database.stage_record("identity", b"", identity)
@@ -194,11 +204,12 @@ class PhoneState:
         return path.stat().st_ctime_ns if path.exists() else 0
 
     def _renew_stamp(self) -> None:
-        """Until the commit that follows, the directory looks like a copy."""
+        """The database must have no change time, or a kill would make the directory look like a copy."""
         with contextlib.suppress(OSError):
             (self.directory / files.STAMP_FILE_NAME).touch(0o600)
         self.identity.stamp_change_time = self._read_stamp()
         self._stage_identity()
+        self.database.try_commit()
 
     def _stage_identity(self) -> None:
         self.database.stage_record("identity", b"", self.identity)

@@ -24,8 +24,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """Of the latest session. Empty before the first, and after a withdrawal."""
     former_role: PhoneRole = "auto"
     """`train` if the phone may have trained in any run, and `evaluate` if it has only evaluated."""
-    stamp_change_time: int = 0
-    """Each `join` changes it, and no copy of the stamp file has the original's."""
+    stamp_change_time: int | None = None
+    """Each `join` changes it, and no copy of the stamp file has it. None while it is being changed."""
     is_copy: bool = False
     """The directory may be a backup, and no open run has listed the phone's steps since."""
     skips_new_ids: bool = False

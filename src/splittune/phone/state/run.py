@@ -116,8 +116,12 @@ class PhoneRun:
             )
             self.stage_text(batch_id, text)
         self.record.cohort_count += 1
-        self.record.skips_next_cohort = False
         return list(texts)
+
+    def end_skipping(self) -> None:
+        if self.record.skips_next_cohort:
+            self.record.skips_next_cohort = False
+            self.stage_run()
 
     def stage_text(self, batch_id: bytes, text: BatchText) -> None:
         batch = self.batches[batch_id]
