@@ -138,7 +138,7 @@ class LoadedShard:
             while not self._tracker.has_view:
                 await asyncio.sleep(RETRY_SECONDS)
             for phone_id in self._phone_ids:
-                await self._store.call_ledger(Ledger.enrol_phone, phone_id, False, 2**31)
+                await self._enrol_phone(phone_id)
             while self._tracker.view.progress.phone_count < PHONES_PER_SHARD * self._load.shard_count:
                 await asyncio.sleep(RETRY_SECONDS)
             background_tasks.append(group.create_task(self._sample_state()))
@@ -151,6 +151,17 @@ class LoadedShard:
         await self._leader.close()
         self._times.counters = self._committer.collect_metrics() | self._client.counters
         return self._times
+
+    async def _enrol_phone(self, phone_id: bytes) -> None:
+        """Like a phone, retry after a refusal that has a hint."""
+        while True:
+            try:
+                await self._store.call_ledger(Ledger.enrol_phone, phone_id, False, 2**31)
+                return
+            except RefusalError as refusal:
+                if not refusal.retry_after_seconds:
+                    raise
+                await asyncio.sleep(refusal.retry_after_seconds)
 
     def _build_report(self) -> ShardReport:
         sequence_number = next(self._sequence_numbers)
