@@ -343,3 +343,18 @@ def test_aggregators_stop_while_the_store_lacks_a_recent_entry(access, tmp_path,
         assert (status.state, status.update_count) == (RunState.OPEN, 1)
 
     run_with_servers(access, scenario, count=2)
+
+
+def test_follower_holds_a_probe_and_answers_it_once_elected(access, monkeypatch):
+    monkeypatch.setattr("splittune.aggregator.server.PROBE_HOLD_SECONDS", 60)
+
+    async def scenario(servers):
+        follower = servers.leader.aggregators[1]
+        probe = asyncio.create_task(
+            servers.leader.transport.call_method(follower, aggregation.CONFIRM_LEADERSHIP, None)
+        )
+        assert not (await asyncio.wait([probe], timeout=0.3))[0]
+        await servers.stop_aggregator(servers.get_leader())
+        await probe
+
+    run_with_servers(access, scenario, 2)

@@ -27,6 +27,8 @@ MIN_REQUEST_BYTES = 2**16
 """A smaller request counts as this large, which bounds their number too."""
 RESERVED_BYTES = 2**28
 """The part of the limit that only such small requests may use, so that sums cannot displace renewals."""
+MAX_BURST_CONNECTION_COUNT = 1024
+"""All shards connect to a new leader at once. In its backlog, their requests would time out and repeat."""
 
 HandleRequest = Callable[[str, bytes, LogPosition | None], Awaitable[tuple[bytes, LogPosition | None]]]
 """Maps a request's path, body and watermark to the reply's body and watermark."""
@@ -57,6 +59,7 @@ class AggregatorApi:
                 context,
                 grace_seconds=0.25,
                 handler_cancellation=True,
+                max_burst_count=MAX_BURST_CONNECTION_COUNT,
                 read_bufsize=aggregation.READ_BUFFER_BYTES,
             )
         except ConfigurationError as error:

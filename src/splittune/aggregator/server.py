@@ -35,6 +35,7 @@ from splittune.rpc.watermark import Watermark
 RETRY_SECONDS = 0.25
 ENTRY_CHECK_SECONDS = 1.0
 MAX_CONTACT_AGE_SECONDS = 2.5
+PROBE_HOLD_SECONDS = 1.0
 MIN_STALL_TIMEOUT_SECONDS = 10.0
 MAX_STALL_TIMEOUT_SECONDS = 600.0
 STALL_TIMEOUT_RATIO = 4
@@ -72,6 +73,7 @@ class AggregatorServer:
 
     def __init__(self, access: RunAccess, watermark: Watermark, create_committers: CreateCommitters) -> None:
         self.leadership: Leadership | None = None
+        self._is_leading = asyncio.Event()
         self._access = access
         self._watermark = watermark
         self._create_committers = create_committers
@@ -187,10 +189,12 @@ class AggregatorServer:
         logger.info("the aggregator leads from entry %d", node.position.index)
         self._counters["elections_won_total"] += 1
         self.leadership = leadership
+        self._is_leading.set()
         try:
             await leadership.run(self._stall_timeout_seconds)
         finally:
             self.leadership = None
+            self._is_leading.clear()
             for committer in leadership.committers:
                 timeout_seconds = min(
                     STALL_TIMEOUT_RATIO * committer.max_stall_seconds, MAX_STALL_TIMEOUT_SECONDS
@@ -201,6 +205,10 @@ class AggregatorServer:
     async def _handle_request(
         self, path: str, body: bytes, position: LogPosition | None
     ) -> tuple[bytes, LogPosition | None]:
+        if path == aggregation.CONFIRM_LEADERSHIP.path:
+            # Every shard probes during an election, and fast refusals would take the time that it needs.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_leading.wait(), PROBE_HOLD_SECONDS)
         leadership = self.leadership
         is_for_leader = path not in (aggregation.COMMIT_PATH, aggregation.VERSION_PATH)
         if leadership is not None:

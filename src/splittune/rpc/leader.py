@@ -24,10 +24,12 @@ from splittune.rpc.transport import Transport
 SLOW_REPLY_SECONDS = 1.0
 """After this time without a reply, the client also looks for another leader."""
 PROBE_TIMEOUT_SECONDS = 2.0
-MIN_PROBE_INTERVAL_SECONDS = 0.1
-MAX_FLEET_PROBES_PER_SECOND = 1000
-STORE_INTERVAL_RATIO = 5
-"""While a client knows aggregators, it reads the store this much less often than it probes them."""
+PROBE_INTERVAL_SECONDS = 0.1
+"""After a failed probe. A follower holds each one for a while, and answers at once if it is elected."""
+MIN_STORE_INTERVAL_SECONDS = 0.25
+MAX_STORE_INTERVAL_SECONDS = 5.0
+MAX_FLEET_STORE_READS_PER_SECOND = 10
+"""The election needs the store too, so the searching clients must not overload it."""
 
 
 async def verify_leader(transport: Transport, stores: StoreSet, contact: AggregatorContact) -> None:
@@ -151,13 +153,15 @@ class LeaderClient:
             while self._attempts:
                 self._attempts.pop().reschedule(0.0)
 
-    async def _wait_between_probes(self, ratio: float = 1.0) -> None:
-        interval_seconds = max(self.client_count / MAX_FLEET_PROBES_PER_SECOND, MIN_PROBE_INTERVAL_SECONDS)
-        await asyncio.sleep(ratio * interval_seconds * random.uniform(0.5, 1.0))
+    async def _wait_between_store_reads(self) -> None:
+        interval_seconds = max(
+            self.client_count / MAX_FLEET_STORE_READS_PER_SECOND, MIN_STORE_INTERVAL_SECONDS
+        )
+        await asyncio.sleep(min(interval_seconds, MAX_STORE_INTERVAL_SECONDS) * random.uniform(0.5, 1.0))
 
     async def _probe_until_leader(self, contact: AggregatorContact) -> AggregatorContact:
         while True:
-            await self._wait_between_probes()
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                     await self.transport.call_method(contact, aggregation.CONFIRM_LEADERSHIP, None)
@@ -170,7 +174,7 @@ class LeaderClient:
     async def _watch_store(self, known: set[AggregatorContact]) -> AggregatorContact:
         """Return a leader that is not in `known`."""
         if known:
-            await self._wait_between_probes(STORE_INTERVAL_RATIO)
+            await self._wait_between_store_reads()
         async with contextlib.AsyncExitStack() as stack:
             stores = self._open_stores()
             stack.push_async_callback(stores.close)
@@ -185,4 +189,4 @@ class LeaderClient:
                     self._record_failure(error)
                 except TimeoutError:
                     pass
-                await self._wait_between_probes(STORE_INTERVAL_RATIO if known else 1)
+                await self._wait_between_store_reads()

@@ -23,7 +23,6 @@ from splittune.protocol.aggregation import AggregatorContact, ErrorReply, Method
 from splittune.rpc.watermark import Watermark, decode_position, encode_position
 
 ERROR_STATUS = 422
-CONNECT_TIMEOUT_SECONDS = 2.0
 MAX_CONNECTION_COUNT = 64
 """To one aggregator. Each request in progress needs its own."""
 _ERROR_TYPES: dict[str, type[SplittuneError]] = {
@@ -68,7 +67,10 @@ class Transport:
         silence_seconds: float | None = None,
         exchanges_watermarks: bool = True,
     ) -> bytes:
-        """Return the reply's body. An aggregator that may have another store gets no watermark."""
+        """Return the reply's body. Without `silence_seconds`, the caller must limit the wait.
+
+        An aggregator that may have another store gets no watermark.
+        """
         if not contact.url.startswith("https://"):
             # aiohttp would ignore the fingerprint, and send the token and the sums unencrypted.
             raise StoreUnavailableError(
@@ -90,9 +92,7 @@ class Transport:
                 },
                 ssl=_get_fingerprint(contact.certificate_digest),
                 allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(
-                    sock_connect=CONNECT_TIMEOUT_SECONDS, sock_read=silence_seconds
-                ),
+                timeout=aiohttp.ClientTimeout(sock_connect=silence_seconds, sock_read=silence_seconds),
             ) as response:
                 reply = await response.read()
         except (aiohttp.ClientError, OSError) as error:

@@ -17,7 +17,10 @@ _ERROR_DELAY_SECONDS = 0.1
 
 
 async def accept_connections(
-    listener: socket.socket, create_protocol: Callable[[], asyncio.BaseProtocol], ssl_context: ssl.SSLContext
+    listener: socket.socket,
+    create_protocol: Callable[[], asyncio.BaseProtocol],
+    ssl_context: ssl.SSLContext,
+    max_burst_count: int = MAX_BURST_CONNECTION_COUNT,
 ) -> None:
     """Run until cancelled. `listener` must be listening and non-blocking."""
     loop = asyncio.get_running_loop()
@@ -38,7 +41,7 @@ async def accept_connections(
                 continue
             connections = [connection]
             with contextlib.suppress(OSError):
-                while len(connections) < MAX_BURST_CONNECTION_COUNT:
+                while len(connections) < max_burst_count:
                     connections.append(listener.accept()[0])
             for connection in connections:
                 handshake = asyncio.create_task(run_handshake(connection))
@@ -48,7 +51,7 @@ async def accept_connections(
             await asyncio.sleep(len(connections) * ACCEPT_INTERVAL_SECONDS)
             for handshake in itertools.islice(handshakes, max(len(handshakes) - MAX_HANDSHAKE_COUNT, 0)):
                 handshake.cancel()
-            if len(connections) == MAX_BURST_CONNECTION_COUNT:
+            if len(connections) == max_burst_count:
                 # On any processor, this leaves half of the event loop's time to open connections.
                 await asyncio.sleep(time.thread_time() - start_processor_time)
     finally:

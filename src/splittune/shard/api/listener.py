@@ -13,7 +13,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
-from splittune.shard.api.acceptor import accept_connections
+from splittune.shard.api.acceptor import MAX_BURST_CONNECTION_COUNT, accept_connections
 from splittune.shard.api.fair_share import rank_by_client, select_excess_items
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.sockets import read_socket_bytes
@@ -171,6 +171,7 @@ async def start_listener(
     *,
     grace_seconds: float = 2.0,
     handler_cancellation: bool = False,
+    max_burst_count: int = MAX_BURST_CONNECTION_COUNT,
     **connection_options: Any,
 ) -> web.AppRunner:
     """Serve `application` until the runner is cleaned up. A `host` of None is all IPv4 and IPv6 addresses."""
@@ -214,7 +215,9 @@ async def start_listener(
     application.on_shutdown.append(lambda _: resources.aclose())
     await runner.setup()
     for listener in listeners:
-        acceptor = asyncio.create_task(accept_connections(listener, create_connection, ssl_context))
+        acceptor = asyncio.create_task(
+            accept_connections(listener, create_connection, ssl_context, max_burst_count)
+        )
         resources.push_async_callback(asyncio.wait, [acceptor])
         resources.callback(acceptor.cancel)
     return runner
