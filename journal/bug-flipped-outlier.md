@@ -1,5 +1,7 @@
 # A flipped outlier was only clipped
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Found by an independent tester (a model). It was a regression of [the fix for minority languages](bug-minority-language.md).
 
 ## Symptom and cause

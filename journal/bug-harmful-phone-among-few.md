@@ -1,4 +1,6 @@
-# A harmful phone on a shard with at most four phones keeps its full weight (open)
+# A harmful phone on a shard with at most four phones keeps its full weight
+
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
 
 - **Found by** an independent tester (a model), as a cost of [the fix for K29 to K31](update-weight-statistics.md).
 - **Cause:** The median needs four other phones, so that no single phone sets it. With fewer, only `max_update_norm` applies.

@@ -1,5 +1,7 @@
 # A phone with another language than the others was locked out
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Found by a developer (a model), who followed a find of an independent tester (a model).
 
 ## Symptom and cause

@@ -1,5 +1,7 @@
 # A private run with gradual arrivals had several times its `round_count`
 
+This describes release 0.4.0. A private run now needs a plan, and has [a limit on its rounds](private-round-limit.md).
+
 **Found by** two independent testers (models): 70 rounds for 20, and 240 for 100, although `--planned-tokens` was exact.
 
 **Cause.** The round size came from the estimate of the run's length, which caps the hint at twice the plans that phones have reported.

@@ -1,5 +1,7 @@
 # A shard's restart gives a repetitive phone's next update its full weight
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Suspected by one independent tester (a model), and shown by another. It is open.
 
 A shard keeps each step's factor for repetitive text in memory until the step's phone update. After each of 16 restarts, one phone update had the

@@ -1,5 +1,7 @@
 # A run of 0.1.0 gave short steps a weight near 0
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Found by an independent tester (a model): after an upgrade, 49 of 72 updates of distilgpt2 weighed under 0.1, and perplexity was 305 against 78.
 
 0.1.0 wrote `max_update_norm = 10` into every manifest, and clipped there. Later releases weight by the fifth power past it, and default to 1,000.

@@ -1,5 +1,7 @@
 # An upgraded private run had a quarter of its `round_count`
 
+This describes release 0.4.0. A private run now needs a plan, and has [a limit on its rounds](private-round-limit.md).
+
 An independent tester (a model) resumed a private run of 0.3.0: 9 and 11 rounds of 40, and a perplexity of 147 instead of 139 to 141.
 
 The fix in [bug-private-round-count.md](bug-private-round-count.md) sizes rounds from all of `planned_token_count`. But an older

@@ -1,5 +1,7 @@
 # A repetitive phone's masked tokens weakened the training of all others (K29, second part)
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Found by an independent tester (a model): one more user with 600 near-identical automatic replies raised the bundled example's held-out
 perplexity from 81 and 89 to 548 and 259.
 

@@ -1,5 +1,7 @@
 # One phone, unsaved requests or a loss spike set all later weights near 0 (K29, K30, K31)
 
+This describes releases up to 0.4.0. [Stateless rules](update-weights.md) have replaced the mechanism, and its tests.
+
 Found by an independent tester (a model).
 
 ## How it showed
