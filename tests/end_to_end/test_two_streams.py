@@ -3,8 +3,8 @@
 import pytest
 import torch
 
-from splittune.codec.frames import open_frame
-from splittune.codec.half_precision import decode_half_precision
+from splittune.codec.frames import build_frame, open_frame
+from splittune.codec.half_precision import decode_half_precision, encode_half_precision
 from splittune.codec.interface import TensorKind
 from splittune.errors import RefusalCode
 from splittune.ledger.records import Stream
@@ -103,13 +103,17 @@ def test_step_is_covered_by_one_phone_update_whichever_request_carries_it(phone,
     assert [record.token_count for record in records] == [2 * TOKEN_COUNT]
 
 
-@pytest.mark.parametrize("round_count", [0, 3])
+@pytest.mark.parametrize("round_count", [0, 6])
 def test_gradient_pass_uses_the_newest_version_and_corrects_the_head_gradient(phone, harness, round_count):
     first_version = wait_for_rounds(phone)
     forward_reply = phone.start_step()
     with ManualPhone(harness) as other:
         for step_index in range(round_count):
-            other.run_step(step_index)
+            # A random head gradient has an arbitrary loss, which would lower the step's weight.
+            other_reply = other.start_step(step_index)
+            gradient = -0.01 * decode_frame(other_reply.frame, TensorKind.FINAL_HIDDEN).numpy()
+            frame = build_frame(TensorKind.HEAD_GRADIENT, encode_half_precision(gradient))
+            assert other.backward(other_reply, frame=frame).weighted_token_count == TOKEN_COUNT
             wait_for_rounds(other)
     version = wait_for_rounds(phone)
 
