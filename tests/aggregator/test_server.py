@@ -14,6 +14,7 @@ import pytest
 
 from splittune.aggregator import api, version_feed
 from splittune.aggregator.combiner import CommitCombiner
+from splittune.aggregator.server import ENTRY_CHECK_SECONDS
 from splittune.errors import (
     ConfigurationError,
     FrameError,
@@ -358,3 +359,14 @@ def test_follower_holds_a_probe_and_answers_it_once_elected(access, monkeypatch)
         await probe
 
     run_with_servers(access, scenario, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an aggregator reads back only recent entries")
+def test_running_aggregator_reports_a_lost_older_entry(access, tmp_path):
+    async def scenario(servers):
+        [server] = servers.tasks
+        min(tmp_path.rglob("*.entry")).write_bytes(b"")
+        await asyncio.sleep(3 * ENTRY_CHECK_SECONDS)
+        assert server.collect_metrics()["store_damaged"]
+
+    run_with_servers(access, scenario)
