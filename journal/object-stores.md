@@ -65,6 +65,24 @@ The supervisor, its elections and its file comparison are deleted (last in cb0ce
 `store_failover --faults random --repeats 30 --seed 1` overlapped 300 events (kills, pauses, restarts, deposed leaders, and two disk faults of one member in each cycle). None of 17,413 commits
 was lost or repeated, with no watermark. Gaps reached 15 s, since the schedule often has two members down.
 
+## A whole run under faults
+
+One pair of `simulate --link mixed` runs on the forum corpus (277 phones, 1.97 million tokens), each on three members. **pythia-14m stands in for the default model**, which would have taken
+over an hour a run. In one of them, all files of one running member were zeroed and both aggregators were killed, three times, so that each member was hit once.
+
+| | With faults | Without |
+| --- | --- | --- |
+| Receipts missing from the ledger | 0 of 4,337 | 0 of 4,687 |
+| `verify` | No violation | No violation |
+| Held-out perplexity with stock PEFT | 92.74 (+0.4%) | 92.38 |
+| Rounds of the shard and phone streams | 1,387 and 237 | 1,733 and 674 |
+| Time until the zeroed member was complete | 0.4, 0.5, 1.2 s | |
+| Longest gap between receipts after each fault | 32, 17, 63 s | |
+
+The runs partly overlapped on three cores of a machine at load 65 to 125, and both had hundreds of expired attempts. So their schedules differ, and one pair cannot resolve 0.4%. The gaps include
+the cold start of both aggregators under that load, and are no failover times. In the run without faults, the last phone returned about 22 minutes after its previous session, and the run waited for it. I did not find out why.
+The faulted run left 8,918 entries, and 41 MB on each member.
+
 ## Moving and backing up
 
 `set-store` used to compare a user's `pg_dump` with the source. Now it copies: once while the run is open, which also proves that the target works, and again after closing the source.
