@@ -206,6 +206,16 @@ def test_restored_phone_without_a_step_to_run_retries_its_join(phone, tmp_path, 
     assert phone.list_trained_texts([Message(1, "older"), Message(2, "newer")]) == {"newer"}
 
 
+def test_withdrawal_directly_after_a_restore_repeats_no_message(phone, tmp_path):
+    messages = [Message(1, "older"), Message(2, "newer")]
+    phone.train(messages[:1])
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    phone.train(messages)
+    phone.directory = tmp_path / "backup"
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not phone.list_trained_texts(messages)
+
+
 def test_message_that_loses_and_regains_its_id_keeps_its_epochs(phone):
     phone.train([Message(1, "hello")], max_epochs=1)
     erase_deleted_messages(phone.harness.run.phone_path, ["hello"], phone.directory)

@@ -36,10 +36,9 @@ class PhoneState:
         self.identity = identity = self._read_identity(self._marker)
         self.messages = MessageIndex(database, identity.message_secret)
         self.run = PhoneRun(database, identity.run_id) if identity.run_id else None
+        identity.is_copy |= identity.stamp_change_time not in (None, self._read_stamp())
         if any(item.enrolment_key == identity.enrolment_key for item in read_withdrawals(directory).values()):
             self.erase_identity()
-        elif identity.stamp_change_time not in (None, self._read_stamp()):
-            identity.is_copy = True
 
     @property
     def run_id(self) -> bytes:
