@@ -62,11 +62,25 @@ With sums of the 1B shape, three replicas and two aggregators on 6 loaded cores,
 One figure got worse. A shard that is cut off from the aggregators now keeps its 4G phones for 6.7 to 7.0 s, because its commits wait for their 5 s timeout. The nearest fault of
 0.3.0, a shard without the store, took 2.0 to 2.8 s. It is not the same fault, since that shard still reached the aggregators.
 
+### 64 shards did not recover
+
+The runs above have 8 shards. With 64 (`--shards 64 --shape pythia-14m --steps-per-second 1 --seconds 20 --fault pause`), on the same 6 cores at a machine load above 100, no run ended.
+
+| Variant | Runs | Result |
+| --- | --- | --- |
+| Each shard probes about 13 times a second, and reads the store 2 or 3 times | 2 | None ended within 120 s. In the logged one, the election took about 13 s, and shards still timed out a minute later. |
+| A follower holds a probe for 1 s, and the fleet reads the store about 10 times a second | 3 | None ended. Shards still timed out a minute after the election. |
+| Also: an aggregator accepts 1,024 connections at a time instead of 16, and a client does not abandon a connection after 2 s | 3 | Longest gaps of 4.5 and 4.2 s. In the third, timeouts ended 8 s after the election, but two replicas later stalled, and the run was cut off at 90 s. |
+
+My first guess, the probes, was at most a part. The cause was the listener that aggregators share with shards. It limits its own rate, so its backlog took over 2 s, every
+connection that it accepted had been abandoned, and each abandoned one came back. The first change was not measured without the second.
+
 ## What the ported tests found
 
 | Test | Finding | Change |
 | --- | --- | --- |
-| The store is replaced by a backup under a running leader | The leader appended an entry before its listing showed the loss. The log then had a gap, and no aggregator could load it to record a halt. | None: the run stops, and every error names the missing entry. The test accepts that end beside the halt. |
+| The store is replaced by a backup under a running leader | The leader appended an entry before its listing showed the loss. The log then had a gap, and no aggregator could load it to record a halt. | The run stops, and every error names the missing entry. The test accepts that end beside the halt. |
+| The same with two aggregators, in CI | The follower had the lost entries in memory, took over, and trained on a log that nobody else could load. | Aggregators read back a recent entry every second, and before each claim. |
 | A trial restore | The copy's leader inherited the original's leases, and `join` sent phones to those shards. | A shard routes to an inherited lease only if it knew that shard before. |
 | Bytes counted at the shards | 4% of the downlink was missing. The ledger ignores phones that it does not know, and a first `join` can be refused. | Those bytes count with the connection's next request. |
 | Recurring stalls in a cool-down | I had reset the idle timeouts in an outage, so a run with a stall every few seconds never ended. | They stand still instead. |

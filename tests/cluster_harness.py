@@ -106,14 +106,17 @@ class Harness:
 
     def start_aggregator(self, *, commits_rounds=True):
         """Replace the aggregator, if one runs. Shards need one even if a test needs no rounds."""
-        if previous := self.cluster.processes.get("aggregator"):
-            previous.terminate()
-            previous.wait()
+        self.stop_aggregator()
         if commits_rounds:
             self.cluster.start_process("aggregator", ["aggregator", self.run.path])
         else:
             command = [sys.executable, "-c", AGGREGATOR_WITHOUT_ROUNDS_SCRIPT, self.run.path]
             self.cluster.processes["aggregator"] = subprocess.Popen(command, preexec_fn=exit_with_parent)
+
+    def stop_aggregator(self):
+        if process := self.cluster.processes.get("aggregator"):
+            process.terminate()
+            process.wait()
 
     def drain_shard(self, shard_id):
         secret = self.run.admin_secret_path.read_text()

@@ -15,6 +15,7 @@ import pytest
 from splittune.aggregator import api, version_feed
 from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.server import ENTRY_CHECK_SECONDS
+from splittune.config.store_url import get_store_directory
 from splittune.errors import (
     ConfigurationError,
     FrameError,
@@ -114,6 +115,23 @@ def test_follower_takes_over_with_the_leases_and_receipts_of_the_leader(access):
                 [phone_index], attempt_id=attempt_id, lease_number=renewal.lease_number
             )
             assert await servers.aggregators.commit_submission(submission) == [build_receipt()]
+
+    run_with_servers(access, scenario, 2)
+
+
+def test_follower_does_not_take_over_a_log_with_a_gap_that_its_memory_hides(access, monkeypatch):
+    monkeypatch.setattr("splittune.aggregator.server.ENTRY_CHECK_SECONDS", 3600)
+
+    async def scenario(servers):
+        leader = servers.get_leader()
+        (follower,) = set(servers.tasks) - {leader}
+        await servers.aggregators.commit_submission(build_steps_submission(range(3)))
+        await wait_for_condition(lambda: follower.collect_metrics()["version"])
+        await servers.stop_aggregator(leader)
+        for path in sorted(get_store_directory(access.store.url).rglob("*.entry"))[:-1]:
+            path.unlink()
+        await wait_for_condition(lambda: follower.leadership or follower.collect_metrics()["store_damaged"])
+        assert not follower.collect_metrics()["elections_won_total"]
 
     run_with_servers(access, scenario, 2)
 

@@ -28,6 +28,7 @@ def test_every_named_metric_is_exported(tmp_path, reserved_urls):
         harness.cluster.start_process(
             "monitored", ["shard", harness.run.path, *options, "--metrics", shard_address]
         )
+        harness.stop_aggregator()
         harness.cluster.start_process(
             "aggregator", ["aggregator", harness.run.path, "--metrics", aggregator_address]
         )

@@ -156,6 +156,8 @@ class AggregatorServer:
 
     async def _follow_then_lead(self, contact: AggregatorContact) -> None:
         await self._following.wait_for_failure(self._node, contact)
+        # The previous leader may have stopped at a gap, which this follower's memory would hide.
+        await self._require_entry(self._node.follower.get_parent_name())
         await self._node.claim_leadership(aggregation.encode_address(contact))
         await self._lead(contact)
 
@@ -169,15 +171,21 @@ class AggregatorServer:
             node = self._node
             next_name = (node.leader or node.follower).get_parent_name() if node.has_state else None
             try:
-                if self._unchecked_name:
-                    await self._stores.read_object(self._unchecked_name)
+                await self._require_entry(self._unchecked_name)
                 self._unchecked_name = next_name
-            except ObjectLostError as error:
+            except LedgerRollbackError:
                 self._unchecked_name = None
-                raise LedgerRollbackError(str(error)) from None
+                raise
             except StoreUnavailableError:
                 pass
             await asyncio.sleep(ENTRY_CHECK_SECONDS)
+
+    async def _require_entry(self, name: str | None) -> None:
+        try:
+            if name:
+                await self._stores.read_object(name)
+        except ObjectLostError as error:
+            raise LedgerRollbackError(str(error)) from None
 
     async def _lead(self, contact: AggregatorContact) -> None:
         node = self._node
