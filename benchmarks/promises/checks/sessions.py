@@ -82,11 +82,21 @@ def check_withdrawal(record: Record) -> Comparisons:
 
 
 def check_history_batches(record: Record) -> Comparisons:
-    """The changes in a history add up to the phone's current messages, also after it has lost events."""
+    """The changes in a history add up to the phone's current messages, also after it has lost events.
+
+    A restored phone may lack whole messages that it can skip, unless the session offered them.
+    """
+    offered_row_counts = collections.defaultdict(set)
+    for exchange in record.exchanges:
+        for offer in exchange["request"].get("admission", {}).get("offers", []):
+            offered_row_counts[id(exchange["session"])].update(offer["row_counts"])
     for session, result in record.list_results("history_token_count"):
         if not result["is_run_closed"]:
-            token_count = sum(session["row_counts"]) + len(session["row_counts"])
-            yield result["history_token_count"] == token_count, (session["phone"], token_count, result)
+            skippable = list_skippable_messages(record, session["phone"], result["time"])
+            token_counts = {sum(session["row_counts"]) + len(session["row_counts"])}
+            for row_count in skippable.intersection(session["row_counts"]) - offered_row_counts[id(session)]:
+                token_counts |= {token_count - row_count - 1 for token_count in token_counts}
+            yield result["history_token_count"] in token_counts, (session["phone"], max(token_counts), result)
 
 
 def list_restore_periods(record: Record) -> dict[str, list[tuple[float, float]]]:
