@@ -66,10 +66,10 @@ each 100 files: with about 5,000 objects, the last copy was intact after 355 s. 
 
 | Scenario | Stores | Result |
 | --- | --- | --- |
-| 20 sequences: the store issues of 0.4.0, restarts during a takeover with a full disk, and a leader paused for 35 s | Replicas | 19 passed before any fix. The other is problem 1, and passes now. |
+| 20 sequences: the store issues of 0.4.0, restarts during a takeover with a full disk, and a leader paused for 35 s | Replicas | 19 passed before any fix. The other is problem 1, and passes now. A second run of all 20, after the fixes, was stopped unchecked in the 16th for lack of time. |
 | 6 kinds of loss, each with running processes, only the aggregators' watermarks, or only the shards' | All 18 on a directory, 8 each on replicas, MinIO and PostgreSQL | Nothing accepted twice, and `verify` fails. All stop, but see problem 2. Lost blobs stop the rounds, and not the receipts. |
 | `status`, `verify`, `admin backup` and `admin rotate` with no aggregator, killed during commits or right after a claim | All four | Passed |
-| Backups during garbage collection: paused for 35 s, killed and repeated, or across a failover. Each is restored and verified. | Replicas, directory | Passed |
+| Backups during garbage collection: paused for 35 s, killed and repeated, or across a failover. Each is restored and verified. | All four | Passed |
 | `admin restore` after one entry is lost | All four | Problem 3, and passes now |
 
 Two sequences stop commits by design until the third replica answers: one of two failed replicas restarts, or one hangs while another returns.
