@@ -33,10 +33,10 @@ The result is cached. It was not timed at 1B.
 | --- | --- | --- | --- |
 | distilgpt2, eight languages | 18 / 22 | 8 / 13 | |
 | distilgpt2, an Arabic phone among English ones | 18 / 22 | 8 / 12 | The Arabic phone starts at 11 / 20 |
-| pythia-1b, eight languages, six runs | 31 / 75 | 22 to 26 / 33 to 36 | Measured about a quarter of the way through. The phone stream's was still growing. |
+| pythia-1b, eight languages, six runs | 31 / 75 | 22 to 26 / 33 to 36 | Measured before the runs had ended. The phone stream's was still growing. |
 | pythia-14m at rank 1, data-rich | 510 / 710 | about 55 / 77 | From the rounds' mean gradients. `C` is 9 times the median. |
 | distilgpt2, the bundled example with 10 epochs | 18 / 22 | about 28 in the shard stream | 46 to 48 of 60 rounds had a clipped update |
-CHAINROW
+| distilgpt2, runs 2 to 6 of a chain | Measured from each initial adapter | | No update was clipped. In the first run, 11% of the shard stream's were. |
 
 **So no constant is right for a whole run.** The ratio of `C` to the median ranges from 0.8 to 9. That is tolerable only because clipping [does not shorten the step](update-weights.md#clipping-must-not-shorten-the-step):
 too low a `C` then only gives all updates the same norm, and too high a one lets a faulty adapter gradient count for several honest ones.

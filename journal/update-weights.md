@@ -1,6 +1,108 @@
 # The weight of an update
 
+Shards sum updates before the aggregator sees them, so any defence must act on one update at a time. This entry has the stateless rules first, and then the rules of 0.2.0 to 0.4.0 that they replaced.
+
 ## The problem
+
+Release 0.4.0 compared an update with the recent ones on its shard: medians of norms, a window of shares, a limit on the loss, and two exponents for old text. The ledger also kept a discount for repetitive tokens, which the
+phone estimated. Each fix had added a rule, and these bugs remained:
+
+- A flipped gradient of ordinary size kept its weight.
+- So did [three harmful phones in a row, or one among four](bug-harmful-phone-among-few.md), since they set the median.
+- A [minority language](bug-minority-language.md) was an outlier, and could end worse than in the base model.
+- A [restart](bug-restart-drops-repetition-weight.md) lost a step's weight before its phone update.
+- A first phone that repeated a phrase which the model already predicts kept its weight, since nothing was masked. That cost 15% in emulations.
+
+## What a study by a model found
+
+It emulated pythia-14m with a head of 4,096 tokens and no codec. Perplexity, with added phones that have 6% of the tokens:
+
+| Rules | No added phone | Garbage | Flipped | Times -100 | Repeats "ok thanks", first |
+| --- | --- | --- | --- | --- | --- |
+| None | 110.4 | 112.4 | 113.3 | 127.8 | |
+| 0.4.0 | 110.5 | 110.6 | 113.4 | 110.8 | 127.1 |
+| Clipping through the weight, the fraction of unmarked rows, and a test of the head gradient | 110.5 | 111.0 | 110.8 | 110.8 | 110.7 |
+| The same with a third of the clip norm | 114.8 | | | | |
+| Every update scaled to one norm, with the other two rules | 111.2 | 111.0 | 111.1 | 111.0 | |
+
+The third row was the design. [clip-norms.md](clip-norms.md) and [flipped-gradients.md](flipped-gradients.md) cover its first and last rule. On distilgpt2 it then failed in five ways, each in a case that the study had not run.
+All figures below are from `benchmarks.accuracy.update_weights` (distilgpt2, its whole head, the default codec, 55 phones), unless stated. Equal settings differ by about 0.3% between versions of the code.
+
+## Clipping must not shorten the step
+
+A round's step is multiplied by its mean weight, so clipping through the weight lowers the learning rate. The bundled example overfits for 10 epochs, and its norms grow to three times the probe's. Its last version's perplexity, in emulations:
+
+| Rule | Seeds 0, 1 and 2 |
+| --- | --- |
+| 0.4.0 | 36.97, 34.45, 36.79 |
+| Clipping through the weight, as designed | 40.13 |
+| The same with twice the norm | 38.10 |
+| No clipping | 37.93 |
+| **Clipping only the gradient** | 37.38, 35.28, 36.35 |
+
+A larger norm only moves the regime in which the rate falls silently. With the last rule a wrong norm costs little, as the study's last row shows. The private mode had always worked that way.
+
+## Ordinary text must have the full weight
+
+A twentieth of ordinary rows are marked, and in a later run of a chain the filter's noise marks an eighth more. The linear weight lowered the rate by as much: 60.56, 60.44 and 60.69, against 60.31, 60.28 and 60.80 with 0.4.0.
+The weight is now 1 from half of the rows on: 60.23, 60.58 and 60.61, together with the change above and a shorter exported average. These differences are within the noise; the reason is the lost rate itself.
+
+## Garbage needs the loss
+
+With the full step, three phones with random tokens that trained last cost 17 to 30% (73.66, 78.61, 70.89). Spread over the run they cost 1%, which is all that the study had tried. Their norms, 25 to 50, are those of the overfitted example, so no clip norm separates them.
+
+Their loss does. By Jensen's inequality, uniformly random tokens have a mean loss of at least `ln(vocabulary)` under any model. That is 10.8 for distilgpt2, where they had about 14. Honest steps have reached 8.9, in a loss spike.
+The limit of 0.4.0 was 7.2, so it discarded some of them. The new one is 11.3, and is soft: the weight falls with the fourth power of the excess, and never reaches 0. The margin and the power were not tuned.
+
+It does not catch random letters, whose loss is that of a hard language. A model that has diverged past the limit takes short steps, and so may not recover.
+
+## A late plan raises the rate
+
+Phones that joined last cost 2 to 4% even with the weight 0 (62.58, 62.16, 61.77). The guess was their small remaining weight, but flipped phones gave the same 62.56. The cause was the schedule. Their plan raised the rate from 5% to over half of its peak,
+for the honest steps that were still in flight, and the [short exported average](export-average.md) followed those versions. The average now reaches further back when a plan has raised the rate. Runs whose phones join early keep their exponent.
+
+## Tokens without weight must not count
+
+The ledger's [discount](repetitive-phone-schedule.md) was deleted, since a phone with half of the tokens cost only 1.2% without it. **That was too small a test.** With 600 automatic replies beside the bundled example, which have over four times its tokens, the old bug was back.
+pythia-14m, 4 epochs, two seeds:
+
+| Rules | Perplexity |
+| --- | --- |
+| Without that phone | 73.8, 71.9 |
+| 0.4.0 | 71.8, 73.2 |
+| No discount | 247.0, 277.4 |
+| The run's length is multiplied by `f`, the fraction of its tokens that have had a weight | 107.4, 112.6 |
+| **That, and a round's mean weight is divided by `f`** | 75.8, 71.5 |
+
+`f` comes from a sum that the schedule already keeps for the average, so nothing is stored for it. It is at least 0.1, and so amplifies the weights of a run in which all are low by up to ten times. Hence the square in the repetition weight, and
+the rule that a single row between two marks does not count: packed old text has one for each message.
+
+What `f` does not correct: such tokens still raise the copy limit, the coding noise and the size of rounds, and lower the weight decay. The better design is probably on the phone: a batch with the weight 0 need be neither planned nor sent. That would also save its bytes, and all of a later run's old text.
+A few new messages [in a batch of old ones](bug-new-messages-beside-old.md) now have a lower weight than in 0.4.0, about 0.1 of the rate instead of 0.35 with a sixteenth of new rows. That was not measured.
+
+## The phone returns its steps' weight
+
+| Where a step's weight waits for its phone update | Verdict |
+| --- | --- |
+| In the shard's memory, as in 0.4.0 | Lost by a restart or a move |
+| In the ledger | A field for every step in the leader's memory, and a read before each phone update |
+| In the cut gradient, scaled by the shard | The optimizer normalizes it away, since the round does not learn the weight |
+| **On the phone, as one integer in the reply and in the update** | Chosen. It is unsigned: a phone that lies gains no more than by sending another gradient. |
+
+## Results
+
+[The manual](../docs/reference/accuracy.md#faulty-and-unusual-phones) has the table of the final rules, and [the chain of secrets](../docs/operating/security.md#successive-runs). The rules changed while the runs were going, so the records name their commits:
+
+- The unsteered runs predate the loss rule and the last two changes of the schedule.
+- The honest runs, garbage, and all cases that come last predate `f` and the square. The other cases are paired with those honest runs, so their changes include the noise between versions.
+- The flipped and the scaled runs are equal, since both have the weight 0. The cases that come last repeat the honest run until their phones join, so their differences have almost no noise.
+
+Not run: the third seed of the spread flipped and scaled cases, 2 of the 12 planned minority runs, the cases with four phones or with the added phones in the middle, a data-rich run, a run at 1B with the final rules, and any real pair.
+No emulation has a restart or a small shard, since the rules keep no state there. `tests/end_to_end/test_update_weights.py` has both on real servers. In no run with the final rules did an honest update have a weight below 1.
+
+## The rules of 0.2.0 to 0.4.0
+
+### The problem
 
 One faulty phone of 17 raised perplexity by 16% in a run of 925b52a, and honest large phones did similar harm by training last and
 alone. Shards sum updates before the aggregator sees them, so any defence must act on one update at a time.
@@ -8,7 +110,7 @@ alone. Shards sum updates before the aggregator sees them, so any defence must a
 Each update gets one weight from 0 to 1. A round's step is multiplied by its mean weight, so the same number bounds a phone's share,
 removes outliers and shortens the step of a round of few phones. The method of measurement is that of [schedule.md](schedule.md).
 
-## The wrong guess: that clipping is enough
+### The wrong guess: that clipping is enough
 
 Two phones of 48, with 3% of the tokens, were harmful (distilgpt2, small languages). Losing their data alone costs about 1.1%.
 
@@ -42,7 +144,7 @@ twice its entropy less its loss, which can be negative.
 Honest `svd` steps reached 3.1 deviations, so a lower threshold would discard their training. A threshold for `calibrated` alone may work, but its
 false positives in large models were not measured. No such test covers a phone's adapter gradient, so it was not built.
 
-## One phone's share
+### One phone's share
 
 Unsteered runs on languages:
 
