@@ -1,6 +1,6 @@
 # Accuracy and memorization with the defaults of 0.4.0
 
-All runs are real ones on shared AMD EPYC cores, and stock PEFT measures them on held-out users. [The pythia-1b runs](bug-large-model-memorizes-four-copies.md) changed a default.
+All runs are real ones on shared AMD EPYC cores, and stock PEFT measures them on held-out users. [The pythia-1b runs](bugs/large-model-memorizes-four-copies.md) changed a default.
 
 ## Compression
 
@@ -26,7 +26,7 @@ recovered little, so the default is unchanged. The cause of the spread was not f
 
 ### Eight languages
 
-Commit 7172bcf, which precedes [the clipping of plausible outliers](bug-minority-language.md), with the same options. pythia-1b had its original weights and `--set cluster.shards=1`.
+Commit 7172bcf, which precedes [the clipping of plausible outliers](bugs/minority-language.md), with the same options. pythia-1b had its original weights and `--set cluster.shards=1`.
 Its corpus is `python -m benchmarks.accuracy.corpora` with `--training-users 43 --held-out-messages 30`: 430,812 tokens. A run took about 30 minutes on 10 cores.
 
 | Model | Case | Seed 601 | 602 | Against `none`, and loss reduction kept |
@@ -36,7 +36,7 @@ Its corpus is `python -m benchmarks.accuracy.corpora` with `--training-users 43 
 | distilgpt2 | none | 43.28 | | |
 | | default | 43.22 | | -0.14%, 100.1% |
 
-Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and [half the noise was inconclusive](bug-large-model-compression-cost.md).
+Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and [half the noise was inconclusive](bugs/large-model-compression-cost.md).
 `benchmarks/results/accuracy_pythia_1b_languages.jsonl` has the records, and `test_recorded_1b_runs_on_eight_languages_are_within_one_percent` is expected to fail.
 A `none` run of distilgpt2 with seed 602 was stopped to free cores.
 

@@ -24,7 +24,7 @@ Rejected on paper: scaling the kept labels up, which needs no new field, but amp
 
 ## Failed attempt
 
-The first fix also omitted any first token after four copies of its whole message. That [ruined everyday messages](bug-everyday-messages.md), and is
+The first fix also omitted any first token after four copies of its whole message. That [ruined everyday messages](bugs/everyday-messages.md), and is
 undone. The exception for known phrases would need the shard to separate the labels of row 0, which is to reconstruct tokens. So a message that is
 one word of the vocabulary has no limit: `test_message_of_one_token_has_a_copy_limit` is expected to fail.
 

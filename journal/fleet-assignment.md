@@ -4,8 +4,8 @@
 start erased nothing, so removing any user but the last kept that user's text. Evaluating users had no check, and swapped phones.
 A study by a model traced four known issues to this, and proposed that the stored map select the phones.
 
-**Two earlier attempts failed.** [A map of directories](bug-evaluating-map-orphans-phones.md) left the part to the position, and left orphaned phones
-in the quorum. [Erasing before the refusal](bug-fleet-refusal-keeps-last-user.md) erased everything for a mistaken file, and locked other parts' phones.
+**Two earlier attempts failed.** [A map of directories](bugs/evaluating-map-orphans-phones.md) left the part to the position, and left orphaned phones
+in the quorum. [Erasing before the refusal](bugs/fleet-refusal-keeps-last-user.md) erased everything for a mistaken file, and locked other parts' phones.
 So each phone now stores its part key, a removed evaluating phone withdraws, a part erases only its own phones, and a file with no known user is refused whole.
 
 | Question | Options | Choice |

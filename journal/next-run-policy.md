@@ -13,4 +13,4 @@ Independent testers (models) found these. The first was shown on real processes,
 Costs: a halted run can no longer be followed with `--after`, so its phones need new state directories, as the manual already said. Each run's
 store has one more row for each earlier phone that has not withdrawn.
 
-A run that 0.3.0 created has [no `former_phones`](bug-revocation-in-run-of-0-3-0.md). For lost revocations, see [bug-restore-loses-revocations.md](bug-restore-loses-revocations.md).
+A run that 0.3.0 created has [no `former_phones`](bugs/revocation-in-run-of-0-3-0.md). For lost revocations, see [bug-restore-loses-revocations.md](bugs/restore-loses-revocations.md).

@@ -2,7 +2,7 @@
 
 ## The question
 
-A step has two updates. The phone's is summed in memory, so a kill or a lost link can lose it, and release 0.4.0 [replayed such steps](bug-lost-phone-updates.md).
+A step has two updates. The phone's is summed in memory, so a kill or a lost link can lose it, and release 0.4.0 [replayed such steps](bugs/lost-phone-updates.md).
 The replay is about 250 lines, and costs a step's bytes again. The plan was to delete it if dropping 30% of the phone updates costs under 0.3% of perplexity, at both sizes of run.
 
 ## Measurements

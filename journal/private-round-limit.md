@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every round of a private run adds the full noise, so its accuracy depends on having about `round_count` rounds. [Two causes gave several times as many](bug-private-round-count.md):
+Every round of a private run adds the full noise, so its accuracy depends on having about `round_count` rounds. [Two causes gave several times as many](bugs/private-round-count.md):
 no plan from which to size the rounds, and waves of phones that do not overlap. Epsilon was never affected.
 
 ## Options

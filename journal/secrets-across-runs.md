@@ -24,5 +24,5 @@ Tests: `tests/phone/test_phrase_filter.py` and `test_known_label_of_an_earlier_r
   That trades a leak to every keyboard for a trace on the user's own disk. It is open: `test_filter_and_its_key_do_not_confirm_a_guess` is expected to fail.
 - At least 256 KB in each snapshot, and 18 bytes in each reply to `join`.
 - In later runs, at least an eighth of new labels is trained only if its loss is low.
-- Later runs [stop learning shared phrases](bug-later-runs-mask-shared-phrases.md) that the model does not yet predict: 1% to 8% of perplexity after six runs with 16 phones.
+- Later runs [stop learning shared phrases](bugs/later-runs-mask-shared-phrases.md) that the model does not yet predict: 1% to 8% of perplexity after six runs with 16 phones.
 - Chains by `--initial-adapter` have new phones, and so still add up their copies.

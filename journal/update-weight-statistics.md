@@ -37,7 +37,7 @@ gradient is 5,000 times smaller than others. The optimizer normalizes every step
 
 ## Cost
 
-- With at most 4 phones on a shard, [only `max_update_norm` limits an update](bug-harmful-phone-among-few.md).
+- With at most 4 phones on a shard, [only `max_update_norm` limits an update](bugs/harmful-phone-among-few.md).
 - Three harmful phones whose updates follow each other are not weighted down if their norms are below 30 times the median.
 - A phone update that goes to another shard than its steps has no repetition weight.
 

@@ -8,9 +8,9 @@ Release 0.4.0 compared an update with the recent ones on its shard: medians of n
 phone estimated. Each fix had added a rule, and these bugs remained:
 
 - A flipped gradient of ordinary size kept its weight.
-- So did [three harmful phones in a row, or one among four](bug-harmful-phone-among-few.md), since they set the median.
-- A [minority language](bug-minority-language.md) was an outlier, and could end worse than in the base model.
-- A [restart](bug-restart-drops-repetition-weight.md) lost a step's weight before its phone update.
+- So did [three harmful phones in a row, or one among four](bugs/harmful-phone-among-few.md), since they set the median.
+- A [minority language](bugs/minority-language.md) was an outlier, and could end worse than in the base model.
+- A [restart](bugs/restart-drops-repetition-weight.md) lost a step's weight before its phone update.
 - A first phone that repeated a phrase which the model already predicts kept its weight, since nothing was masked. That cost 15% in emulations.
 
 ## What a study by a model found
@@ -78,7 +78,7 @@ pythia-14m, 4 epochs, two seeds:
 the rule that a single row between two marks does not count: packed old text has one for each message.
 
 What `f` does not correct: such tokens still raise the copy limit, the coding noise and the size of rounds, and lower the weight decay. The better design is probably on the phone: a batch with the weight 0 need be neither planned nor sent. That would also save its bytes, and all of a later run's old text.
-A few new messages [in a batch of old ones](bug-new-messages-beside-old.md) now have a lower weight than in 0.4.0, about 0.1 of the rate instead of 0.35 with a sixteenth of new rows. That was not measured.
+A few new messages [in a batch of old ones](bugs/new-messages-beside-old.md) now have a lower weight than in 0.4.0, about 0.1 of the rate instead of 0.35 with a sixteenth of new rows. That was not measured.
 
 ## The phone returns its steps' weight
 
@@ -125,7 +125,7 @@ A clipped update is still the largest of its round. A weight that falls faster t
 
 A tight limit harms honest phones whose language the model has yet to learn: with no harmful phone, the third rule was 1.0% worse than
 the second. The choice is 2.5 and the fifth power. [update-weight-statistics.md](update-weight-statistics.md) says which updates set the median.
-That rule [locked out a minority language](bug-minority-language.md), so plausible outliers of the shard stream are now only clipped.
+That rule [locked out a minority language](bugs/minority-language.md), so plausible outliers of the shard stream are now only clipped.
 
 **A flipped sign at the normal size is not detected.** Its norm rises to only 1.4 to 1.6 times the median. The table shows a bad case,
 since each language has only about six phones there. On small chat it cost 0.6%, and docs/reference/accuracy.md has real runs. Two tests were considered and not

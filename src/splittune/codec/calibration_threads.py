@@ -8,7 +8,7 @@ from splittune.model.checkpoint import Checkpoint
 from splittune.model.spec import ModelSpec
 from splittune.processes import measure_available_bytes, release_free_memory
 
-# For each weight of the model. They fit pythia-1b in bfloat16 (journal/bug-calibration-memory.md).
+# For each weight of the model. They fit pythia-1b in bfloat16 (journal/bugs/calibration-memory.md).
 _FIXED_BYTES = 8
 _FIRST_THREAD_VALUE_COUNT = 2
 _FURTHER_THREAD_VALUE_COUNT = 1.25

@@ -1,0 +1,1 @@
+# What compression costs pythia-1b, in paired emulations
