@@ -174,3 +174,18 @@ def test_disk_of_another_store_is_refused(store):
     store.restart_member(0)
     with pytest.raises(StoreUnavailableError, match="belongs to a store with another secret"):
         store.wait_until_healthy()
+
+
+def test_scrub_does_not_list_an_object_again_that_was_deleted_since_its_listing(tmp_path):
+    async def list_after_scrub():
+        member = member_module.Member(MemberDisk(tmp_path, ""))
+        for name in names:
+            await member.put_object(name, seal_object(name, b""))
+        await member.delete_objects(names[:1])
+        await member.adopt_names(names)
+        page = await member.list_page("log/", "")
+        member.close()
+        return page.listing.names
+
+    names = format_entry_names(range(2))
+    assert asyncio.run(list_after_scrub()) == names[1:]

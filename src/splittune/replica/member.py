@@ -107,7 +107,9 @@ class Member:
             tail = self._tails.get(get_log_prefix(name) or "")
             if tail and name > tail.floor and name not in tail.names:
                 await self.run_in_thread(self.disk.objects.sync_names, [name])
-                tail.add_name(name)
+                # The object may have been deleted since the caller listed it.
+                if name not in self.tombstones:
+                    tail.add_name(name)
 
     def is_confirmed(self, prefix: str) -> bool:
         return prefix in self._tails and self._tails[prefix].is_confirmed
