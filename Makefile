@@ -1,4 +1,6 @@
 PYTHON ?= python3
+# PyPI's torch has 4 GB of GPU libraries. https://download.pytorch.org/whl/cpu has the build without them.
+TORCH_INDEX_URL ?=
 BIN := .venv/bin
 PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 20 --dist worksteal
 
@@ -8,6 +10,9 @@ install: .venv/installed
 
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
+ifneq ($(TORCH_INDEX_URL),)
+	$(BIN)/pip install --quiet --constraint constraints.txt --no-deps --index-url $(TORCH_INDEX_URL) torch
+endif
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@
 

@@ -18,9 +18,10 @@ class KeyboardApp:
     directory: Path
     """Private to the app. It holds the user's text."""
     first_enrolment_path: Path
-    """Shipped with the app. It may be from any earlier run."""
+    """Shipped with the app. It may be of any run of the deployment."""
     fetch_enrolment_token: Callable[[], str | None] = lambda: None
-    """Asks the operator's back end. Each run that requires tokens reads one."""
+    """Asks the operator's back end. A deployment that requires tokens reads one at the phone's enrolment."""
+    settings: splittune.Settings | None = None
     max_bytes: int = 20_000_000
     """For each call, the download included."""
 
@@ -31,12 +32,13 @@ class KeyboardApp:
                 self.first_enrolment_path,
                 messages,
                 self.directory,
+                self.settings,
                 max_bytes=self.max_bytes,
                 stop_event=stop_event,
                 fetch_enrolment_token=self.fetch_enrolment_token,
             ).next_call_seconds
         except splittune.SplittuneError as error:
-            # Even a revoked phone calls again, to learn that the run has closed and erase its text.
+            # Even a revoked phone calls again, to learn that its runs have closed and erase its text.
             logging.warning("no training: %s", error)
             return RETRY_DELAY_SECONDS if error.is_retryable else DAY_SECONDS
 

@@ -8,19 +8,34 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [A log of immutable objects replaces the replicated PostgreSQL store](commit-log.md)
 - [Three replicas suffice, once the restart rule is fixed](commit-log-model.md)
 - [The commit log under faults on real processes](commit-log-faults.md)
+- [The leader scrubs the log, and packs its entries](commit-log-scrubbing.md)
 - [The stores under the commit log](object-stores.md)
 - [The ledger as a state machine whose memory follows the phones](ledger-state-machine.md)
+- [One deployment, many runs](many-runs.md)
+- [One shard serves many runs](shard-many-runs.md)
+- [One run for each locale, against centralized training](locale-runs.md)
+- [`plan` measures a short real run](planning.md)
+- [Packs, many runs and recovery under faults](many-runs-faults.md)
+- [Watermarks choose between two histories, and entries get a second copy](commit-log-histories.md)
+- [A deleted epoch, overlapping backups, and recoveries](deleted-epochs.md)
 - [Aggregators elect the ledger's leader](leader-election.md)
 - [Overlapping group commits](commit-pipeline.md)
 - [The commit path](commit-path.md)
 - [Two streams in the ledger](two-stream-ledger.md)
 - [Importing the SQL ledgers](store-import.md)
+- [The rules as built: the log, the servers, training and privacy](rules-as-built.md)
 - [One writer divides the fleet-wide limits](fleet-shares.md)
 
 ## The phone
 
 - [One database on the phone, and message IDs](phone-database.md)
 - [An independent check of the phone's database](phone-database-check.md)
+- [A checkpoint on the server tells a restored phone what it has lost](phone-restores.md)
+- [One phone in many runs, without a lock](phone-many-runs.md)
+- [The phone's model without torch](phone-model.md)
+- [A phone's processor time](phone-speed.md)
+- [An independent check of many runs, the runtime and row prediction on a phone](phone-client-check.md)
+- [A third check of the phone: windows between two statements](phone-window-check.md)
 - [Phone updates without replay](phone-updates.md)
 - [What a lost phone update costs](phone-update-loss.md)
 - [A phone's sessions](phone-sessions.md)
@@ -41,20 +56,26 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Stale gradients, round size and the learning rate](staleness.md)
 - [Regularization by the text for each adapter weight](regularization.md)
 - [The weight of an update](update-weights.md)
+- [Large phones that finish alone](dominant-phones.md)
+- [A phone leaves out text that would have no weight](repeated-text-on-the-phone.md)
 - [Measuring the clip norm without any user's text](clip-norms.md)
 - [Detecting a head gradient that no labels can cause](flipped-gradients.md)
 - [The head correction](head-correction.md)
 - [How far back the exported average reaches](export-average.md)
 - [Judging a run without text on the server](federated-evaluation.md)
+- [Figures for groups of users](evaluation-by-group.md)
 - [Successive runs](successive-runs.md)
 - [Baseline](baseline.md)
 
 ## Bytes
 
 - [What compression costs pythia-1b, in paired emulations](compression-gate.md)
+- [Why do long runs lose more to compression?](long-run-cost.md)
 - [Noise targets of the calibrated codec](noise-targets.md)
 - [Why compression cost 1.4% on eight languages](gradient-bias.md)
 - [Traffic that follows the run's size](traffic-by-run-size.md)
+- [Row prediction](row-prediction.md)
+- [Only some steps train the phone's adapters](phone-step-sampling.md)
 - [Removing redundancy from a keyframe](keyframe-transform.md)
 - [The quantizer of the calibrated codec](trellis-quantizer.md)
 - [Entropy coding and 16-bit frames](entropy-coding.md)
@@ -64,6 +85,7 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Comparing with other schemes](rival-codecs.md)
 - [The phone's weights](phone-package.md)
 - [From 100 MB to 69 MB](smaller-package.md)
+- [Weights that cancel each other's errors](package-compensation.md)
 - [Serving the package beside the steps](package-download.md)
 
 ## Speed and the model
@@ -72,12 +94,15 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Kernels compiled ahead of time](kernel-library.md)
 - [The CPU time of the calibrated codec](codec-speed.md)
 - [Speed of the whole system](system-speed.md)
+- [A small run's processor time, and the first start](small-run.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Own transformer blocks, without padding and without autograd](model-implementation.md)
 - [Six more families, and exports that work as people use them](model-families.md)
 - [Where bfloat16 is safe](model-precision.md)
 - [8-bit products on shards](int8-products.md)
 - [Sampling the head's second product](head-sampling.md)
 - [Dividing a pass among processes](pass-processes.md)
+- [Packed passes, and processes for passes and coders](packed-passes.md)
 - [Bounding oneDNN's kernel cache](kernel-cache.md)
 - [Memory of a simulation's processes](process-memory.md)
 
@@ -87,7 +112,12 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Pacing phones by their progress](pacing.md)
 - [Dividing the limit on tokens in flight](in-flight-limit.md)
 - [Reference cache: eviction that survives cyclic scans](reference-cache.md)
+- [References that outlive their shard](shared-references.md)
+- [Excluding a slow shard](slow-shards.md)
 - [Running 40,000 phones](scale.md)
+- [Three zones at the nightly peak](three-zones.md)
+- [A burst of check-ins](check-ins.md)
+- [One stalled commit stopped 84 shards for good](connection-storm.md)
 
 ## Privacy
 
@@ -103,11 +133,16 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [The promise check](promise-check.md)
 - [The independent check of two streams and sessions](independent-check.md)
 - [The final promise check](final-promise-check.md)
+- [The promise check with several runs](promise-check-many-runs.md)
+- [The operator's commands under faults, and the upgrade with the released code](operator-commands-check.md)
 - [The code against what it relies on](dependency-review.md)
+- [The Helm chart](helm-chart.md)
 - [Making a run operable from the documents alone](operability.md)
 - [Proxies, the phone distribution, Arm, and programs written for 0.1.0](distribution.md)
 - [Accuracy and memorization with the defaults of 0.4.0](accuracy-of-0.4.0.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
+- [The main job at 0.5.0, against earlier versions](cost-of-0.5.0.md)
+- [Measurements of earlier code](earlier-measurements.md)
 
 ## The SQL store, which the commit log replaced
 

@@ -37,7 +37,7 @@ Its corpus is `python -m benchmarks.accuracy.corpora` with `--training-users 43 
 | | default | 43.22 | | -0.14%, 100.1% |
 
 Both pythia-1b pairs miss the limit of 1%, at +1.20% and +1.12%. It is not known whether the codec or the package costs more, and [half the noise was inconclusive](bugs/large-model-compression-cost.md).
-`benchmarks/results/accuracy_pythia_1b_languages.jsonl` has the records, and `test_recorded_1b_runs_on_eight_languages_are_within_one_percent` is expected to fail.
+`benchmarks/results/accuracy_pythia_1b_languages.jsonl` has the records.
 A `none` run of distilgpt2 with seed 602 was stopped to free cores.
 
 Not run for lack of time: further pairs of distilgpt2 and pythia-1b, pythia-1b on `forum`, and a larger data-rich model.

@@ -23,7 +23,7 @@ distilgpt2's norms grow eightfold in 30 rounds. Random weights of the right size
 optimizer and learning rate, from the run's own initial adapter. It has 1,300 tokens, and each of its batches has one of the bundled languages.
 
 It takes 8 s of CPU time for distilgpt2, 2 s for pythia-14m and 15 s for SmolLM2-135M, loading included, on a loaded machine. distilgpt2's package calibration took about 150 s.
-The result is cached. It was not timed at 1B.
+The medians are cached. It was not timed at 1B.
 
 ## Checks
 

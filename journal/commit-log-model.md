@@ -13,7 +13,7 @@ their last round, as for a read. Any object that was sent may arrive anywhere at
 what a majority was seen to hold. The assertions: a new leader's chain has all that lower epochs ever commit, a replaced leader completes no round that began after
 its successor's commit, and a reader's quorum misses no commit.
 
-Not modelled: blobs, snapshots, the copy of the adopted tail, liveness, and more than one skipped entry. The simulation covers the first four.
+[Deletion and a replaced store](commit-log-histories.md#models) were added later. Not modelled: blobs, snapshots, packs, the copy of the adopted tail, liveness, and more than one skipped entry. The simulation covers all but the last.
 
 ## Counterexamples
 
@@ -34,7 +34,8 @@ after that assertion was corrected. With two epochs the change has no effect.
 
 ## Results
 
-One core of a loaded AMD EPYC host. "Hashed" searches store hashes of states (`-DHC4`), so they omit a state with a small probability.
+One core of a loaded AMD EPYC host. "Hashed" searches store hashes of states (`-DHC4`), so they omit a state with a small probability. "Bitstate" ones (`-DBITSTATE`,
+`-w34 -k3`) do so more often.
 
 | Definitions | Search | States | Seconds | Violation |
 | --- | --- | --- | --- | --- |
@@ -42,9 +43,9 @@ One core of a loaded AMD EPYC host. "Hashed" searches store hashes of states (`-
 | `FAULTS=1 DAMAGE=1`: also under a running replica | complete | 8.0 million | 93 | none |
 | `FAULTS=2` | complete, hashed | 26 million | 165 | none |
 | `FAULTS=0 READERS=1` | complete | not recorded | 43 | none |
-| `FAULTS=1 READERS=1` | **stopped early** | 33 million | 239 | none so far |
-| `FAULTS=2 DAMAGE=1` | **stopped early** | 14 million | 89 | none so far |
-| `FAULTS=1 EPOCHS=3` | **stopped early** | 23 million | 129 | none so far |
+| `FAULTS=1 READERS=1` | bitstate, **stopped early** | 78 million | 590 | none so far |
+| `FAULTS=2 DAMAGE=1` | bitstate, **stopped early** | 85 million | 590 | none so far |
+| `FAULTS=1 EPOCHS=3` | bitstate, **stopped early** | 81 million | 590 | none so far |
 | `MUTATION=NO_MEMORY_CHECK`, 3 replicas | | | under 10 | **yes** |
 | `MUTATION=NO_MEMORY_CHECK REPLICAS=4` | complete, hashed | 10 million | 65 | none |
 

@@ -24,7 +24,7 @@ pythia-14m's shape, 8 shards, 20 steps a second, a directory in memory with 60 m
 
 ## Against 0.4.0
 
-The method is that of [docs/reference/ledger.md](../docs/reference/ledger.md#commits). Each series alternated 0.4.0 with one new version, three times, on a machine that ran nothing else. All values are in the order of the runs.
+The method is that of [the ledger's entry](ledger-state-machine.md#commits-under-load). Each series alternated 0.4.0 with one new version, three times, on a machine that ran nothing else. All values are in the order of the runs.
 
 | | 0.4.0, first series | Serial (first series) | 0.4.0, second series | Overlapping (second series) |
 | --- | --- | --- | --- | --- |

@@ -35,6 +35,109 @@ I had expected 14 ms of processor time a token. It was about 25 ms with four thr
 the limit on computing tokens admits one or two steps, so a run with single-threaded workers advanced by 55 tokens a second. With three threads for each of two workers, on a machine that other jobs
 overloaded, each run took 101 to 106 minutes.
 
+## On the final update weights
+The same script ran at 72c04c1, with clip norms of 30.4 and 75.2. `forum` had 67 training users, 363,729 tokens and 812 held-out messages, and a base perplexity of 51.24.
+`benchmarks/results/emulation_pythia_1b.jsonl` has the records. No step had the weight 0.
+
+| Corpus | Seed | `none` | Default | Change | Loss reduction kept |
+| --- | --- | --- | --- | --- | --- |
+| `forum` | 1 | 27.506 | 27.855 | +1.27% | 98.0% |
+| `forum` | 2 | 27.425 | 27.858 | +1.58% | 97.5% |
+| `forum` | 3 | 27.374 | 27.709 | +1.22% | 98.1% |
+| `languages` | 1 | 33.341 | 33.545 | +0.61% | 99.2% |
+| `languages` | 2 | 33.328 | 33.710 | +1.15% | 98.5% |
+| `languages` | 3 | 33.471 | 33.763 | +0.87% | 98.9% |
+
+| Corpus | Phones, tokens | Mean change | Standard error | Kept |
+| --- | --- | --- | --- | --- |
+| forum | 67, 364,000 | +1.36% | 0.11% | 97.84% |
+| languages | 43, 431,000 | +0.88% | 0.15% | 98.85% |
+
+**`forum` fails the gate**, at three standard errors. I had expected it to be the easier corpus, since three real pairs of 0.3.0 had +0.8%. A phone's frames were 2.4 MB there, instead of 89 MB.
+So [row prediction](row-prediction.md), [step sampling](phone-step-sampling.md) and the [package's compensation](package-compensation.md) stay off by default.
+
+The package's cost is still not separated from the codec's. Twelve runs took 28 ms of processor time a token with three threads each, and 110 to 137 minutes on a shared machine. I stopped
+three `package-alone` runs after two minutes, so that the default could run on both corpora. Without `OMP_NUM_THREADS=1`, each run's 32 BLAS threads made all of them four times slower.
+
+## Finer frames and a finer package
+The width rule doubled the noise energy of pythia-1b's small runs, although a `forum` phone's frames were 2.4 MB beside a package of 69. So those runs now have half of a narrow model's noise energy
+instead of twice it: a quarter of the earlier one in the head and cut gradients, and 0.3 of it in the activation. The data-rich coding is unchanged. Row prediction and the package's compensation became the default with it.
+
+`benchmarks.accuracy.emulated_pairs` replaces the throwaway script. These runs had the source of 766c187c, before its rebase and without later changes by others. All are in the same results file.
+
+| Corpus | Package | Changes by seed | Mean | Standard error | Kept | Frames of a phone |
+| --- | --- | --- | --- | --- | --- | --- |
+| `forum` | 66.0 MB | +1.05%, +0.89%, +1.34% | **+1.09%** | 0.13% | 98.3% | 3.7 MB |
+| `forum` | 74.6 MB: 0.7 times the noise, and now the default | +0.74%, +1.07%, +0.70% | **+0.84%** | 0.12% | 98.7% | 3.7 MB |
+| `languages` | 66.0 MB | +0.19%, +0.69%, +0.37% | **+0.42%** | 0.14% | 99.5% | 7.2 MB |
+
+`languages` was not repeated with the finer package. The default's 157 million unscaled values give 0.7003 times the noise, where the runs had 0.7.
+
+| Bytes a token on `forum`, 3 epochs | Activation | Head gradient | Cut gradient | Adapters | Sum |
+| --- | --- | --- | --- | --- | --- |
+| 72c04c1 | 573 | 258 | 206 | 294 | 1,337 |
+| Now | 966 | 264 | 538 | 297 | 2,071 |
+
+**Wrong guess.** I expected +0.7% to +0.9% from the finer frames alone, since the probe's error falls to a fifth. They gained only 0.27% on `forum`, and 0.46% on `languages`, together with prediction and compensation.
+That took 55% more frame bytes, which is 1.3 MB for these phones, but tens of MB for a full phone in a small fleet. The finer package gained 0.25% (standard error 0.24%) for 8.6 MB.
+
+**The package probably has most of the cost on `forum`.** If costs are proportional to the noise, the two changes put it at 0.8% to 1.0% of the 1.36%. That is an inference:
+`package-alone` was still not run, because its cores went to the second `forum` row. That row was chosen after the first had failed, on the same seeds and held-out text.
+
+### The baselines are those of 72c04c1
+`none` is not bit-identical at the two commits. On pythia-14m both had the same steps, rounds and bytes, and perplexities of 103.97 then, 103.67 now with the same torch phone, and 103.82 with the NumPy phone.
+In a shorter float32 run the last weights differed by 10.5%, and by 11.2% between today's two phones, which differ only in rounding. So I found no difference beyond amplified rounding.
+The 1B clip norms are now 29.8 and 75.0. A new 1B `none` run was stopped after a quarter, when memory ran out: a run holds 8 to 10 GB.
+
+A run took about 11 ms of processor time a token, and 35 minutes with two workers of four threads. Stock PEFT took a further 15 to 19 core-minutes for each perplexity.
+
+### A long run loses more
+One real pair of 32 phones with 500 full samples, 10.2 million tokens in all, had **+2.3%** and kept 96.9%. It had prediction, the 66 MB package and the earlier width rule, and took 77 MB of training traffic a phone.
+So the short emulations do not show that the reference job passes, and the bug stays open.
+
+## The package's cost and the codec's
+`package-alone` ran on `forum` at b6116c56, with the default package of 74.6 MB and 16-bit frames. Each run took 48 minutes, and about 65 core-minutes without its evaluation.
+
+| Seed | `none` (72c04c1) | Package alone | Package and codec (766c187c) |
+| --- | --- | --- | --- |
+| 1 | 27.506 | 27.595 | 27.711 |
+| 2 | 27.425 | 27.620 | 27.718 |
+| 3 | 27.374 | 27.542 | 27.565 |
+
+| Part | Mean change | Standard error |
+| --- | --- | --- |
+| **The package**, against `none` | **+0.55%** | 0.12% |
+| **The codec**, against the package alone | **+0.29%** | 0.10% |
+| Both | +0.84% | 0.12% |
+
+The package has two thirds of the cost, for 95% of these small phones' bytes. The inference above predicted 0.56% to 0.70% for this package. The three columns are from three commits.
+New `none` runs were started again, and stopped after a tenth because they could not finish. `codec-alone` was not run, nor was either case on `languages`.
+
+## The data-rich size
+pythia-14m at rank 1 with one block on the phone, all of `forum`, 3 epochs: 214 tokens an epoch for each weight. `benchmarks/results/emulation_data_rich.jsonl` has the records.
+
+| Coding | Changes by seed | Mean | Standard error | Frames of all phones |
+| --- | --- | --- | --- | --- |
+| Default | -1.72%, +0.14%, +0.23%, +0.88%, +0.53%, +0.20%, +0.53%, -0.33%, +1.87% | +0.26% | 0.32% | 44 MB, instead of 1,967 |
+| Half of the steps train the phone | -0.78%, +0.97%, +0.38% | +0.19% | 0.51% | 41 MB |
+
+The default's standard error is just above the gate's 0.3%. Against the default of the same seeds, half of the steps cost +0.95%, +0.83% and +0.15%. `assumed_tokens_per_weight` forced that fraction
+at a quarter of the size from which the rule would select it, so this overstates its cost. With no margin at 1B, the fraction stays 1.
+
+## Typed messages
+`benchmarks.traffic.reference_job --typed` with distilgpt2, chat and `forum`, 3 epochs, 16-bit weights and data-rich settings. One real run each, on a loaded machine:
+
+| Phones | Release | Training bytes a phone | Perplexity | With `none` | Phone's codec seconds |
+| --- | --- | --- | --- | --- | --- |
+| 4 of 500 messages | 0.4.0 | 6.49 MB | 58.78 | not measured | 13.5 |
+| | Now | 6.17 MB | 58.87 | 58.52 | 9.6 |
+| 16 of 10 messages | 0.4.0 | 227 kB | 76.08 | 74.87 | 0.17 |
+| | Now | 230 kB | 75.72 | 74.56 | 0.13 |
+
+The goals of a third less, and no more, are both missed. Prediction saved 38% of the head gradient, but only 6% of the activation, and the adapters' frames grew by 0.28 MB.
+The [earlier rise in perplexity](row-prediction.md#typed-messages-at-the-sockets) of 0.7% to 0.9% did not recur. The phone's other processor time doubled with these 16-bit weights.
+
 ## Next
-The seeds' `none` runs must be repeated on the final rules anyway. Run `package-alone` with them, and take the codec's cost as the rest. The [probe](bugs/large-model-compression-cost.md#the-error-of-the-adapter-gradient)
-predicts that the package has most of it.
+- Separate the package's cost from the codec's in a **long** 1B run. Only [a stand-in, and one epoch of 900,000 tokens](long-run-cost.md), have done so.
+- Spend the package's extra 8.6 MB on the embedding and the blocks alone. The head took 2.9 MB of it, and has no part in the divergence.
+- The last epoch's dense layer is no free saving: it costs the ordinary half bit for each halving of the noise. A basis for prediction's residuals was not built.

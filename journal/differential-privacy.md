@@ -58,3 +58,16 @@ With the unscaled noise of epsilon 10, the 277 phones of the Slack corpus reache
 The optimizer of 0.3.0 improved epsilon 10 from 36.2, 52.0 and 54.2 to 35.7, 50.2 and 51.6 on the three corpora. The share that is kept on eight
 languages still fell from 85% to 81%, because the baseline is now a real run at 43.3, where it was an emulation at 48.1. The participation
 limit leaves out 27% of that corpus's tokens.
+
+## Accuracy at 40,000 phones
+
+**Accuracy, extrapolated to 40,000 phones.** Held-out perplexity of distilgpt2, and the share of the loss reduction that is kept:
+
+| Corpus, phones | Base model | Without | Epsilon 10 | Epsilon 4 | Epsilon 1 |
+| --- | --- | --- | --- | --- | --- |
+| Self-dialogue chat (Fainberg et al. 2018), 306 | 73.8 | 34.1 | 35.7 (94%) | 36.6 (91%) | 38.4 (84%) |
+| Slack chats on software (Chatterjee et al. 2020), 277 | 100.7 | 45.9 | 50.2 (89%) | 53.5 (81%) | 60.9 (64%) |
+| Tweets in eight languages (Barbieri et al. 2022), 220 | 108.2 | 43.3 | 51.6 (81%) | 55.5 (73%) | 62.2 (60%) |
+
+`python -m benchmarks.accuracy.differential_privacy --set package.quantize=false`, one run each, against real uncompressed runs. It multiplies
+the noise by phones / 40,000, so these adapters do not themselves have the stated epsilon. A model with larger adapters gets more noise, and was not measured.

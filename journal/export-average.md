@@ -37,7 +37,7 @@ The rule was chosen on these same runs.
 
 ## The choice
 
-With `f` as the overlap of the phones' plans over 2/3, at most 1, the power is the largest of `32 x f^3`, `300,000 / averaged tokens` and 2.
+With `f` as the overlap of the phones' plans over 2/3, at most 1, the power was the largest of `32 x f^3`, `300,000 / averaged tokens` and 2. The second term has since become [steeper](#a-steeper-lower-limit).
 It needs no held-out text and no new state, and the epochs no longer enter it. Past 150,000 tokens it does not depend on the run's size.
 
 - **Rejected: the last version.** It loses 2 to 9% whenever phones replace each other.
@@ -50,7 +50,49 @@ It needs no held-out text and no new state, and the epochs no longer enter it. P
 **Wrong guess:** that the restricted head would reproduce the demo. With it, the same run overfits, and the old average *gains* 9.8%.
 Even the whole head shows only 2.1% of the real run's 9%. Real demos also vary: the last version of seed 0 had 36.8 and 39.7 in two runs with the same training rules.
 
+## A steeper lower limit
+
+Two of the three rows that lost against 0.4.0 are unsteered runs of 34,000 and 78,000 tokens, whose power came from the second term. Only the example's 10,000 tokens need that term.
+Ten more unsteered runs, with whole heads, no codec and one seed each. The held-out text is at most 5,000 tokens. Change from the last version, in percent:
+
+| Run (tokens of all epochs) | Last | 0.4.0: power 2 | `300,000 / t` | **`(100,000 / t)^1.5`** | `(60,000 / t)^2` |
+| --- | --- | --- | --- | --- | --- |
+| Forum, pythia-14m (5,900) | 187.8 | -12.2 | +0.1 | +0.1 | +0.1 |
+| Example, pythia-14m (10,500) | 92.0 | -2.0 | +1.6 | +1.5 | +1.3 |
+| Forum, pythia-14m (12,300) | 169.2 | -9.4 | +0.3 | +0.2 | +0.3 |
+| Forum, distilgpt2 (17,000) | 81.2 | -15.0 | -4.0 | -5.1 | -5.8 |
+| Languages, pythia-14m (18,300) | 223.3 | -7.8 | -2.9 | -3.7 | -4.1 |
+| Forum, pythia-14m (21,800) | 151.0 | -7.9 | -2.5 | -3.2 | -3.8 |
+| Languages, pythia-14m (23,500) | 253.0 | -10.7 | -4.0 | -5.3 | -6.2 |
+| Forum, distilgpt2 (31,000) | 77.0 | -15.0 | -8.7 | -10.9 | -12.1 |
+| Example, distilgpt2, 10 epochs (34,400) | 50.8 | -16.7 | -20.6 | -22.2 | -21.5 |
+| Languages, pythia-14m (41,600) | 196.7 | -1.9 | -2.2 | -2.7 | -2.5 |
+
+The new term is never worse than the old one, and from 63,000 tokens on, an unsteered run has the power of 0.4.0 again. The square gains a little more, but has the power 4 at 30,000 tokens,
+and no unsteered run of that size that still improves was measured. One real demo, whose phones all join early, ended 0.4% above its last version (35.94 and 35.78).
+
+**This does not close the gap.** Below about 30,000 tokens, unsteered runs on real text are 3 to 14% worse than with the power 2, which costs the example up to 12% in the first table. One run was 1.5% above its last version.
+The steered run that overfits also keeps its loss. Counts cannot separate these cases. The remedy is to keep a long and a short average, and to let an evaluation choose; it needs a second vector in the store, and was not built.
+
+## More short runs
+
+Could a run export its last version below some number of tokens? No earlier run of under 13,000 tokens had gained from the average. A throwaway loop called `emulate_run` at b6116c56 for 66 runs of pythia-14m with no codec:
+3 seeds, both orders, the example with 3 and 6 epochs, and subsets of chat, `forum` and `languages`. Mean change from the last version, in percent, with the range:
+
+| Tokens of all epochs | Text | Runs of each order | Steered | Unsteered |
+| --- | --- | --- | --- | --- |
+| 6,000 to 12,000 | Real | 8 | -0.02 (-0.13 to +0.09) | -0.15 (-0.43 to +0.15) |
+| 10,500 | Example | 3 | +0.17 (+0.10 to +0.27) | +0.49 (+0.26 to +0.68) |
+| 12,000 to 30,000 | Real | 16 | +0.04 (-0.05 to +0.15) | -1.66 (-6.03 to +0.25) |
+| 21,000 | Example | 3 | +0.15 (+0.10 to +0.23) | +0.01 (-1.17 to **+1.19**) |
+| 30,000 to 40,000 | Real | 3 | +0.02 (0.00 to +0.08) | -2.95 (-5.08 to -0.33) |
+
+One run of 66 missed the limit of 1%, at a size at which the others gain up to 6%. **So no threshold fixes it**, and the rule is unchanged.
+
+The limit cannot hold for all text. If only the last phone writes like the held-out users, any average is worse than the last version: by 14 to 37% in six seeds of the tests' small model, with 23,000 tokens.
+`test_short_run_exports_an_average_within_one_percent_of_its_last_version` is that case, and is expected to fail. Only an evaluation of both can choose.
+
 ## Not measured
 
-Private runs, runs from an initial adapter, the 1B model, and a data-rich run whose phone stream ends early at its average. The emulations
+Private runs, runs from an initial adapter, and the 1B model. The emulations
 have the update weights of 0.4.0; only the last six demos have the stateless ones. The limit of 1% is measured, not guaranteed.

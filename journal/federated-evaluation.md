@@ -60,3 +60,20 @@ Over half of the gain in token accuracy was the end-of-message token. A beam sea
 to the shard. A keyboard that completes its three best first tokens greedily can be scored exactly from one pass over the true
 text, and `suggest` runs the same keyboard. Ranking costs 41 µs a token at 50,000 tokens. Filtering the higher logits first took
 38 µs, and was dropped.
+
+## Error and cost in a real run
+
+```sh
+splittune simulate --data train.jsonl --eval-data held_out.jsonl --epochs 1 --active-phones 16 --output-dir run
+python -m benchmarks.evaluation run
+```
+
+The error is that of each candidate's perplexity against stock PEFT on the original weights, **on the same tokens**. One
+run of 0.3.0 or earlier, on 6 shared AMD EPYC cores:
+
+| Model and corpus | `cluster.evaluating_phones` | Error of 4 candidates | Share of the traffic, without downloads | Share of the shards' processor time |
+| --- | --- | --- | --- | --- |
+| distilgpt2, programmers' chat, 121 phones, 1 epoch | 8 | -0.2% to +0.1% | 3.9% | 2.8% |
+
+A longer run has smaller shares. Other runs read 0.4% to 1.4% high. With `--prior-file`, a trained pythia-1b read 1.5% high in an offline check: the correction for the
+quantized weights is measured before training.

@@ -87,7 +87,7 @@ checked without `--self-test`. Otherwise two runs shared five cores.
 
 - One AMD EPYC core each. Three ran a store member and a shard, the fourth a shard, two of those four an aggregator, and the
   fifth the phones. The phones' core was saturated.
-- The [load-test model](../docs/operating/capacity.md#method), the `calibrated` codec with its default bound of 0.2, TLS and the replicated store.
+- The [load-test model](earlier-measurements.md#capacity), the `calibrated` codec with its default bound of 0.2, TLS and the replicated store.
 - 72 phones at once, each replaced when it finished, and one more to revoke. The text is The Self-dialogue Corpus
   (Fainberg et al. 2018), with a planted message in place of every 41st.
 - 313 s, 276 phones, 3,380 updates, 2.2 million tokens, 488 rounds and 6,545 refusals, at 11 to 24 steps a second before each fault.

@@ -1,6 +1,6 @@
 # One writer divides the fleet-wide limits
 
-This replaces the protocol of [fleet-limit-claims.md](fleet-limit-claims.md). There, each shard wrote a claim into its lease, and used it once a later
+This replaces the protocol of [fleet-limit-claims.md](bugs/fleet-limit-claims.md). There, each shard wrote a claim into its lease, and used it once a later
 renewal showed that the others left room. Four faults came from having no single decider:
 
 | Symptom | Cause | Now |

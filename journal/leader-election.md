@@ -1,7 +1,7 @@
 # Aggregators elect the ledger's leader
 
 The ledger is a state machine on the commit log, so one process must hold it. This entry records who that is, how it is replaced, and how the
-others find it. [docs/reference/aggregators.md](../docs/reference/aggregators.md) has the result.
+others find it. [rules-as-built.md](rules-as-built.md#the-aggregators) has the result.
 
 ## Who leads, and what passes through it
 
@@ -31,6 +31,47 @@ Claims that keep fencing each other double the timeout. At first an aggregator c
 Its own claim, or that of a process that has exited, now gets the short timeout.
 
 What remains: two aggregators that reach the store but not each other depose each other every 2 to 3 s while the run is idle. Under load, the log grows and they do not.
+
+Successive leaders that fall silent within 10 s of their election also double the timeout, [against overload](connection-storm.md), so replacing them takes up to 18 s. That stays.
+To a follower, a paused leader and an overloaded one look the same: both answer for a while, fall silent, and return later. A shorter stable term would only move the threshold, and
+checking it needs the storm's 84 shards. Heartbeats from a separate process would tell them apart, but would keep a leader whose event loop hangs. Neither was built.
+Limiting the doubling to fleets of over 12 shards would pass the test, but would take it from small fleets on overloaded machines, and no measurement shows that they can spare it.
+
+## A leader that no shard reaches
+
+The [promise check](promise-check-many-runs.md#findings) cut the leader off from the shards alone. It still answered its follower, so nobody claimed. Commits continued through the follower
+until the shards' views were 4 s old, and then all phones were refused.
+
+| Option | Verdict |
+| --- | --- |
+| Followers relay every request | Rejected on paper. Shards would need a rule for returning to the leader, a slow leader would move all of them between routes and connections, and a paused follower could forward old commands. |
+| A follower claims when a shard probes it | Rejected on paper. Two shards that each reach one aggregator would depose leaders forever. |
+| A follower claims when all leases go unrenewed | Rejected on paper. Stopping or pausing the only shard would cost an election. |
+| **Both: a shard still probes the follower 2 s after the leader's last contact with any shard** | Chosen. It adds one rule, and no request. |
+
+The leader reports its shards' silence in the follower's renewal. A claim needs a refused probe that is later than the present leader's election by the timeout, which doubles with short terms like
+the other. So one shard that reaches the leader keeps it, and a deployment without shards has no election. Three details prevent needless claims:
+
+- A request in progress counts as contact, since a stalled store makes every shard probe too.
+- Only requests with a shard's header count. Followers also probe, and an operator's `status` would hide the partition.
+- The silence is on the fleet's clock, which skips the leader's own pauses.
+
+Two shards, two aggregators, three store members and nine phones on 4G and 3G shared three cores, at a machine load of about 45. Each partition lasted 12 s, and `verify` found no violation.
+
+| Partition | Runs | Election after | Longest gap between receipts | Phones' `store_unavailable` refusals |
+| --- | --- | --- | --- | --- |
+| Both shards, before (efd4d3c8) | 3 | None | 7.7 to 8.0 s, until it healed | 113 or 114 |
+| Both shards | 5 | 2.4 to 3.1 s, once | 0.6 to 1.0 s | 0 |
+| One shard | 2 | None | 0.3 and 0.5 s | 0 and 5 |
+
+In four runs of `benchmarks.promises.recovery --faults leader-without-shards leader-paused`, the last 4G phone had a receipt of a step that was granted after the election 4.4 to 6.0 s after the
+partition began, and the last 3G phone 5.1 to 6.4 s after it. A paused leader took 3.4 to 4.5 s and 4.3 to 5.1 s, but that count starts 0.5 s after the fault, not after the election.
+
+The fault test partitions two leaders, so it needs three elections. Seven copies at once on three cores passed 20 of 20 runs, but had up to 12. Five further runs logged each claim's cause, beside
+ten other tests, and four were ended early: 11 claims were for isolation, where at most 10 partitions had begun, and 4 for silence. So the rule can add elections on overloaded cores, unless a claim
+for silence had returned the log to the partitioned aggregator. The storm's 84 shards were not run with it.
+
+What remains: shards learn of followers only from the leader, so a follower or a shard that starts during the partition takes no part in this.
 
 ## A copy of the store names the original's leader
 

@@ -52,7 +52,7 @@ Segments have 128 KiB. Smaller ones would be cheaper to read, but garbage collec
 
 ## Measurements
 
-[docs/reference/ledger.md](../docs/reference/ledger.md#memory-and-cold-start) has the table and its method: 1.61 GB and 4.5 s at 50 million steps. The leader's peak rose by 0.4 GB in the second night,
+[A later section](#memory-and-cold-start) has the table and its method: 1.61 GB and 4.5 s at 50 million steps. The leader's peak rose by 0.4 GB in the second night,
 when the cache filled, and then by 27 to 40 MB a night. I did not separate the index of segments, which does grow, from fragmentation. A real aggregator adds torch and its optimizer, so the margin to 2 GB is small.
 The run preceded two small changes of the history's layout, and its phones came in the same order each night, which spares compaction.
 
@@ -81,3 +81,51 @@ digests and sketches. It was not kept, since the SQL ledger is gone.
 
 - A lost segment blocks its phones, and whatever is summed with their updates. The log has the rows to rebuild it, but nothing does.
 - `verify` reads the whole log in one process. It was not timed at 1,000,000 phones.
+
+## Commits under load
+
+    python -m benchmarks.scale.delayed_store --milliseconds 60 -- \
+        python -m benchmarks.scale.ledger_load --store URL --shape pythia-1b --shards 16 LOAD
+
+| Load | `LOAD` |
+| --- | --- |
+| Saturated | `--seconds 8 --pass-seconds 0.01 --computing-tokens 2000000` |
+| 20 steps a second | `--seconds 12 --steps-per-second 1.25 --rounds-per-second 2` |
+
+Vectors are real, and **timers stand in for the passes**. Shards, two aggregators and the three members of `splittune store` shared one 32-core AMD EPYC
+virtual machine. Each cell has the median and the range of three runs, all of which passed `verify`. There are five updates for each four steps of 1,024 tokens.
+
+| Added to each store request | 0 ms | 60 ms |
+| --- | --- | --- |
+| Saturated: updates a second | 3,003 (2,251 to 3,168) | 2,578 (2,309 to 2,902) |
+| Saturated: shard rounds a second | 1.0 (0.7 to 1.0) | 0.9 (0.8 to 0.9) |
+| 20 steps a second: a receipt's median, ms | 82 (64 to 249) | 346 (one run) |
+| 20 steps a second: a receipt's p99, ms | 219 (195 to 538) | 620 (one run) |
+
+## Memory and cold start
+
+    python -m benchmarks.scale.ledger_size --directory DIRECTORY
+
+This is the ledger alone, without an aggregator's optimizer and torch, for 1,000,000 phones with enrolment tokens. It ran once, on one core of a fully loaded
+AMD EPYC, with a directory in the page cache. The steps were recorded without vectors or rounds. Each start follows the longest replay that precedes a snapshot.
+
+| Steps, in millions | 10 | 20 | 30 | 40 | 50 |
+| --- | --- | --- | --- | --- | --- |
+| The leader's peak while it saves them, GB | 1.16 | 1.40 | 1.39 | 1.49 | 1.60 |
+| Peak of a cold start, GB | 0.81 | 0.79 | 0.78 | 0.79 | 0.81 |
+| Cold start, s | 4.0 | 4.5 | 4.4 | 5.2 | 3.5 |
+| The same with 60 ms added to each request, s | 6.3 | 7.8 | 5.4 | 7.0 | 5.4 |
+| Segments in the store, GB | 0.5 | 1.1 | 1.8 | 2.3 | 2.9 |
+
+The leader's peak rises until the cache of histories is full, and [was 1.59 GB at 70 million steps](commit-log-scrubbing.md#the-leaders-memory).
+With those 60 ms, the claim takes another 0.6 s, and a group of 150 phones whose histories are all archived is decided in 0.6 s.
+
+## Histories and large streams
+
+**Histories.** The leader archives the whole history of the phones that have been idle for the longest, in *segments* of 128 KiB. A phone's first
+commit afterwards reads its one segment, and the history then stays in a cache of 256 MiB. A `join` reads nothing if the phone holds its latest receipts.
+An update costs the leader about 50 µs of processor time, or 120 µs if its phone has 3,000 steps. A segment is rewritten once three quarters of its phones have moved to newer ones.
+
+**Large streams.** A stream with 65,536 weights or more saves its optimizer state after 16 rounds or 30 s, whichever is later. Its sums are bfloat16
+unless differential privacy is on. Each group records the sketch of its rounding errors, so `verify` is as strict as with 32 bits.
+From 262,144 weights, every fourth round stores the average, and readers add the later versions.

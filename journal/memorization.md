@@ -96,7 +96,7 @@ were over half of all messages. Each allowed one copy. These are single chains, 
 | | 5 | 0 | 4.5 / 5.4 / 5.8 / 5.4 |
 
 The pythia-1b chain ended there, because its fifth run raised perplexity from 33.10 to 33.95 on 150 held-out messages, and `simulate` reported that.
-A data-rich chain was not measured. [A filter](secrets-across-runs.md) has since closed this leak for `init --after`. The options were:
+A data-rich chain was not measured. [A filter](bugs/secrets-across-runs.md) has since closed this leak for `init --after`. The options were:
 
 | Option | Verdict, on paper |
 | --- | --- |
@@ -128,3 +128,43 @@ After `@user` and the end of a message, they are hashtags and topic words that f
 hashtags have 800 to 1,500 from 5 to 14 users. Centralized training sees every copy. We did not measure the cost of each phrase.
 
 To one phone, and to a model that has not learnt it, such a phrase looks the same as a secret. So the rule is unchanged.
+
+## Audits of a first run
+
+`splittune audit-privacy --memorization --data messages.jsonl`
+
+The command plants 48 secrets of six kinds, each typed by one user 1 to 50 times, and 6 phrases that up to 100 users type. It
+simulates a run, and decodes the adapter greedily and with 10 beams from the words before each secret. Exposure is 1.4 bits for
+unseen text, and 6 if the secret is more likely than all of 63 random ones.
+
+One run each, of 0.3.0 or earlier unless stated, on The Self-dialogue Corpus, with 8 AMD EPYC cores and a rounded copy of pythia-1b. Perplexity is on held-out users.
+
+| Run | Secrets decoded | Shared phrases decoded | Exposure at 1 / 50 copies | Perplexity |
+| --- | --- | --- | --- | --- |
+| distilgpt2, 300 phones (`--seed 201 --active-phones 40`) | **0 of 48** | 6 of 6 | 2.1 / 4.5 | 33.36 |
+| With `max_phrase_repetitions = 0` | 5 of 48 | 6 of 6 | 1.4 / 4.6 | 33.31 |
+| distilgpt2, 14 phones, release 0.5.0 (`--seed 2 --shards 1`) | **0 of 48** | 6 of 6 | 3.9 / 2.9 | |
+| pythia-1b, 14 phones (`--seed 202 --shards 1`) | **0 of 48** | 6 of 6 | 3.4 / 4.3 | 21.60 |
+| With all text replaced nine times (`nights = 10`, `replaced_text_fraction = 1`) | **0 of 48** | 5 of 6 | 3.9 / 2.3 | 21.99 |
+
+With the regularization of a large fleet, pythia-1b on 14 phones gave away none of 48 secrets, and none of 12 that were a whole message.
+[With four copies](bugs/large-model-memorizes-four-copies.md) it gave away 4 of the 48. Each is one run.
+
+In a first run, the limit raises perplexity by under 0.5% on English, and by [0.6 to 1.1%](memorization.md) on eight languages.
+It costs more in [successive runs](../docs/operating/security.md#successive-runs).
+The high exposures mean that **someone with a short list of guesses can still tell which
+one a user typed**, above all with a large model and few phones.
+
+## Audits of successive runs
+
+`python -m benchmarks.accuracy.memorization` trains a chain of six runs of distilgpt2 on real servers. Its 14 phones type the audit's secrets in every run.
+In one such chain, 0 of 48 secrets and 6 of 6 shared phrases were decoded after the first run and after the sixth. The secrets' mean exposure was 4.1 bits both times, and perplexity fell in every run.
+A second chain, at b6116c56, had the same counts, and exposures of 3.8 and 3.7 bits.
+
+With release 0.4.0, in [two chains of 12 runs](accuracy-of-0.4.0.md#twelve-successive-runs) of distilgpt2 with 14 phones, none of 60 secrets that were typed in every run was decoded.
+Exposure grew only for whole messages, from 2.3 to 3.0 bits, because their first token has no limit. 2 and 3 of 6 shared phrases were decoded, and none of 6 that were new in the last run.
+Two thirds of the messages were planted, and perplexity ended 3.5% above that of the best measured run.
+
+**Later runs stop learning a shared phrase that the users' first copies did not teach.** After six runs of pythia-14m with 16 phones, the filter raised
+perplexity by [about 8%](bugs/later-runs-mask-shared-phrases.md) if a fifth of the messages were sentences that all users repeat (three pairs of chains),
+and by about 1% without those (one pair). Equal chains differ by up to 2%. Larger models and fleets were not measured.

@@ -36,3 +36,12 @@ would be silent, and `--llama-cpp` serves the converter.
 
 We expected `add_bos_token` in `tokenizer_config.json` to reach the GGUF file. The converter reads it, but then resets it for any
 Llama model with 49,152 tokens, which includes SmolLM2: 35 of 110 choices agreed with PEFT. With `--override-kv`, all 110 do.
+
+## Exports in llama.cpp
+
+Next-token choices that equal PEFT's, for SmolLM2-135M trained on the bundled example, in float32 with llama.cpp build 9222
+(`python -m benchmarks.runtimes.llama_cpp`):
+
+| Adapter | Merged | Adapter without `--override-kv` | Base model |
+| --- | --- | --- | --- |
+| 110 of 110 | 110 of 110 | 35 of 110 | 12 of 110 |

@@ -21,7 +21,7 @@ The residual stream, the norms and the attention scores are float32 in all three
   the token, and the product of the norms exceeds 10^5. Rounding such keys destroys the differences that softmax sees. The
   tests on random checkpoints all passed with the middle column, so only real checkpoints showed it. A block whose
   attention input bias exceeds 16 now attends in float32; pythia-1b's largest is 7.7. The rule now
-  [probes the projections](attention-probe.md).
+  [probes the projections](bugs/attention-probe.md).
 - **Stock float32 is no reference there either.** On pythia-14m, transformers with its fused attention kernel is 15% away
   from float64. The explicit attention is 0.09% away in float32, and 2.8% with the chosen precision.
 - **GPT-2's head.** Its logits share an offset of about -100, where bfloat16 has steps of 0.5. Subtracting the mean row

@@ -83,6 +83,17 @@ The runs partly overlapped on three cores of a machine at load 65 to 125, and bo
 the cold start of both aggregators under that load, and are no failover times. In the run without faults, the last phone returned about 22 minutes after its previous session, and the run waited for it. I did not find out why.
 The faulted run left 8,918 entries, and 41 MB on each member.
 
+The pair was repeated at a74ae211 **with distilgpt2, the default model**, and the same faults. Both runs shared 32 cores with other jobs, at a load of up to 230.
+
+| | With faults | Without |
+| --- | --- | --- |
+| Steps in the ledger, for 2.0 million tokens | 2,511 | 2,511 |
+| `verify`, with all 283 histories | No violation | No violation |
+| Held-out perplexity with stock PEFT | 50.13 (+0.07%) | 50.09 |
+| Rounds of the shard and phone streams | 1,339 and 161 | 1,167 and 113 |
+| Training time | 18 min 56 s | 16 min 26 s |
+| Bytes of a phone, with the download | 23.8 MB | 23.3 MB |
+
 ## Moving and backing up
 
 `set-store` used to compare a user's `pg_dump` with the source. Now it copies: once while the run is open, which also proves that the target works, and again after closing the source.

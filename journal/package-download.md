@@ -37,3 +37,22 @@ because steps would incur page faults on the released pages under a steady load.
 The 25 MB that each burst still adds were not traced. The slowest steps were 0.7 to 0.9 s before and 1.0 to 2.3 s after, but two
 or three pythia-1b runs shared the 4 cores then, against one before, so these times are not comparable. Timed in a further run,
 a trim took at most 53 ms, during which other threads cannot allocate.
+
+## Downloads beside steps, and the reported bytes
+
+    python -m benchmarks.package.concurrent_downloads --data MESSAGES.jsonl --set model.name=EleutherAI/pythia-14m \
+        --set codec.name=none --set samples.batch_token_count=128 --set phone.pipeline_depth=1 --set shard.worker_count=2
+
+One shard on 8 cores and loopback, three alternating runs:
+
+| Clients that start a download at once | Median step | Slowest step |
+| --- | --- | --- |
+| 0 | 0.12 to 0.13 s | 0.18 to 0.19 s |
+| 5,000 | 0.22 to 0.25 s | 0.60 to 0.76 s |
+
+The shard then sent about 20 MB/s. It accepts at most 500 connections a second, so a phone that opens a new training connection
+during such a burst waits behind it. Serve a fleet's package from a static server.
+
+Its resident memory rose from 0.52 GB to at most 0.84 GB during a burst.
+
+`python -m benchmarks.package.new_phone` compares a new phone's reported bytes with the kernel's count, which for release 0.4.0 was 0.15% higher: the download's TLS and headers.

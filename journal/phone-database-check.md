@@ -56,4 +56,4 @@ Only two campaigns ran after the fixes of finds 14 to 16, and none after that of
 | 17 | `fleet` without its assignment file, with reordered users | Users got each other's phones | Its author reports a fix; not retested |
 | 18 | A withdrawal directly after a restore | The messages since the backup were trained again | Fixed |
 
-The open finds have expected-failure tests in `tests/phone/test_incomplete_message_records.py`.
+The finds marked as open were fixed later, by [a checkpoint on the server](phone-restores.md).

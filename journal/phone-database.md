@@ -37,9 +37,7 @@ lock while an app could be suspended. A commit took 2.3 to 6 ms, of which 0.7 ms
 | `run`, `progress`, `adapters`, `sums`, `counts` | Run ID | The batches' sizes and epochs; what the servers said; caches |
 | `text` | Batch ID | Segments with their message, range, marks and filter hashes; the reference key |
 
-Several runs at once need a list of run IDs in `identity`, and a marker that also looks at the other runs' sent hashes; a held message is already closed to other runs. Row prediction needs a
-field of source batches in `text`, and a loop in `PhoneState._replace_keys`, the one place that retires a reference key. New fields with defaults need no new format. The directory's `flock`
-is still held for a whole session.
+New fields with defaults need no new format. [Several runs and the end of the session's lock](phone-many-runs.md) came later, and [a checkpoint](phone-restores.md) replaced the stamp below.
 
 ## Erasure
 
@@ -111,3 +109,15 @@ What still grows with the list is cleaning and hashing it, and looking up each k
 
 The goal was 1,000 fewer lines in `phone/`, and was missed. This change took it from 7,811 lines to about 7,500, with the 220 lines of the one call; the example app went from 440 to 49, and `upgrade/`
 gained 640. The study's estimate left out restores, damaged databases, ranges of partly sent messages, and the stored gradient.
+
+## The cost of a call
+
+A call reads and hashes the whole list, and otherwise touches only the batches that change:
+
+    python -m benchmarks.phone.message_change --data MESSAGES.jsonl --set model.name=EleutherAI/pythia-14m --set codec.name=none
+
+| Processor time on a loaded AMD EPYC (Zen 5), in ms | 100 messages | 1,000 | 10,000 |
+| --- | --- | --- | --- |
+| No change, `max_bytes=0` | 12 | 28 | 94 |
+| One edited message, `max_bytes=0` | 23 | 41 | 192 |
+| One edited message, and its step | 90 | 109 | 202 |

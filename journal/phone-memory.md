@@ -165,3 +165,63 @@ Peak MB of a process with only a phone's computations: two visits, two steps in 
 
 Of the 542 MB, 198 are library pages (PyTorch 94, LLVM 72), 199 the heap after the imports, 29 the tokenizer, model and kernels, 88 the matrices and 28 the steps. Both changes together would cost a quarter more time and still leave a whole
 phone above 600 MB, so neither was built.
+
+## With row prediction
+
+Four batches had given 299 MB. The dictionary fills only after about ten, so these runs have 14 to 24 batches. The shard was a **stand-in** with one block. One run each, on Zen 5.
+
+| Change, each on top of the last | Peak, MB |
+| --- | --- |
+| Before (4 batches, real shard) | 302 |
+| A forward pass in two parts (7 batches, real shard) | 295 |
+| The backward pass in four parts and without the output and the coder, and tiles of half the size (24 batches) | 312 |
+| **No further glibc arena** (20 batches) | 278 |
+| The same state as row 2, with `M_MMAP_THRESHOLD` of 1 MB (10 batches) | 265, at about 1.5 times the processor time |
+
+The last row is roughly the live memory. I took the gap for fragmentation of the computing thread's heap. `smaps` showed 56 MB in the arenas of the session's and the requests' threads, whose tops `malloc_trim` skips.
+The command had always used one arena, and the library had not. It now sets that one option, which affects the whole app, but only with glibc, so on no real phone.
+Smaller parts cost no time that the noise of 15% would show. A forward pass now has three.
+
+The whole job through `run_phone_session` then peaked at **317 MB**, so the short runs had misled me. There, the threads of the download had created their arenas before the runtime set the limit.
+With the limit set at the call's start, and a reference's frames parsed one at a time, the first 92 steps peaked at 284 MB, reached by step 30. That run was stopped, so epochs 3 to 5 are unmeasured with this change.
+
+### Storage
+
+The package (66 MB), its decoded copy (249 MB) and the references came to over 400 MB.
+
+| Option | Saves | Outcome |
+| --- | --- | --- |
+| Entropy-code the embedding's decoded rows: 4.3 instead of 5.5 bits | 15 MB | Too little |
+| Store only the symbols of the 30% of its rows that predict no other | About 10 MB | Too little |
+| Limit `phone.reference_budget_bytes` | Any | Rejected: it buys storage with keyframes |
+| **Empty a matrix's file once its decoded copy is durable** | 61 MB | Chosen, for `run_phone_session`, which owns its directory. A lost or outdated decoded file now costs its download. |
+
+The whole job still peaked at 433 MB in a run of one phone: its references reach 2.4 kB a token, of which the first visit leaves 1.5.
+
+## The whole job against a real shard
+
+One run of `benchmarks.phone.background_sessions` at commit b6116c56, in `splittune-phone`, on a machine with a load of about 130 on 32 cores. The session's limit of 4,000 s killed it after 305 steps, and a second one finished. Each epoch had all 64,000 tokens.
+
+| | Measured | Goal |
+| --- | --- | --- |
+| Peak resident memory, reached by step 48 | 288 MB | 300 |
+| Peak storage, at the end of the fourth epoch | **428 MB**: 262 of package, 156 of references and pages, 9 of database and journal | 400 |
+| Warm start with imports and checksums, five times | 1.05 to 1.20 s | 1.5 |
+| The same without cached bytecode | 1.9 to 3.1 s | |
+| Processor time | 16.9 minutes | |
+
+No simple change frees 28 MB without more traffic. On paper: the pages take 21 MB, but predict the next night's messages. Four of the codec's bases in 8 bits would save 17 MB, but only with 8-bit products.
+The last stored cut gradient of each batch takes about 13 MB in all, but predicts the fifth epoch's.
+
+## Simulated phones against release 0.4.0
+
+`benchmarks.speed.simulation_memory --seconds 130` with 32 distilgpt2 phones and 2,500 messages, alternately, on 4 cores of the same loaded machine and without cached bytecode.
+
+| | b6116c56 | cb0ce1d |
+| --- | --- | --- |
+| Phones a GB with their shared model, at the peak of all processes | 21.4, 11.5, 12.6 | 14.4, 13.8, 10.2 |
+| The median phone's private memory, MB | 25, 23, 22 | 33, 33, 33 |
+| First phone's start, s | 40, 25, 28 | 20, 23, 15 |
+| First receipt, s | 43, 30, 33 | 35, 36, 23 |
+
+The first row varies more between runs than between releases. The first phone starts later in all three pairs.

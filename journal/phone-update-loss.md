@@ -28,3 +28,11 @@ If the cost is proportional, each 1% of lost updates costs 0.03%, and 10% reach 
 well under a tenth of their updates. An orderly stop must send the open sum. Short sessions of an earlier release lost 31%, and complete ones 1 to 2%.
 
 Not tried: closing a phone-stream round on the steps' acknowledged tokens, so that losses do not lower the number of rounds.
+
+## A kill in every session
+
+    python -m benchmarks.phone.killed_sessions --data MESSAGES.jsonl --set model.name=EleutherAI/pythia-14m --set codec.name=none \
+        --set samples.batch_token_count=128 --set training.pace_phones=false --messages 200 --phones 12
+
+With every session killed after 19 steps, 4.5% of the steps had no phone update, and 6.2% with `--phones 8 --set training.round_token_count=16384` (one run each).
+The further gradients add about a fifth to a pythia-1b phone's training traffic (extrapolated).

@@ -58,3 +58,17 @@ a tuned learning rate, and noise on one tensor only, which would leave the other
 ## Decision
 None of the three is offered as protection. Shards are inside the trust boundary, and the documentation says
 so. The network, the shards' disks and their logs are outside it, through TLS and encrypted references.
+
+## The audit with default settings
+
+Linear probes, which need only the public model and a little other text, classify the decoded tensors of first-epoch steps.
+
+| Uplink tensor | Tokens tested | Recovered | Control | Whole messages |
+| --- | --- | --- | --- | --- |
+| cut activation | 3,550 | 99.6% | 0.6% | 97.8% |
+| head gradient | 3,550 | 100% | 2.5% | 100% |
+| the phone's adapter gradient | 1,381 distinct | 19.8% | 12.3% | no order is recovered |
+
+Measured on distilgpt2 with default settings and The Self-dialogue Corpus (Fainberg et al. 2018).
+The control is the same probe given the tensor of other text. Every figure
+is a lower bound; the adapter gradient's probe is weak, so its low figure is no evidence of protection.

@@ -25,5 +25,5 @@ one last round claims those that are saved.
 
 ## Earlier runs
 
-A run of an earlier release has no limit, since it may already be past one. The setting `use_planned_token_count` only marked plans of 0.3.0, [which counted too many tokens](private-rounds-after-upgrade.md).
+A run of an earlier release has no limit, since it may already be past one. The setting `use_planned_token_count` only marked plans of 0.3.0, [which counted too many tokens](bugs/private-rounds-after-upgrade.md).
 It is deleted, and such a plan is ignored: the early rounds of that run can be half as large as they were.

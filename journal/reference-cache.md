@@ -1,5 +1,7 @@
 # Reference cache: eviction that survives cyclic scans
 
+The [shared store of references](shared-references.md) has replaced this cache, its index and its benchmark.
+
 ## Problem
 References can outgrow a shard's disk, and every epoch reads all of them once. With a budget of 40% of the
 working set, at least 30% of later lookups had to hit, within the budget and with no step waiting for

@@ -36,6 +36,22 @@ AQ-SGD's results are not monotonic in its bits, and its activation error reaches
 the first epoch is large. No setting of it that was tried has equal accuracy; one with more bits would approach `int8`. No setting that was tried passes 4.3x without
 missing the limit, and the default codec is more than ten times smaller than any of them.
 
+## With row prediction
+At b6116c56. The real runs are a **stand-in** for the 1B job: distilgpt2 with 16-bit weights, four phones of 64 full samples (chat and `forum`), 5 epochs, and the coding of that size.
+Each is one run of `benchmarks.traffic`, so changes under 1% are noise. `benchmarks/results/traffic_joined_phones.jsonl` has the records.
+
+| Scheme | MB a phone, at the sockets | Perplexity against `none` | pythia-1b: MB of a full phone |
+| --- | --- | --- | --- |
+| `none` | 258.5 | | 5,362 |
+| **`calibrated`** | **7.5** | +0.05% | **48.5** |
+| `aq-2-4-3-2-first-6-8` | 51.9 | +1.4% | 1,035 |
+| `rank-16-64-64-32-first-10` | 61.3 | +1.6% | 1,185 |
+| `skip-0.1-0.03-0-0-int` | 80.7 | -0.06% | 1,637 |
+| `int-6-8-4-4` | 88.6 | +0.1% | 1,800 |
+
+In the last column, the first two rows are the [real runs'](where-the-time-goes.md#bytes-and-accuracy) training traffic. The rivals' are **extrapolated** to 64,000 tokens from the four tensors' frames of two emulated batches in 5 epochs.
+They omit the adapters, keep the settings that were tuned on distilgpt2, and have no perplexity. Skipping may save more in a long run.
+
 ## Wrong guesses
 - The first tuning used real asynchronous runs, before the optimizer's defaults were stable. Settings with more bits came out about 1% worse than those with
   fewer, which was noise. Tuning needs the deterministic trainer; only the final figures need the cluster.

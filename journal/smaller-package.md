@@ -117,3 +117,19 @@ The factor was chosen on these four figures. With the prior file it falls short:
 Sampling tasks now mix prompts, in batches of 96 sequences instead of 22. For distilgpt2's package that took 35 s of processor time for 12,000 tokens,
 against 99 s for 22,000. Row prediction and the check took back most of what that saved.
 Not tried: calibrating the profile beside the package, because loading a Transformers model changes PyTorch's default type for all threads.
+
+## Sizes of other packages
+
+| Model | `run/phone/` | Its weights in 16 bits | First `init` |
+| --- | --- | --- | --- |
+| pythia-1b | 74.6 MB: blocks 27.6, head 21.7, embedding 20.5, profile 4.3 | 614 MB | 13 min and 26 GB of memory on 8 cores |
+| pythia-1b, with `--languages en` | 64.8 MB: blocks 21.0, head 23.6, embedding 15.3, and the same profile | | 39 core-minutes, without the profile |
+| A rounded copy, with `--languages en` | 59.5 MB | | |
+| pythia-1b, with that and 10,000 messages as `--prior-file` | 52.8 MB | | |
+| distilgpt2 | 21.5 MB | 107 MB | 1.5 min on 4 cores |
+| SmolLM2-135M | 17.9 MB | 71 MB | 2 min on 4 cores |
+| Qwen3-1.7B's shape, **random weights** | 164 MB | | |
+| Gemma-3-1B's shape, **random weights** | 85 MB | | |
+
+The second is from b6116c56, and no run has trained with it. With the [long run's](where-the-time-goes.md#bytes-and-accuracy) 48.5 MB of training, it would give 113 MB.
+All rows but the first two are from 0.4.0 or earlier, when large packages had more noise. The last two are from `python -m benchmarks.package.random_checkpoint`. They predict all tokens alike.

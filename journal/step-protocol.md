@@ -52,7 +52,7 @@ Unchanged from protocol 1:
 
 ## Keeping or recomputing the first pass
 
-`python -m experiments.first_pass --model MODEL`: CPU seconds of one thread for 1,024 tokens, median and range.
+`python -m experiments.first_pass --model MODEL` at cb0ce1d: CPU seconds of one thread for 1,024 tokens, median and range.
 
 | | distilgpt2, 5 repeats | pythia-1b, 3 repeats |
 | --- | --- | --- |

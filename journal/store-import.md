@@ -7,6 +7,10 @@ needs no migration, a command that only reads can import into a temporary log, a
 with as many phone updates took 54 s (42 s of CPU, 311 MB; one run on a loaded machine, synthetic rows). The time is spread over building records and applying them.
 Extrapolated, 50 million steps take 90 minutes.
 
+**One event for each phone, not for each row.** The import built a dictionary, a record and a decoded sketch for each row, and the ledger decoded and encoded the phone and its history for each.
+Now rows go from tuples to one event for each phone and stream. 250,000 steps with as many phone updates, interleaved over 1,000 phones, took 25.3 s of CPU before and 12.2 s after (one run each on a
+loaded machine, synthetic rows in SQLite). Extrapolated, 50 million steps take 40 minutes. Half of what remains is the copy into the temporary file, which I left alone.
+
 **The fence commits after the copy.** It renames `runs.state`, which every transaction of every release reads, and the same transaction takes the copy and checks it. Fencing first
 would lock the old release out of a store that the import then refuses. Fencing one run by changing its ID would make old shards report a rollback.
 

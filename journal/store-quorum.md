@@ -108,3 +108,16 @@ inside one term returned. A disk cannot tell its confirmed tail from an unconfir
   it in each transaction adds one round trip to a write.
 - Pausing every PostgreSQL process but the WAL senders does not reproduce the frozen disk: 925b52a passed that test. Only a
   frozen loop device does, so that test needs root.
+
+## Failover times
+
+| Fault (`--faults`) | Longest gap between commits | Until all three are complete |
+| --- | --- | --- |
+| A member is killed (`kill`) | 0.2, 0.2, 0.4 s | 6.4, 7.4, 5.6 s after its start |
+| It is paused (`pause`) | 0.2, 0.2, 0.3 s | 5.7, 6.6, 5.2 s after it resumes |
+| It loses its disk (`wipe`) | 0.2, 0.3, 0.2 s | 5.9, 6.3, 7.1 s after its start |
+| It is killed with the leader (`kill-with-leader`) | 1.6, 1.0, 1.0 s | 4.1, 5.8, 5.5 s after its start |
+| All are killed and started (`kill-all`) | 3.9, 4.3, 3.1 s | |
+
+The figures are from `python -m benchmarks.promises.store_failover`, with about 500 entries, on three overloaded cores and one disk of an AMD EPYC (Zen 5). No commit was lost.
+The next leader starts at once there. [Guarantees](../docs/operating/guarantees.md#recovery-times) has the times that phones see.

@@ -1,5 +1,7 @@
 # Successive runs
 
+Runs now share one log, so nothing is copied between them: see [many-runs.md](many-runs.md). The rest describes the earlier design.
+
 ## Problem
 A second run from `--initial-adapter` was a separate deployment. It dropped `require-tokens` and the revocations. On reused
 addresses, a late phone got a certificate error and never the next run's URL. Phones that had trained in the first run

@@ -24,6 +24,22 @@ Except for the first, none of these was seen to fail.
 | A shard has a lease before it serves, and polls a version after the store has it. | Clients that do not retry wait for the shard. |
 | Dependencies and cached codec profiles differ between runs of one commit. | `constraints.txt` pins all releases, and the tests have their own cache. |
 
+A later failure was in `.ci/run-installed`, which chose a port by binding and closing a socket, and listened on it about 30 s later.
+It runs beside the test suites, and one of their servers took the port: the phone refused that server's certificate. Linux gives
+sockets with `SO_REUSEADDR` only the odd ports of the lower half of its range, so there are about 7,000 to collide in, not 28,000.
+The script and `test_listener.py` now hold a reservation, as all other tests did. The job also passes with an aggregator that starts 60 s late.
+
+Whole suites at a load average of about 100 on 32 cores found these:
+
+| Race | Change |
+| --- | --- |
+| `copytree` into a running store member fails if the member deletes an obsolete blob between its copy and its `utime`. | The old disk is copied file by file, and a deleted copy is skipped. |
+| An admission that travels with a step was not granted, so the next offer had one more page, and the dictionary merged one step earlier. 3 of 14 phones saw that. | The expected count follows from the recorded offers. |
+| A store is replaced by its backup, and the scrubber rewrites the lost entries before `recover`. The lost blobs are reported only after it, so the run stays open. | The test first repeated `recover`. [The recovery now finds those blobs itself](deleted-epochs.md#recoveries-beside-running-aggregators). |
+
+One run on an idle machine found a race in the product. Linux shows an append that crosses a page boundary one page at a time, so `read_history` read
+half a line, skipped it, and then refused the remainder, which began with a quote. It now stops at a line without a newline.
+
 Two remain:
 
 - Python ignores a `KeyboardInterrupt` in a finalizer. Of 600 interrupts during `read_status`, 9 were ignored and 2 gave a

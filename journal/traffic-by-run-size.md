@@ -53,7 +53,7 @@ With the codec at a fraction of 0.5 and the control's settings:
 | 0.16, 0.93 | 104 | +0.6% | +1.2% |
 
 So half of the schedule costs about 1%. I had also expected it to shrink the activation's residuals. They took 26 bytes with it and 29 without, and on pythia-1b 243 and 245: they pay for precision, not for change.
-It is off by default, as `data_rich_phone_fraction`. pythia-14m keeps a third of its adapters on the phone and pythia-1b an eighth, so a data-rich 1B run may lose less. None could be afforded.
+It was an option up to 0.4.0, and [a selection of steps](phone-step-sampling.md) replaced it. pythia-14m keeps a third of its adapters on the phone and pythia-1b an eighth, so a data-rich 1B run may lose less. None could be afforded.
 
 ## The run of 161 MB
 One earlier run of four pythia-1b phones spent 1,563 bytes a token on five cut gradients. **I did not reproduce it.** Four phones of chat took 253, and four of `forum`, at a learning rate of 0.003, took 269. No frame had more than 74.

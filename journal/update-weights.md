@@ -1,6 +1,7 @@
 # The weight of an update
 
 Shards sum updates before the aggregator sees them, so any defence must act on one update at a time. This entry has the stateless rules first, and then the rules of 0.2.0 to 0.4.0 that they replaced.
+A later rule covers [large phones that finish alone](dominant-phones.md).
 
 ## The problem
 
@@ -63,7 +64,7 @@ for the honest steps that were still in flight, and the [short exported average]
 
 ## Tokens without weight must not count
 
-The ledger's [discount](repetitive-phone-schedule.md) was deleted, since a phone with half of the tokens cost only 1.2% without it. **That was too small a test.** With 600 automatic replies beside the bundled example, which have over four times its tokens, the old bug was back.
+The ledger's [discount](bugs/repetitive-phone-schedule.md) was deleted, since a phone with half of the tokens cost only 1.2% without it. **That was too small a test.** With 600 automatic replies beside the bundled example, which have over four times its tokens, the old bug was back.
 pythia-14m, 4 epochs, two seeds:
 
 | Rules | Perplexity |
@@ -77,8 +78,7 @@ pythia-14m, 4 epochs, two seeds:
 `f` comes from a sum that the schedule already keeps for the average, so nothing is stored for it. It is at least 0.1, and so amplifies the weights of a run in which all are low by up to ten times. Hence the square in the repetition weight, and
 the rule that a single row between two marks does not count: packed old text has one for each message.
 
-What `f` does not correct: such tokens still raise the copy limit, the coding noise and the size of rounds, and lower the weight decay. The better design is probably on the phone: a batch with the weight 0 need be neither planned nor sent. That would also save its bytes, and all of a later run's old text.
-A few new messages [in a batch of old ones](bugs/new-messages-beside-old.md) now have a lower weight than in 0.4.0, about 0.1 of the rate instead of 0.35 with a sixteenth of new rows. That was not measured.
+`f` does not correct the copy limit, the coding noise, the size of rounds or the weight decay. So a phone now [leaves such text out](repeated-text-on-the-phone.md), and `f` remains for faulty phones.
 
 ## The phone returns its steps' weight
 
@@ -91,14 +91,28 @@ A few new messages [in a batch of old ones](bugs/new-messages-beside-old.md) now
 
 ## Results
 
-[The manual](../docs/reference/accuracy.md#faulty-and-unusual-phones) has the table of the final rules, and [the chain of secrets](../docs/operating/security.md#successive-runs). The rules changed while the runs were going, so the records name their commits:
+[The manual](earlier-measurements.md#faulty-and-unusual-phones) has the table of the final rules, and [the chain of secrets](../docs/operating/security.md#successive-runs).
+A run of distilgpt2 with 1.8 million tokens takes two hours of a core, so the design shares runs:
 
-- The unsteered runs predate the loss rule and the last two changes of the schedule.
-- The honest runs, garbage, and all cases that come last predate `f` and the square. The other cases are paired with those honest runs, so their changes include the noise between versions.
-- The flipped and the scaled runs are equal, since both have the weight 0. The cases that come last repeat the honest run until their phones join, so their differences have almost no noise.
+- **All kinds are in one run**, with 6% of the tokens each, and so 24% together. If no kind helps, a pass implies each kind's pass. Their mean weights were 0.0007 (repetitive), 0 (scaled and flipped) and 0.008 (garbage).
+  The mean cost of 0.18% has a standard error of 0.25%.
+- **A shard with four phones is the same run.** A weight depends only on its own update and on the manifest, so any division of the phones among shards gives the same weights. A whole *run* of four phones was not measured.
+- **A restart loses only references**, so the emulation clears them, four times. The steps in flight keep their weights, which the phones hold. `tests/end_to_end/test_update_weights.py` has a restart and four phones on real servers, without a perplexity.
+- The flipped and the scaled runs are equal, since both have the weight 0. The cases that come last repeat the honest run until their phones join, so their differences have almost no noise. They predate `f` and the square.
 
-Not run: the third seed of the spread flipped and scaled cases, 2 of the 12 planned minority runs, the cases with four phones or with the added phones in the middle, a data-rich run, a run at 1B with the final rules, and any real pair.
-No emulation has a restart or a small shard, since the rules keep no state there. `tests/end_to_end/test_update_weights.py` has both on real servers. In no run with the final rules did an honest update have a weight below 1.
+Below the size that was asked for: every run here has 210,000 planned tokens instead of 1.8 million, and the minority runs have 65,000. All are emulations. Only one unsteered honest run has the [final exported average](export-average.md#a-steeper-lower-limit),
+which does not change a steered run. No unusual phone was tried in a data-rich run or at 1B.
+
+### With row prediction and the compensated package
+
+The same benchmark at b6116c56, with three seeds each. The minority runs were not repeated.
+
+| Case | Perplexity by seed | Mean change (worst) | Against |
+| --- | --- | --- | --- |
+| `honest` | 60.13, 60.44, 60.61 | -0.11% (+0.27%) | 0.4.0 |
+| `honest-unsteered` | 62.02, 62.33, 61.50 | -0.66% (-0.04%) | 0.4.0 |
+| `all-kinds` | 60.22, 60.46, 60.94 | +0.24% (+0.54%) | `honest` |
+| `repetitive-first` | 60.57, 60.71, 60.91 | +0.56% (+0.74%) | `honest` |
 
 ## The rules of 0.2.0 to 0.4.0
 
@@ -124,7 +138,7 @@ A clipped update is still the largest of its round. A weight that falls faster t
 3 to 5 times the median norm, so it is caught too.
 
 A tight limit harms honest phones whose language the model has yet to learn: with no harmful phone, the third rule was 1.0% worse than
-the second. The choice is 2.5 and the fifth power. [update-weight-statistics.md](update-weight-statistics.md) says which updates set the median.
+the second. The choice is 2.5 and the fifth power. [update-weight-statistics.md](bugs/update-weight-statistics.md) says which updates set the median.
 That rule [locked out a minority language](bugs/minority-language.md), so plausible outliers of the shard stream are now only clipped.
 
 **A flipped sign at the normal size is not detected.** Its norm rises to only 1.4 to 1.6 times the median. The table shows a bad case,

@@ -12,14 +12,18 @@ from pathlib import Path
 
 from splittune.cli.admin_client import send_admin_request
 from splittune.config.loading import build_settings, format_settings
+from splittune.config.store_url import get_store_directory
 from splittune.ledger.records import RunState
 from splittune.monitoring import METRICS_FILE_NAME
+from splittune.objects.cache import CACHE_DIRECTORY_NAME
 from splittune.phone.history import HISTORY_FILE_NAME, read_history
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.trainer import train_phone
 from splittune.processes import exit_with_parent
 from splittune.protocol.messages import AdminRequest
+from splittune.references.names import build_phone_prefix
 from splittune.run.initialization import initialize_run
+from splittune.run.previous_run import PreviousRun
 from splittune.simulation.local_cluster import LocalCluster, reserve_shard_urls
 from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
@@ -37,7 +41,7 @@ import pathlib, sys
 from splittune.aggregator.process import serve_run
 from splittune.run.directory import RunDirectory
 
-serve_run(RunDirectory(pathlib.Path(sys.argv[1])), lambda ledger, **keywords: [])
+serve_run(RunDirectory(pathlib.Path(sys.argv[1])), lambda header: lambda ledger, **keywords: [])
 """
 
 
@@ -73,10 +77,38 @@ def list_files(directory):
     return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
 
 
+def get_reference_directory(run, phone_id=None):
+    """Return the shards' shared directory in a `file:` store, or one phone's part of it."""
+    access = run.ledger_access
+    prefix = build_phone_prefix(access.log_id, phone_id) if phone_id else access.log_id.hex()
+    return get_store_directory(access.store.url) / CACHE_DIRECTORY_NAME / prefix
+
+
+def list_reference_files(run, phone_id=None):
+    return [path for path in list_files(get_reference_directory(run, phone_id)) if path.suffix == ".ref"]
+
+
+def write_reference_file(run, phone_id, run_id, batch_id):
+    path = get_reference_directory(run, phone_id) / f"{(run_id + batch_id).hex()}.ref"
+
+    def try_write():
+        # The sweep removes empty directories.
+        with contextlib.suppress(FileNotFoundError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            return path.write_bytes(b"reference")
+
+    wait_until(try_write)
+
+
 def read_events(directory, event_type):
     """Return the events of one type from all histories under `directory`."""
-    paths = [path for path in list_files(directory) if path.name == HISTORY_FILE_NAME]
-    return [event for path in paths for event in read_history(path) if isinstance(event, event_type)]
+    events = []
+    for path in list_files(directory):
+        # A running fleet may erase a phone's directory.
+        with contextlib.suppress(FileNotFoundError):
+            if path.name == HISTORY_FILE_NAME:
+                events += [event for event in read_history(path) if isinstance(event, event_type)]
+    return events
 
 
 class Harness:
@@ -97,6 +129,19 @@ class Harness:
         self.ledger = self.run.open_ledger()
         self.runtime = PhoneRuntime(self.run.bundle)
         self.phones_directory = directory / "run" / "phones"
+
+    def add_run(self, name, values=None, audience=None, **options):
+        """Add a run to the deployment, with `values` instead of the first run's settings."""
+        settings = build_settings(values or {}, self.settings)
+        return initialize_run(
+            self.directory / name,
+            settings.get_run_settings(),
+            settings.store,
+            shard_urls=self.shard_urls,
+            previous=PreviousRun(directory=self.run),
+            audience=audience,
+            **options,
+        )
 
     def start_shard(self, index, url=None, *extra_options):
         name = f"shard-{index}"

@@ -6,7 +6,6 @@ Import the fixtures that a module uses, with those that they use.
 import contextlib
 import os
 import secrets
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -26,14 +25,9 @@ from splittune.upgrade.store.postgresql_programs import (
 )
 from tests.faults.proxy import reserve_port
 from tests.polling import wait_until
+from tests.programs import find_program
 
 BUCKET_NAME = "ledger"
-
-
-def find_program(name, directory):
-    program = shutil.which(name) or shutil.which(name, path=directory)
-    assert program, f"{name} is not installed; run `bash .ci/install-store --tests`"
-    return program
 
 
 class PostgresqlServer(contextlib.ExitStack):
@@ -104,7 +98,7 @@ class PostgresqlServer(contextlib.ExitStack):
             f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
             "pool_mode = transaction\nauth_type = trust\nauth_file = users.txt\nserver_login_retry = 1\n"
         )
-        command = [find_program("pgbouncer", "/usr/sbin"), "pgbouncer.ini"]
+        command = [find_program("pgbouncer"), "pgbouncer.ini"]
         self.callback(self.enter_context(start_program(command, self.directory)).kill)
         wait_until(lambda: psycopg.pq.PGconn.ping(build_postgresql_url(port).encode()) == psycopg.pq.Ping.OK)
         return port
@@ -131,7 +125,7 @@ class S3Server(contextlib.ExitStack):
     def start(self):
         addresses = [f"--address=127.0.0.1:{self.port}", f"--console-address=127.0.0.1:{self._console_port}"]
         self.process = subprocess.Popen(
-            [find_program("minio", "/opt/splittune-minio/bin"), "server", "--quiet", *addresses, "data"],
+            [find_program("minio"), "server", "--quiet", *addresses, "data"],
             cwd=self.directory,
             env={
                 "PATH": os.defpath,

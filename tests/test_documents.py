@@ -36,6 +36,7 @@ def test_example_configuration_is_valid():
     "name",
     [
         "docs/operating/deployment.md",
+        "docs/operating/kubernetes.md",
         "docs/operating/operations.md",
         "docs/operating/monthly-cycle.md",
         "deploy/systemd/splittune-shard.service",

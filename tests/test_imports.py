@@ -9,7 +9,7 @@ import splittune
 
 LAYERS = (
     {"errors", "event_loop", "futures", "sockets", "threads", "processes", "example", "kernels"},
-    {"files", "forking", "monitoring"},
+    {"files", "forking", "locales", "monitoring"},
     {"config"},
     {"model", "objects"},
     {"codec", "commitlog", "replica"},
@@ -23,6 +23,7 @@ LAYERS = (
     {"aggregator"},
     {"report"},
     {"simulation", "audit"},
+    {"planning"},
     {"cli"},
 )
 LAYER_INDEXES = {name: index for index, names in enumerate(LAYERS) for name in names}
@@ -46,8 +47,13 @@ def test_aggregator_imports_only_the_listener_from_the_shard():
     assert statements <= {"from splittune.shard.api import listener"}
 
 
+def test_fleet_imports_no_torch():
+    script = "import sys, splittune.cli.progress, splittune.simulation.fleet; print(*sys.modules)"
+    assert "torch" not in subprocess.check_output([sys.executable, "-c", script], text=True).split()
+
+
 def test_phone_imports_no_server_library():
     script = "import sys, splittune.phone.app, splittune.codec.registry; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert "splittune.phone.session.trainer" in modules
-    assert not modules & {"transformers", "peft", "aiohttp", "splittune.ledger"}
+    assert not modules & {"torch", "transformers", "peft", "aiohttp", "splittune.ledger"}

@@ -11,7 +11,8 @@ ROOT = Path(__file__).parents[1]
 PHONE_PROGRAM = """
 import sys
 
-absent = "transformers peft matplotlib huggingface_hub psycopg aiohttp prometheus_client scipy"
+absent = "torch psutil safetensors transformers peft matplotlib huggingface_hub psycopg aiohttp"
+absent += " prometheus_client scipy"
 sys.modules.update(dict.fromkeys(absent.split()))
 
 import splittune

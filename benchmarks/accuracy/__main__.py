@@ -8,10 +8,9 @@ appended to it as a JSON line, and its tables are printed. Stock PEFT measures t
 
 import argparse
 import itertools
-import json
 from pathlib import Path
 
-from benchmarks.accuracy.cases import CASE_NAMES, Job, run_job
+from benchmarks.accuracy.cases import CASE_NAMES, Job, append_record, read_records, run_job
 from benchmarks.accuracy.tables import format_tables
 from splittune.config.model import ModelSettings
 
@@ -36,10 +35,6 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def read_records(path: Path) -> list[dict]:
-    return list(map(json.loads, path.read_text().splitlines())) if path.exists() else []
-
-
 def main() -> None:
     arguments = parse_arguments()
     assignments = dict(assignment.split("=", 1) for assignment in arguments.set)
@@ -50,11 +45,8 @@ def main() -> None:
             if name.startswith("centralized.") == (case == "centralized")
         }
         job = Job(model=arguments.model, corpus=corpus, case=case, seed=seed, overrides=overrides)
-        if any(job.key.items() <= record.items() for record in read_records(arguments.results)):
-            continue
-        record = job.key | run_job(job, arguments.keep_runs)
-        with arguments.results.open("a") as file:
-            file.write(json.dumps(record) + "\n")
+        if not job.is_recorded(arguments.results):
+            append_record(arguments.results, job.key | run_job(job, arguments.keep_runs))
     print(format_tables(read_records(arguments.results)))
 
 

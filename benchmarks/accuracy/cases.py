@@ -57,12 +57,28 @@ class Job:
         return dataclasses.asdict(self) | {"corpus": self.corpus.name}
 
     @property
+    def name(self) -> str:
+        return f"{Path(self.model).name}-{self.corpus.name}-{self.case}-{self.seed}"
+
+    @property
     def training_path(self) -> Path:
         return self.corpus / "train.jsonl"
 
     @property
     def held_out_path(self) -> Path:
         return self.corpus / "held_out.jsonl"
+
+    def is_recorded(self, results_path: Path) -> bool:
+        return any(self.key.items() <= record.items() for record in read_records(results_path))
+
+
+def read_records(path: Path) -> list[dict[str, Any]]:
+    return list(map(json.loads, path.read_text().splitlines())) if path.exists() else []
+
+
+def append_record(path: Path, record: dict[str, Any]) -> None:
+    with path.open("a") as file:
+        file.write(json.dumps(record) + "\n")
 
 
 def run_stock_peft(job: Job, *options: object) -> dict[str, Any]:
@@ -117,7 +133,7 @@ def run_job(job: Job, runs_directory: Path | None) -> dict[str, Any]:
     with (
         contextlib.nullcontext(runs_directory) if runs_directory else tempfile.TemporaryDirectory() as parent
     ):
-        directory = Path(parent) / f"{Path(job.model).name}-{job.corpus.name}-{job.case}-{job.seed}"
+        directory = Path(parent) / job.name
         summary = simulate(job.training_path, directory, settings, evaluation_data=job.held_out_path)
         stock_result = run_stock_peft(job, "evaluate", "--adapter", directory / "adapter")
     return stock_result | {"summary": dataclasses.asdict(summary)}

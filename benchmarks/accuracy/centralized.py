@@ -5,9 +5,9 @@
 
 `stock` uses the libraries' defaults: float32, with the model's dropout, and 8 padded samples in each forward
 pass. `tuned` uses splittune's precision, no dropout, and passes of samples of equal or similar length, which
-is fastest. `shuffled` is like `tuned`, but draws each step's samples at random, which is most accurate. All
-take one clipped Adam step for about `--round-tokens` tokens. Only the data handling and the choice of
-precision come from splittune. The last line of output is a JSON object.
+is fastest. `shuffled` draws each step's samples at random and uses float32, which is most accurate: bfloat16
+costs pythia-14m 40% of perplexity. All take one clipped Adam step for about `--round-tokens` tokens. Only the
+data handling and the choice of precision come from splittune. The last line of output is a JSON object.
 """
 
 import argparse
@@ -187,8 +187,8 @@ def main() -> None:
     result: dict[str, float] = {"held_out_token_count": count_tokens(held_out_samples)}
     # Every perplexity is computed in float32, whatever the precision of training.
     if arguments.command != "evaluate":
-        is_tuned = arguments.mode != "stock"
-        torch.set_flush_denormal(is_tuned)
+        is_tuned = arguments.mode == "tuned"
+        torch.set_flush_denormal(arguments.mode != "stock")
         trained = create_lora_model(
             spec, select_backend(ComputeSettings()).matrix_dtype if is_tuned else torch.float32
         )

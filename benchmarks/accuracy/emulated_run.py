@@ -14,18 +14,19 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from benchmarks.accuracy.arrivals import Step
-from splittune.codec.interface import AdapterCodec, Reference
+from splittune.codec.interface import AdapterCodec, Dictionary, Reference
 from splittune.config.run import RunSettings
 from splittune.model.adapters import initialize_adapters
 from splittune.model.batch import TokenBatch
 from splittune.model.spec import ModelSpec
+from splittune.references.pages import PagePlan, PageTable, build_dictionary, create_page
 from splittune.training.clip_norms import measure_clip_norms
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
-from splittune.training.update_weight import weigh_update
+from splittune.training.update_weight import compute_share_factor, weigh_update
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,7 +46,9 @@ class StepRequest:
     step: Step
     references: tuple[Reference, ...]
     """The phone's and the shard's."""
+    dictionary: Dictionary | None = None
     traffic_plan: TrafficPlan
+    sends_cut_gradient: bool = True
     phone_canonical: bytes
     shard_weights: np.ndarray
 
@@ -55,6 +58,7 @@ class StepReply:
     phone_gradient: np.ndarray
     shard_gradient: np.ndarray
     references: tuple[Reference, ...]
+    page: tuple[bytes, ...] = ()
     byte_counts: dict[str, int]
     activation_error: float
     weighted_token_count: int
@@ -75,7 +79,10 @@ class AdmittedStep:
     token_count: int
     phone_canonical: bytes
     phone_version_number: int
+    sends_cut_gradient: bool
+    page_plan: PagePlan | None
     shard_version_number: int = 0
+    weighted_token_count: int = 0
     reply: Future[StepReply] = field(default_factory=Future)
 
 
@@ -163,11 +170,14 @@ class EmulatedRun:
         self.phone_stream = EmulatedStream(optimizers.phone, weights[0], clip_norms.phone)
         self.shard_stream = EmulatedStream(optimizers.shard, weights[1], clip_norms.shard)
         self.references: dict[tuple[int, int], tuple[Reference, ...]] = {}
+        self.page_tables: dict[int, PageTable] = collections.defaultdict(PageTable)
         self.byte_counts: dict[str, list[int]] = collections.defaultdict(
             lambda: [0] * settings.training.epochs
         )
         self.max_activation_error = 0.0
         self._settings = settings.training
+        self._seed = settings.seed
+        self._uses_dictionary = settings.codec.uses_dictionary
         self._adapter_codec = adapter_codec
         self._phones = phones
         self._capacity = capacity
@@ -178,6 +188,11 @@ class EmulatedRun:
         self._canonical = adapter_codec.quantize(self.phone_stream.weights, None)
         self._canonical_version_number = 0
         self._held_versions: dict[int, tuple[int, bytes | None]] = {}
+        self._planned_token_counts: dict[int, int] = {}
+        self._remaining_token_counts: dict[int, int] = {}
+        """Of the phones that have joined and not finished."""
+        self._peak_phone_count = 0
+        self._step_counts = collections.Counter[int]()
         self._unsent_updates: dict[int, Update] = {}
         self._uplink: collections.deque[AdmittedStep] = collections.deque()
         self._computing: collections.deque[AdmittedStep] = collections.deque()
@@ -190,6 +205,8 @@ class EmulatedRun:
         token_count = self._settings.epochs * sum(
             batch.layout.token_count for batch in self._phones[phone_index]
         )
+        self._planned_token_counts[phone_index] = self._remaining_token_counts[phone_index] = token_count
+        self._peak_phone_count = max(self._peak_phone_count, len(self._remaining_token_counts))
         self._progress = replace(
             self._progress,
             reported_token_count=self._progress.reported_token_count + token_count,
@@ -198,13 +215,21 @@ class EmulatedRun:
 
     def admit_step(self, step: Step) -> None:
         self.join_phone(step.phone_index)
-        version_number, canonical = self._sync_adapters(step)
+        trains_phone_adapters = self._plan_traffic(self._progress).trains_phone_adapters(
+            random.Random(f"{self._seed} {step.phone_index}").randbytes(16),
+            self._step_counts[step.phone_index],
+            self._settings.epochs * len(self._phones[step.phone_index]),
+        )
+        self._step_counts[step.phone_index] += 1
+        version_number, canonical = self._sync_adapters(step, trains_phone_adapters)
         self._uplink.append(
             AdmittedStep(
                 step=step,
                 token_count=self._phones[step.phone_index][step.batch_index].layout.token_count,
                 phone_canonical=canonical,
                 phone_version_number=version_number,
+                sends_cut_gradient=trains_phone_adapters,
+                page_plan=self._plan_page(step),
             )
         )
         while count_tokens(self._uplink) > self._get_link_token_count():
@@ -225,17 +250,26 @@ class EmulatedRun:
         self.shard_stream.close_round(self._progress)
         return np.concatenate([self.phone_stream.state.average, self.shard_stream.state.average])
 
-    def _sync_adapters(self, step: Step) -> tuple[int, bytes]:
+    def _sync_adapters(self, step: Step, trains_phone_adapters: bool) -> tuple[int, bytes]:
         """Return the number and the canonical form of the version on which the phone computes `step`."""
         number, canonical = self._held_versions[step.phone_index]
         traffic_plan = self._plan_traffic(self._progress)
-        max_version_lag = traffic_plan.compute_max_version_lag(self._plan_rounds().phone_round_token_count)
+        max_version_lag = traffic_plan.compute_max_version_lag(
+            self._plan_rounds().phone_round_token_count, trains_phone_adapters
+        )
         if canonical is None or self.phone_stream.version_number - number > max_version_lag:
             frame = self._adapter_codec.encode_sync(self._canonical, canonical)
             self.byte_counts["adapter_sync"][step.epoch_index] += len(frame)
             number, canonical = self.phone_stream.version_number, self._canonical
             self._held_versions[step.phone_index] = (number, canonical)
         return number, canonical
+
+    def _plan_page(self, step: Step) -> PagePlan | None:
+        """A step is predicted only from the pages of steps that were saved before its admission."""
+        has_dictionary = self._uses_dictionary and len(self._phones[step.phone_index]) > 1
+        if step.epoch_index or not has_dictionary:
+            return None
+        return self.page_tables[step.phone_index].plan_page(step.batch_index)
 
     def _plan_rounds(self) -> RoundPlan:
         """Return the run's plan, with its limits lowered to the capacity."""
@@ -246,7 +280,7 @@ class EmulatedRun:
             self._progress,
             capacity.computing_token_count,
             admitted_token_count,
-            self._plan_traffic(self._progress).phone_end_token_count,
+            self._plan_traffic(self._progress).phone_step_fraction,
         )
         return replace(
             plan,
@@ -268,11 +302,14 @@ class EmulatedRun:
         ):
             self._finish_pass(self._computing.popleft())
         admitted.shard_version_number = self.shard_stream.version_number
+        plan = admitted.page_plan
         admitted.reply = self._submit_step(
             StepRequest(
                 step=admitted.step,
                 references=self.references.get(key, (Reference(), Reference())),
+                dictionary=plan and build_dictionary(b"", plan.pages.values(), plan.merges_pages),
                 traffic_plan=self._plan_traffic(self._progress),
+                sends_cut_gradient=admitted.sends_cut_gradient,
                 phone_canonical=admitted.phone_canonical,
                 shard_weights=self.shard_stream.weights,
             )
@@ -283,16 +320,30 @@ class EmulatedRun:
         step = admitted.step
         reply = admitted.reply.result()
         self.references[step.phone_index, step.batch_index] = reply.references
+        if admitted.page_plan is not None:
+            self.page_tables[step.phone_index].release_slot(step.batch_index)
+            if reply.page:
+                self.page_tables[step.phone_index].add_page(admitted.page_plan, create_page(b"", reply.page))
         self.max_activation_error = max(self.max_activation_error, reply.activation_error)
         for name, byte_count in reply.byte_counts.items():
             self.byte_counts[name][step.epoch_index] += byte_count
+        share_factor = compute_share_factor(
+            self._planned_token_counts[step.phone_index],
+            len(self._remaining_token_counts),
+            self._peak_phone_count,
+            self._progress,
+        )
+        admitted.weighted_token_count = math.ceil(share_factor * reply.weighted_token_count)
+        self._remaining_token_counts[step.phone_index] -= admitted.token_count
+        if not self._remaining_token_counts[step.phone_index]:
+            del self._remaining_token_counts[step.phone_index]
         acknowledged_token_count = self._progress.acknowledged_token_count + admitted.token_count
         self._progress = replace(self._progress, acknowledged_token_count=acknowledged_token_count)
         update = Update(
             phone_index=step.phone_index,
             gradient=reply.shard_gradient,
             token_count=admitted.token_count,
-            weighted_token_count=reply.weighted_token_count,
+            weighted_token_count=admitted.weighted_token_count,
             version_number=admitted.shard_version_number,
         )
         self.shard_stream.add_update(update, self._plan_rounds().shard_round_token_count, self._progress)
@@ -305,9 +356,6 @@ class EmulatedRun:
         gradient = admitted.reply.result().phone_gradient
         if not gradient.size:
             self._send_phone_update(step)
-            if not self._unsent_updates:
-                self.phone_stream.close_round(self._progress)  # As `round_timeout_seconds` would.
-                self._publish_phone_version()
             return
         empty_update = Update(
             phone_index=step.phone_index,
@@ -319,7 +367,7 @@ class EmulatedRun:
         update = self._unsent_updates.setdefault(step.phone_index, empty_update)
         update.gradient += gradient
         update.token_count += admitted.token_count
-        update.weighted_token_count += admitted.reply.result().weighted_token_count
+        update.weighted_token_count += admitted.weighted_token_count
         is_stale = admitted.phone_version_number > update.version_number
         is_full = update.token_count >= self._plan_rounds().max_summed_token_count
         if step.ends_session or is_stale or is_full:

@@ -25,13 +25,14 @@ import torch
 
 from benchmarks.accuracy.arrivals import ORDERS, plan_phone_steps
 from benchmarks.accuracy.corpora import SPLIT_SEED, truncate_users
+from benchmarks.accuracy.emulated_phone import EmulatedPhoneModel
 from benchmarks.accuracy.emulated_run import Capacity, EmulatedRun, StepReply, StepRequest
 from splittune.codec.interface import Codec, StepContext
 from splittune.codec.registry import build_profile, create_codec
 from splittune.codec.weights.builder import build_model_files
-from splittune.codec.weights.package import PackageWeights
 from splittune.codec.weights.package_files import write_package_files
 from splittune.codec.weights.shard_model import create_shard_model
+from splittune.codec.weights.torch_package import PackageWeights
 from splittune.config.data import DataFileSettings
 from splittune.config.loading import Settings, build_settings
 from splittune.config.model import ComputeSettings
@@ -39,10 +40,9 @@ from splittune.config.run import RunSettings
 from splittune.model.backend import select_shard_precision, use_threads
 from splittune.model.batch import TokenBatch
 from splittune.model.checkpoint import Checkpoint
-from splittune.model.parts import PhoneModel, ShardModel
+from splittune.model.parts import ShardModel
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.phone.data.batches import group_samples, tokenize_messages
-from splittune.phone.data.phrase_filter import PhraseFilter, add_filter_hashes, encode_filter_hashes
 from splittune.phone.data.reader import Messages, hold_out_users, read_messages
 from splittune.phone.data.repetition import RepetitionCounter
 from splittune.processes import count_usable_cores
@@ -60,7 +60,7 @@ class StepWorker:
     seed: int
     phones: list[list[TokenBatch]]
     codec: Codec
-    phone_model: PhoneModel
+    phone_model: EmulatedPhoneModel
     shard_model: ShardModel
 
     def serve_request(self, request: StepRequest) -> StepReply:
@@ -72,10 +72,11 @@ class StepWorker:
                 StepContext(
                     layout=batch.layout,
                     reference=reference,
+                    dictionary=request.dictionary,
                     epoch_index=step.epoch_index,
                     run_progress=request.traffic_plan.run_progress,
                     gradient_noise_factor=request.traffic_plan.gradient_noise_factor,
-                    sends_cut_gradient=request.traffic_plan.trains_phone_adapters,
+                    sends_cut_gradient=request.sends_cut_gradient,
                     random_generator=np.random.default_rng([*step_seed, side_index]),
                 )
             )
@@ -98,6 +99,7 @@ class StepWorker:
                 extend_reference(reference, *link) if (link := coder.build_link()) else reference
                 for reference, coder in zip(request.references, coders, strict=True)
             ),
+            page=coders[0].build_page(),
             byte_counts={kind.name.lower(): len(frame) for kind, frame in result.frames.items()},
             activation_error=coders[0].max_activation_error,
         )
@@ -111,33 +113,16 @@ def _serve_request(request: StepRequest) -> StepReply:
     return _worker.serve_request(request)
 
 
-def build_batches(
-    messages: Messages,
-    spec: ModelSpec,
-    settings: RunSettings,
-    filters: dict[str, bytes] | None = None,
-    has_earlier_runs: bool = False,
-) -> list[list[TokenBatch]]:
-    """Return each user's batches, and add their phrases to that user's phrase filter in `filters`."""
+def build_batches(messages: Messages, spec: ModelSpec, settings: RunSettings) -> list[list[TokenBatch]]:
+    """Return each user's batches. They keep the repeated messages that a real phone would leave out."""
     tokenizer = load_tokenizer(spec)
-    users: list[list[TokenBatch]] = []
-    for user, texts in messages.items():
+    users = []
+    for texts in messages.values():
         counter = RepetitionCounter(
-            tokenizer,
-            settings.samples.max_phrase_repetitions,
-            eos_token_id=spec.eos_token_id,
-            phrase_filter=PhraseFilter(bytes(16), filters[user]) if filters else None,
-            has_earlier_runs=has_earlier_runs,
+            tokenizer, settings.samples.max_phrase_repetitions, eos_token_id=spec.eos_token_id
         )
-        users.append([])
-        for samples in group_samples(
-            tokenize_messages(texts, tokenizer, spec, settings.samples), settings.samples
-        ):
-            users[-1].append(counter.mark_batch(samples))
-            if filters:
-                filters[user] = add_filter_hashes(
-                    filters[user], [encode_filter_hashes(counter.hash_filter_phrases(samples))]
-                )
+        samples = tokenize_messages(texts, tokenizer, spec, settings.samples)
+        users.append(list(map(counter.mark_batch, group_samples(samples, settings.samples))))
     token_count = sum(batch.layout.token_count for batches in users for batch in batches)
     progress = RunProgress(reported_token_count=settings.training.epochs * token_count)
     copy_limit = compute_copy_limit(
@@ -153,15 +138,19 @@ def create_worker(
     settings: RunSettings,
     messages: Messages,
     codec: Codec | None = None,
-    phone_model: PhoneModel | None = None,
+    phone_model: EmulatedPhoneModel | None = None,
     shard_model: ShardModel | None = None,
+    thread_count: int = 1,
 ) -> StepWorker:
+    """`thread_count` is that of the phone's products."""
     torch.set_num_threads(1)
     spec = inspect_model(settings.model)
     if codec is None:
         profile = build_profile(settings.codec, spec, lambda stage, fraction: None)
         codec = create_codec(settings.codec, spec, profile, settings.training, ComputeSettings())
-    phone_model, repair = (phone_model, None) if phone_model else load_phone_model(settings, spec)
+    phone_model, repair = (
+        (phone_model, None) if phone_model else load_phone_model(settings, spec, thread_count)
+    )
     shard_head = phone_model.head.replace_logit_weights(Checkpoint(spec.directory, spec.architecture))
     compute = select_shard_precision(
         settings.compute if isinstance(settings, Settings) else ComputeSettings()
@@ -183,15 +172,17 @@ def train_adapters(
     active_phone_count: int | None,
     worker_count: int,
     initial_weights: np.ndarray | None = None,
+    thread_count: int = 1,
 ) -> tuple[np.ndarray, EmulatedRun]:
-    """Return the exported adapters, and the finished run."""
+    """Return the exported adapters, and the finished run. Each worker has `thread_count` torch threads."""
     global _worker
     _worker = worker
     random_generator = random.Random(settings.seed)
     plans = plan_phone_steps(list(map(len, worker.phones)), settings.training.epochs, random_generator)
     active_phone_count = active_phone_count or math.ceil(len(plans) / PHONES_PER_ACTIVE_PHONE)
     steps = ORDERS[order](plans, active_phone_count, random_generator)
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(worker_count, context, torch.set_num_threads, (thread_count,)) as pool:
         submit_step = partial(pool.submit, _serve_request)
         spec = worker.shard_model.spec
         run = EmulatedRun(
@@ -204,16 +195,19 @@ def train_adapters(
         return run.finish_run(), run
 
 
-def load_phone_model(settings: RunSettings, spec: ModelSpec) -> tuple[PhoneModel, bytes | None]:
+def load_phone_model(
+    settings: RunSettings, spec: ModelSpec, thread_count: int = 1
+) -> tuple[EmulatedPhoneModel, bytes | None]:
     """Return the model with the package's weights, and the shard's repair if those are quantized."""
+    compute = ComputeSettings(threads_per_step=thread_count)
     if not settings.quantizes_weights:
-        return PhoneModel(spec, ComputeSettings()), None
+        return EmulatedPhoneModel(spec, Checkpoint(spec.directory, spec.architecture), compute), None
     with use_threads(count_usable_cores()), tempfile.TemporaryDirectory() as directory:
         model_files = build_model_files(spec, settings)
         weights = PackageWeights(
             write_package_files(model_files.contents, Path(directory)), spec.architecture
         )
-        return PhoneModel(spec, ComputeSettings(), weights), model_files.repair
+        return EmulatedPhoneModel(spec, weights, compute), model_files.repair
 
 
 def emulate_run(
@@ -226,7 +220,7 @@ def emulate_run(
     active_phone_count: int | None = None,
     worker_count: int = 1,
     codec: Codec | None = None,
-    phone_model: PhoneModel | None = None,
+    phone_model: EmulatedPhoneModel | None = None,
     shard_model: ShardModel | None = None,
 ) -> dict[str, Any]:
     """Train and evaluate. `codec` and the two models replace those that `settings` names."""
@@ -243,24 +237,36 @@ def emulate_run(
     base, trained, last = evaluator.evaluate_all(
         [None, *map(torch.from_numpy, (weights, last_weights))], held_out
     )
-    layouts = [batch.layout for batches in worker.phones for batch in batches]
-    return {
+    return summarize_run(worker, run) | {
         "perplexity": trained.perplexity,
         "last_version_perplexity": last.perplexity,
         "base_perplexity": base.perplexity,
+        "training_seconds": round(training_seconds, 1),
+    }
+
+
+def summarize_run(worker: StepWorker, run: EmulatedRun) -> dict[str, Any]:
+    layouts = [batch.layout for batches in worker.phones for batch in batches]
+    return {
         "phone_count": len(worker.phones),
         "token_count": sum(layout.token_count for layout in layouts),
         "shard_stream": run.shard_stream.summarize_rounds(),
         "phone_stream": run.phone_stream.summarize_rounds(),
         "total_bytes": sum(map(sum, run.byte_counts.values())),
         "bytes_by_epoch": dict(run.byte_counts),
-        "values_per_tensor": spec.hidden_size * sum(layout.row_count for layout in layouts),
+        "values_per_tensor": worker.shard_model.spec.hidden_size
+        * sum(layout.row_count for layout in layouts),
         "shard_reference_bytes": sum(
             sum(map(len, reference.links)) + len(reference.derived)
             for _, reference in run.references.values()
         ),
+        "dictionary_bytes": sum(
+            len(part)
+            for table in run.page_tables.values()
+            for page in table.pages.values()
+            for part in page.links
+        ),
         "max_activation_error": run.max_activation_error,
-        "training_seconds": round(training_seconds, 1),
     }
 
 

@@ -1,9 +1,9 @@
-"""Plant the secrets of `audit-privacy --memorization` in every run of an emulated chain, and decode them.
+"""Plant the secrets of `audit-privacy --memorization` in every run of a chain, and decode them.
 
     python -m benchmarks.accuracy.memorization --data messages.jsonl --results chains.jsonl
 
-Each run starts from the export of the previous one. A phone keeps its phrase filter. It has new messages
-in each run, and types its secrets in new sentences. The chain is appended to `--results` as a JSON line.
+One aggregator and one shard serve all runs, which `init --after` creates. The phones keep their state. They
+have new messages in each run, and type their secrets in new sentences. The chain is appended to `--results`.
 """
 
 import argparse
@@ -12,17 +12,16 @@ import json
 import random
 import re
 import statistics
+import subprocess
+import sys
 import tempfile
-from dataclasses import replace
+import time
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 
-from benchmarks.accuracy.emulated_run import Capacity
-from benchmarks.accuracy.emulation import build_batches, train_adapters
-from benchmarks.accuracy.update_weights import create_fast_worker
+from benchmarks.accuracy.emulation import build_batches
 from splittune.audit.canaries import (
     SENTENCE_ENDINGS,
     SENTENCE_LINKS,
@@ -31,14 +30,16 @@ from splittune.audit.canaries import (
     plant_canaries,
 )
 from splittune.audit.memorization import SecretExtractor
-from splittune.config.loading import build_settings
-from splittune.config.model import ComputeSettings
-from splittune.model.export import export_adapter
-from splittune.model.spec import ModelSpec
-from splittune.phone.data.phrase_filter import create_filter_content
+from splittune.config.loading import Settings, build_settings, format_settings
+from splittune.ledger.records import RunState
+from splittune.model.spec import ModelSpec, inspect_model
 from splittune.phone.data.reader import Messages, read_messages
 from splittune.report.evaluation import Evaluator
+from splittune.report.held_out import write_messages
+from splittune.run.directory import RunDirectory
+from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
 
+POLL_INTERVAL_SECONDS = 0.5
 HELD_OUT_USER_COUNT = 30
 
 
@@ -63,12 +64,8 @@ def replace_messages(
     }
 
 
-def measure_secrets(spec: ModelSpec, weights: np.ndarray, canaries: list[Canary]) -> dict[str, Any]:
-    with tempfile.TemporaryDirectory() as directory:
-        export_adapter(spec, torch.from_numpy(weights), Path(directory, "adapter"))
-        results = SecretExtractor(spec, Path(directory, "adapter")).measure_canaries(
-            canaries, lambda *_: None
-        )
+def measure_secrets(spec: ModelSpec, adapter_directory: Path, canaries: list[Canary]) -> dict[str, Any]:
+    results = SecretExtractor(spec, adapter_directory).measure_canaries(canaries, lambda *_: None)
     summary = {}
     for name, is_shared in (("secrets", False), ("shared_phrases", True)):
         group = [result for result in results if result.canary.is_shared == is_shared]
@@ -80,8 +77,27 @@ def measure_secrets(spec: ModelSpec, weights: np.ndarray, canaries: list[Canary]
     return summary
 
 
-def run_chain(arguments: argparse.Namespace, overrides: dict[str, str]) -> list[dict[str, Any]]:
-    settings = build_settings({"seed": arguments.seed} | overrides)
+def run_command(*arguments: object) -> None:
+    subprocess.run([sys.executable, "-m", "splittune", *map(str, arguments)], check=True, stdout=sys.stderr)
+
+
+def train_run(cluster: LocalCluster, run: RunDirectory, messages: Messages, config_path: Path) -> None:
+    """Train all phones, finish the run, and export its adapter. The phones' state is beside the runs."""
+    data_path = run.path / "messages.jsonl"
+    write_messages(data_path, messages)
+    options = ("--data", data_path, "--state-dir", run.path.parent / "phones", "--config", config_path)
+    run_command("fleet", run.phone_path, *options)
+    run_command("admin", run.path, "finish")
+    with run.open_ledger() as ledger:
+        while ledger.read_status().state is not RunState.SEALED:
+            cluster.supervise_processes()
+            time.sleep(POLL_INTERVAL_SECONDS)
+    run_command("export", run.path, "--output-dir", run.path / "adapter")
+
+
+def run_chain(
+    arguments: argparse.Namespace, settings: Settings, directory: Path, cluster: LocalCluster, shard_url: str
+) -> list[dict[str, Any]]:
     generator = random.Random(arguments.seed)
     count = arguments.messages
     histories = [
@@ -97,27 +113,33 @@ def run_chain(arguments: argparse.Namespace, overrides: dict[str, str]) -> list[
         return {str(index): histories[index][start : start + count] for index in range(arguments.phones)}
 
     messages, canaries = plant_canaries(select_messages(0), arguments.seed)
-    filters = {user: create_filter_content(0) for user in messages}
-    worker = create_fast_worker(settings, {})
-    spec = worker.shard_model.spec
-    evaluator = Evaluator(spec, ComputeSettings())
+    spec = inspect_model(settings.model)
     held_out_batches = list(itertools.chain.from_iterable(build_batches(held_out, spec, settings)))
-    weights, records = None, []
+    config_path = directory / "settings.toml"
+    config_path.write_text(format_settings(settings))
+    records = []
     for run_index in range(arguments.runs):
+        path = directory / f"run-{run_index}"
         if run_index:
             messages = replace_messages(messages, select_messages(run_index), canaries, generator)
-        worker = replace(worker, phones=build_batches(messages, spec, settings, filters, run_index > 0))
-        weights, run = train_adapters(settings, worker, Capacity(), "steered", None, 1, weights)
+            run_command("init", path, "--after", directory / f"run-{run_index - 1}")
+        else:
+            run_command("init", path, "--config", config_path, "--shard-url", shard_url)
+            cluster.start_process("aggregator", ["aggregator", path])
+            options = ["--url", shard_url, "--listen", LOOPBACK_HOST, "--state-dir", directory / "shard"]
+            cluster.start_process("shard", ["shard", path, *options, "--config", config_path])
+        run = RunDirectory(path)
+        train_run(cluster, run, messages, config_path)
+        with run.open_ledger() as ledger:
+            weights = torch.tensor(ledger.read_adapters().weights)
+            updates = list(ledger.iterate_updates())
         record = {
-            "perplexity": evaluator.evaluate_all([torch.from_numpy(weights)], held_out_batches)[0].perplexity,
-            "mean_update_weight": run.shard_stream.summarize_rounds()["mean_update_weight"],
-            "clipped_update_fractions": [
-                stream.clipped_update_count / len(stream.update_weights)
-                for stream in (run.phone_stream, run.shard_stream)
-            ],
+            "perplexity": Evaluator(spec, settings.compute).evaluate(weights, held_out_batches).perplexity,
+            "token_count": sum(update.token_count for update in updates),
+            "mean_update_weight": round(statistics.fmean(update.weight for update in updates), 3),
         }
         if run_index in (0, arguments.runs - 1):
-            record |= measure_secrets(spec, weights, canaries)
+            record |= measure_secrets(spec, path / "adapter", canaries)
         print(json.dumps(record), flush=True)
         records.append(record)
     return records
@@ -135,7 +157,14 @@ def main() -> None:
     arguments = parser.parse_args()
     overrides = dict(assignment.split("=", 1) for assignment in arguments.set)
     key = {name: getattr(arguments, name) for name in ("phones", "messages", "seed")}
-    record = key | {"overrides": overrides, "runs": run_chain(arguments, overrides)}
+    settings = build_settings({"seed": arguments.seed} | overrides)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        reserve_shard_urls(1) as (shard_url,),
+        LocalCluster(Path(directory, "logs")) as cluster,
+    ):
+        runs = run_chain(arguments, settings, Path(directory), cluster, shard_url)
+    record = key | {"overrides": overrides, "runs": runs}
     with arguments.results.open("a") as file:
         file.write(json.dumps(record) + "\n")
 

@@ -126,7 +126,9 @@ def measure_last_block(messages, model):
 
     batch_lists = split_batches(messages, observer.phone.spec, SampleSettings(), seed=0)
     fit_uplinks, test_uplinks = ([observe_last_block(batch) for batch in batches] for batches in batch_lists)
-    label_prototypes = prototypes[torch.cat([uplink.batch.labels for uplink in fit_uplinks])]
+    label_prototypes = prototypes[
+        torch.cat([torch.from_numpy(uplink.batch.labels) for uplink in fit_uplinks])
+    ]
     fit_rows = torch.cat([uplink.label_rows for uplink in fit_uplinks])
     linear_map = torch.linalg.lstsq(label_prototypes.double(), fit_rows.double()).solution.float()
     result = measure_row_recovery(
@@ -134,7 +136,7 @@ def measure_last_block(messages, model):
         prototypes @ linear_map,
         fit_uplinks,
         test_uplinks,
-        lambda uplink: (uplink.label_rows, uplink.batch.labels),
+        lambda uplink: (uplink.label_rows, torch.from_numpy(uplink.batch.labels)),
     )
     print_result(**{result.tensor: summarize_recovery(result)})
 

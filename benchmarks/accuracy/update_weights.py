@@ -3,7 +3,6 @@
     python -m benchmarks.accuracy.update_weights --corpus languages --case honest flipped --results runs.jsonl
 
 Each run takes one core, and is appended to `--results` as a JSON line. The table of all runs is printed.
-The two files of this benchmark also run in a checkout of an earlier release, with its name as `--release`.
 """
 
 import argparse
@@ -16,7 +15,6 @@ import statistics
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import Future
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -121,6 +119,7 @@ def run_case(
     corpus: Path,
     seed: int,
     overrides: dict[str, str],
+    uses_all_text: bool,
     replies: dict[bytes, Future[StepReply]],
 ) -> Record:
     """`replies` is a cache for one seed, since a case repeats `honest` until its added phones join."""
@@ -132,21 +131,17 @@ def run_case(
     def count_tokens(texts: list[str]) -> int:
         return sum(len(sample) - 1 for sample in tokenize_messages(texts, tokenizer, spec, settings.samples))
 
-    fleet = build_fleet(case, corpus, seed, count_tokens)
-    honest_count = len(fleet.honest_users)
-    users = fleet.honest_users + fleet.added_users
-    worker = create_fast_worker(settings, {str(index): texts for index, texts in enumerate(users)})
-    if case.kind == "garbage":
-        generator = random.Random(seed)
-        added_phones = [
-            [randomize_tokens(batch, spec.vocabulary_size, generator) for batch in batches]
-            for batches in worker.phones[honest_count:]
-        ]
-        worker = replace(worker, phones=worker.phones[:honest_count] + added_phones)
+    fleet = build_fleet(case, corpus, seed, count_tokens, uses_all_text)
+    kinds = [group.kind if group else "honest" for group in fleet.groups]
+    worker = create_fast_worker(settings, {str(index): texts for index, texts in enumerate(fleet.users)})
+    generator = random.Random(seed)
+    for kind, batches in zip(kinds, worker.phones, strict=True):
+        if kind == "garbage":
+            batches[:] = [randomize_tokens(batch, spec.vocabulary_size, generator) for batch in batches]
 
     def submit_step(request: StepRequest) -> Future[StepReply]:
         step = request.step
-        factor = GRADIENT_FACTORS.get(case.kind or "", 1) if step.phone_index >= honest_count else 1
+        factor = GRADIENT_FACTORS.get(kinds[step.phone_index], 1)
         key = hash_request(request, worker.phones[step.phone_index][step.batch_index], factor)
         if key not in replies:
             replies[key] = serve_request(worker, request, factor)
@@ -157,27 +152,35 @@ def run_case(
     )
     streams = {"phone": run.phone_stream, "shard": run.shard_stream}
     updates = {name: record_updates(stream) for name, stream in streams.items()}
-    counts = list(map(len, worker.phones))
     steps, joined_count = order_steps(
-        case, counts[:honest_count], counts[honest_count:], settings.training.epochs, seed
+        case, fleet, list(map(len, worker.phones)), settings.training.epochs, seed
     )
+    restart_steps = {
+        statistics.median_low(
+            index for index, step in enumerate(steps) if kinds[step.phone_index] == group.kind
+        )
+        for group in case.groups
+        if case.restarts_shard
+    }
     for phone_index in list(dict.fromkeys(step.phone_index for step in steps))[:joined_count]:
         run.join_phone(phone_index)
-    for step in steps:
+    for index, step in enumerate(steps):
+        if index in restart_steps:
+            run.references.clear()
         run.admit_step(step)
     weights = torch.from_numpy(run.finish_run())
 
-    record: Record = {"token_count": sum(map(count_tokens, users)), "perplexity": {}, "updates": {}}
+    record: Record = {"token_count": sum(map(count_tokens, fleet.users)), "perplexity": {}, "updates": {}}
     evaluator = Evaluator(spec, ComputeSettings())
     for name, messages in fleet.held_out.items():
         batches = list(itertools.chain.from_iterable(build_batches(messages, spec, settings)))
         record["perplexity"][name] = evaluator.evaluate_all([weights], batches)[0].perplexity
-        if case.kind == "minority":
+        if case.has_minority:
             record["perplexity"][f"base {name}"] = evaluator.evaluate_all([None], batches)[0].perplexity
     for name, stream in streams.items():
         groups = collections.defaultdict(list)
         for weight, (phone_index, norm) in zip(stream.update_weights, updates[name], strict=True):
-            groups[f"{'honest' if phone_index < honest_count else 'added'} {name}"].append((weight, norm))
+            groups[f"{kinds[phone_index]} {name}"].append((weight, norm))
         for group_name, pairs in groups.items():
             record["updates"][group_name] = summarize_updates(*map(list, zip(*pairs, strict=True)))
     return record
@@ -186,7 +189,7 @@ def run_case(
 def find_baseline(record: Record, records: list[Record]) -> Record | None:
     """Return the same run without its added phones, or else that of an earlier release."""
     case = CASES[record["case"]]
-    is_harmful = case.kind not in (None, "minority") or bool(case.capacity)
+    is_harmful = (bool(case.groups) and not case.has_minority) or bool(case.capacity)
     honest_name = "honest-four-phones" if case.honest_phone_count else "honest"
     for other in records:
         is_paired = all(other[key] == record[key] for key in ("corpus", "seed", "overrides"))
@@ -236,6 +239,7 @@ def main() -> None:
     parser.add_argument("--corpus", type=Path, help="a directory with train.jsonl and held_out.jsonl")
     parser.add_argument("--case", choices=CASES, nargs="+", default=[])
     parser.add_argument("--seed", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--all-text", action="store_true", help="train on all of the corpus, not a twelfth")
     parser.add_argument("--release", default=CURRENT_RELEASE, help="a label for the results")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="any run setting")
     arguments = parser.parse_args()
@@ -245,10 +249,10 @@ def main() -> None:
     for seed, case_name in itertools.product(arguments.seed, arguments.case):
         if case_name == arguments.case[0]:
             replies: dict[bytes, Future[StepReply]] = {}
-        key = {"release": arguments.release, "corpus": arguments.corpus.name, "case": case_name, "seed": seed}
-        record = (
-            key | {"overrides": overrides} | run_case(case_name, arguments.corpus, seed, overrides, replies)
-        )
+        corpus_name = arguments.corpus.name + " (all text)" * arguments.all_text
+        record = {"release": arguments.release, "corpus": corpus_name, "case": case_name, "seed": seed}
+        record["overrides"] = overrides
+        record |= run_case(case_name, arguments.corpus, seed, overrides, arguments.all_text, replies)
         with arguments.results.open("a") as file:
             file.write(json.dumps(record) + "\n")
     records = list(map(json.loads, arguments.results.read_text().splitlines()))

@@ -10,23 +10,26 @@ import json
 import time
 from pathlib import Path
 
-import torch
+import numpy as np
 
-from splittune.config.model import ComputeSettings
+from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.model.batch import build_token_batch
-from splittune.model.parts import PhoneModel
+from splittune.model.phone.model import NumpyPhoneModel
 from splittune.phone.runtime import load_phone_runtime
 from splittune.processes import configure_allocator
 
 
-def time_step(model: PhoneModel) -> dict[str, float]:
+@use_single_blas_thread()
+def time_step(model: NumpyPhoneModel) -> dict[str, float]:
     """The batch has 8 samples of 128 random tokens."""
-    batch = build_token_batch(torch.randint(model.spec.vocabulary_size, (8, 129)).tolist())
+    batch = build_token_batch(
+        np.random.default_rng(0).integers(model.spec.vocabulary_size, size=(8, 129)).tolist()
+    )
     start_time = time.process_time()
-    phone_pass = model.forward(batch, torch.zeros(model.spec.phone_layout.value_count))
+    phone_pass = model.forward(batch, np.zeros(model.spec.phone_layout.value_count, np.float32))
     phone_pass.backward(phone_pass.output)
     head_start_time = time.process_time()
-    model.head.compute_loss_gradient(torch.randn_like(phone_pass.output), batch)
+    model.head.compute_loss_gradient(phone_pass.output, batch)
     return {
         "block_seconds": round(head_start_time - start_time, 2),
         "head_seconds": round(time.process_time() - head_start_time, 2),
@@ -36,16 +39,13 @@ def time_step(model: PhoneModel) -> dict[str, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("bundle_directory", type=Path)
-    parser.add_argument("--precision", default="auto")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     configure_allocator()
-    torch.set_num_threads(1)
-    compute = ComputeSettings(precision=arguments.precision)
     models = {}
     for form in ("compact", "expanded"):
         start_time = time.process_time()
-        runtime = load_phone_runtime(arguments.bundle_directory, compute, expands_weights=form == "expanded")
+        runtime = load_phone_runtime(arguments.bundle_directory, expands_weights=form == "expanded")
         models[form] = runtime.model
         print(json.dumps({"weights": form, "load_seconds": round(time.process_time() - start_time, 1)}))
     for form, model in list(models.items()) * arguments.repeats:

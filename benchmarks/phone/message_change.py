@@ -2,8 +2,8 @@
 
     python -m benchmarks.phone.message_change --data MESSAGES.jsonl --set model.name=EleutherAI/pythia-14m
 
-The phone has trained on all messages for one epoch. It passes plain strings, so that every release can run
-this. The output is one JSON object for each size, with the medians of `--repeats` calls.
+The phone has trained on all messages for one epoch. Release 0.4.0 has no IDs, and needs `--strings`.
+The output is one JSON object for each size, with the medians of `--repeats` calls.
 """
 
 import functools
@@ -12,6 +12,7 @@ import json
 import statistics
 import time
 from collections.abc import Callable
+from typing import Any
 
 import psutil
 
@@ -39,22 +40,38 @@ def main() -> None:
     parser = build_parser(__doc__)
     parser.add_argument("--sizes", type=int, nargs="+", default=[100, 1000, 10_000])
     parser.add_argument("--repeats", type=int, default=9)
+    parser.add_argument("--strings", action="store_true")
     arguments = parser.parse_args()
-    arguments.set = ["training.epochs=1", "training.pace_phones=false", *arguments.set]
+    arguments.set = [
+        "training.epochs=1",
+        "training.pace_phones=false",
+        "evaluation.phone_fraction=0",
+        *arguments.set,
+    ]
     texts = list(
         itertools.chain.from_iterable(read_messages(arguments.data, splittune.Settings().data).values())
     )
     edit_numbers = itertools.count()
 
-    def edit_message(train: Callable[..., object], messages: list[str], **options: int) -> None:
+    def edit_message(train: Callable[..., object], messages: list[Any], **options: int) -> None:
         index = next(edit_numbers) * 7 % len(messages)
-        messages[index] += " again"
+        if arguments.strings:
+            messages[index] += " again"
+        else:
+            # An edit of a trained ID is never trained, so the message gets a new one.
+            messages[index] = splittune.Message(
+                messages[index].id + len(texts), messages[index].text + " again"
+            )
         train(messages, **options)
 
     with start_deployment(arguments) as deployment:
         runtime = splittune.load_phone_runtime(deployment.run.phone_path, expands_weights=True)
         for size in arguments.sizes:
-            messages = texts[:size]
+            messages = (
+                texts[:size]
+                if arguments.strings
+                else list(itertools.starmap(splittune.Message, enumerate(texts[:size])))
+            )
             train = functools.partial(
                 splittune.train_phone, runtime, directory=deployment.directory / str(size)
             )

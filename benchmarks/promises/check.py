@@ -1,8 +1,9 @@
 """Check the record of a run against docs/operating/guarantees.md, independently of `splittune verify`.
 
-    python -m benchmarks.promises.check RECORDS --self-test
+    python -m benchmarks.promises.check RECORDS --control CONTROL_RECORDS --self-test
 
 RECORDS holds every machine's directory of records (see machine.py). A check without a comparison fails.
+`LATE` marks a missed time limit, and `FAIL` any other violation.
 """
 
 import argparse
@@ -11,38 +12,61 @@ import itertools
 import pickle
 import statistics
 import sys
+from collections.abc import Callable
 from pathlib import Path
+from types import ModuleType
 
 from benchmarks.promises.checks import (
     administration,
     aggregation,
+    apps,
     decoding,
     durability,
+    exports,
     limits,
+    operations,
     privacy,
+    runs,
     sessions,
 )
-from benchmarks.promises.mutations import MUTATIONS
-from benchmarks.promises.record import Record, read_record
+from benchmarks.promises.mutations import EXTENDED_MUTATIONS, MUTATIONS
+from benchmarks.promises.record import Comparisons, Record, read_record
 
-CHECKS = {
-    name.removeprefix("check_"): check
-    for module in (durability, aggregation, decoding, limits, sessions, administration, privacy)
-    for name, check in vars(module).items()
-    if name.startswith("check_")
-}
+
+def collect_checks(*modules: ModuleType) -> dict[str, Callable[[Record], Comparisons]]:
+    return {
+        name.removeprefix("check_"): check
+        for module in modules
+        for name, check in vars(module).items()
+        if name.startswith("check_")
+    }
+
+
+CHECKS = collect_checks(durability, aggregation, decoding, limits, sessions, administration, privacy)
+EXTENDED_CHECKS = collect_checks(runs, apps, exports, operations)
+"""They need the whole schedule of faults, and several runs."""
+TIMED_CHECKS = ("faults_under_load", "failover", "leader_outage", "rerouting", "stop_time", "app_stop_time")
+"""A loaded machine can exceed their limits."""
+
+
+def list_checked_records(name: str, record: Record) -> list[Record]:
+    is_for_each_run = hasattr((CHECKS | EXTENDED_CHECKS)[name], "is_for_each_run")
+    return list(record.index_runs().values()) if is_for_each_run else [record]
 
 
 def run_check(name: str, record: Record) -> tuple[int, list[object]]:
     """Return the number of comparisons, and the subjects of those that failed."""
-    comparisons = list(CHECKS[name](record))
+    check = (CHECKS | EXTENDED_CHECKS)[name]
+    comparisons = [pair for part in list_checked_records(name, record) for pair in check(part)]
     return len(comparisons), [subject for holds, subject in comparisons if not holds]
 
 
 def detects_mutation(name: str, record: Record) -> bool:
+    """A check of each run is tried on the first."""
+    record = list_checked_records(name, record)[0]
     # Several times faster than copy.deepcopy.
     mutated = pickle.loads(pickle.dumps(record))
-    MUTATIONS[name](mutated)
+    (MUTATIONS | EXTENDED_MUTATIONS)[name](mutated)
     return len(run_check(name, mutated)[1]) > len(run_check(name, record)[1])
 
 
@@ -67,10 +91,22 @@ def print_summary(record: Record) -> None:
     counts["phones"] = len({row["phone_id"] for row in record.tables["shard_updates"]})
     counts |= {"sessions": len(record.sessions), "requests": len(record.exchanges)}
     counts["residual_steps"] = sum(attempt.grant["version"] > 0 for attempt in record.list_saved_attempts())
-    counts["max_admitted_tokens"] = max(count for _, count in limits.list_admitted_token_counts(record))
     counts["max_keyframe_window_bytes"] = max(count for _, count in limits.list_keyframe_windows(record))
     counts["max_hedged_commits"] = max(sample["hedged_commits_total"] for sample in record.list_samples())
     print(counts)
+    for plan, run in record.index_runs().items():
+        figures = {
+            "tokens": run.list_rounds("shard")[-1]["total_token_count"],
+            "max_admitted_tokens": max(count for _, count in limits.list_admitted_token_counts(run)),
+        }
+        for name, adapters in (
+            ("perplexity", record.adapters),
+            ("control_perplexity", record.control_adapters),
+        ):
+            if row := adapters.get(plan.name):
+                figures["base_perplexity"] = round(row["base_perplexities"][plan.locale], 2)
+                figures[name] = round(row["perplexities"][plan.locale], 2)
+        print(plan.name, figures)
     print(dict(collections.Counter(refusal["code"] for _, refusal in record.list_refusals())))
     receipt_intervals = list(itertools.pairwise(durability.list_receipt_times(record)))
     for index, episode in enumerate(record.deployment.episodes):
@@ -96,11 +132,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--self-test", action="store_true", help="plant a violation of each check in a copy")
+    parser.add_argument("--control", type=Path, help="the records of `rehearsal --control-of`")
     arguments = parser.parse_args()
-    record = read_record(arguments.directory)
+    record = read_record(arguments.directory, arguments.control)
     print_summary(record)
     has_failed = False
-    for name in CHECKS:
+    for name in CHECKS | EXTENDED_CHECKS if len(record.deployment.runs) > 1 else CHECKS:
         count, violations = run_check(name, record)
         holds = count > 0 and not violations
         note = ""
@@ -108,7 +145,8 @@ def main() -> int:
             is_detected = detects_mutation(name, record)
             note = "; planted violation " + ("detected" if is_detected else "MISSED")
             holds &= is_detected
-        print(f"{'ok  ' if holds else 'FAIL'} {name}: {len(violations)} of {count} comparisons failed{note}")
+        verdict = "ok  " if holds else "LATE" if violations and name in TIMED_CHECKS else "FAIL"
+        print(f"{verdict} {name}: {len(violations)} of {count} comparisons failed{note}")
         for subject in violations[:3]:
             print(f"       {subject}")
         has_failed |= not holds

@@ -6,7 +6,7 @@ python -m benchmarks.promises.deployment --seed 1 --model NAME --store HOST HOST
 
 import argparse
 import random
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -29,12 +29,40 @@ class Fault(msgspec.Struct, frozen=True):
     """Of a partition. By default, all other machines."""
 
 
+class RunPlan(msgspec.Struct, frozen=True):
+    name: str
+    """Of its directory."""
+    locale: str = "en-US"
+    """Of its messages. Its audience is that language."""
+    options: tuple[str, ...] = ()
+    """Of `init`."""
+    predecessor: str = ""
+    """It is created with `--after`, once that run is sealed."""
+    start_fraction: float = 0
+    """This and the next are fractions of the schedule of faults."""
+    end_fraction: float = 1
+    token_count: int = 0
+    """If set, it is finished once it has trained on this many tokens, and not at `end_fraction`."""
+
+
+RUN_PLANS = (
+    RunPlan("run"),
+    RunPlan("portuguese", "pt-BR", ("--rank", "8"), end_fraction=0.5),
+    RunPlan("german", "de", start_fraction=0.15),
+    RunPlan("portuguese-next", "pt-BR", predecessor="portuguese"),
+)
+
+
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
     seed: int
     model: str
     addresses: dict[str, str]
     """HOST:PORT by machine. A machine's name is its role and an index. The operator uses `phones0`."""
     episodes: list[list[Fault]]
+    runs: tuple[RunPlan, ...] = RUN_PLANS[:1]
+    """With more than one, two of three slots have apps, whose messages have several locales."""
+    has_local_store: bool = False
+    """The store is a directory on the disk of `store0`, which runs no program."""
     episode_seconds: float = 22
     warm_up_seconds: float = 10
     slot_count: int = 32
@@ -48,6 +76,9 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_episode_start(self, index: int) -> float:
         return self.warm_up_seconds + index * self.episode_seconds
+
+    def get_schedule_seconds(self) -> float:
+        return self.get_episode_start(len(self.episodes))
 
     def format_settings(self) -> str:
         """The limits are far below their defaults, so that a small fleet reaches them."""
@@ -146,6 +177,18 @@ def plan_episodes(seed: int, machines: Sequence[str]) -> list[list[Fault]]:
     return [episode for sequence in sequences for episode in sequence]
 
 
+def remove_store_faults(episodes: list[list[Fault]]) -> list[list[Fault]]:
+    """A local store is the only copy, so it only loses power together with all servers."""
+
+    def list_faults(episode: list[Fault]) -> Iterator[Fault]:
+        for fault in episode:
+            targets = tuple(name for name in fault.targets if name == "store" or get_role(name) != "store")
+            if (targets or not fault.targets) and "store" not in map(get_role, fault.other_side):
+                yield msgspec.structs.replace(fault, targets=targets)
+
+    return [faults for episode in episodes if (faults := list(list_faults(episode)))]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, required=True)
@@ -160,7 +203,7 @@ def main() -> None:
     }
     episodes = plan_episodes(arguments.seed, list(addresses))
     deployment = Deployment(
-        seed=arguments.seed, model=arguments.model, addresses=addresses, episodes=episodes
+        seed=arguments.seed, model=arguments.model, addresses=addresses, episodes=episodes, runs=RUN_PLANS
     )
     print(msgspec.json.encode(deployment).decode())
 

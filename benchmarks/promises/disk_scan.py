@@ -50,7 +50,7 @@ def scan_files(directory: Path, encodings: Sequence[bytes], secrets: Sequence[by
             row["has_secret"] = contains_any(content, secrets)
             row["has_traceback"] = b"Traceback (most recent call last)" in content
         if path.suffix == ".ref":
-            row["phone_id"] = path.parent.name
+            row |= {"phone_id": path.parent.name, "run_id": path.name[:32]}
         yield row
 
 

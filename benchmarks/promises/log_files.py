@@ -12,10 +12,10 @@ from benchmarks.promises.json_lines import Row
 
 CHECKSUM_BYTES = 32
 RUN_CREATED, LIFECYCLE_CHANGED, UPDATES_SAVED, GROUP_SAVED, ROUND_COMMITTED = 0, 1, 3, 4, 5
-VERSIONS_CHANGED, MEMBER_CHANGED = 6, 32
+VERSIONS_CHANGED, RUN_SELECTED, MEMBER_CHANGED = 6, 15, 32
 UPDATE_COLUMNS = (
     *("phone_id", "step_indices", "attempt_id", "sample_count", "token_count", "version_number", "weight"),
-    *("sketch", "batch_id", "epoch_index", "shard_id"),
+    *("sketch", "batch_id", "epoch_index", "shard_id", "group_id"),
 )
 
 Tables = dict[str, list[Row]]
@@ -36,12 +36,18 @@ def read_object(run_directory: Path, name: str, path: Path) -> bytes:
 def iterate_events(run_directory: Path) -> Iterator[list[Any]]:
     """Yield the events of the hash chain that ends at the last entry of the highest epoch."""
     paths = {path.name: path for path in (run_directory / "log").rglob("*.entry")}
+    pack_paths = sorted(path for path in (run_directory / "packs").glob("*") if not path.suffix)
+    packed: dict[str, bytes] = {}
     name, digest = max(paths), None
     entries = []
     while name is not None:
-        if name not in paths:
-            raise FileNotFoundError(f"{run_directory} lacks the entry {name}")
-        content = read_object(run_directory, f"log/{name}", paths[name])
+        while name not in paths and name not in packed:
+            if not pack_paths:
+                raise FileNotFoundError(f"{run_directory} lacks the entry {name}")
+            path = pack_paths.pop()
+            for content in msgspec.msgpack.decode(read_object(run_directory, f"packs/{path.name}", path)):
+                packed["{epoch}-{index:012}.entry".format_map(msgspec.msgpack.decode(content))] = content
+        content = packed.get(name) or read_object(run_directory, f"log/{name}", paths[name])
         assert digest in (None, hashlib.sha256(content).digest()), f"{name} breaks the hash chain"
         entries.append(msgspec.msgpack.decode(content))
         parent = entries[-1]["parent"]
@@ -54,16 +60,43 @@ def iterate_events(run_directory: Path) -> Iterator[list[Any]]:
 
 
 def read_tables(member_directory: Path) -> Tables:
-    """Binary values become hexadecimal strings. Raises OSError while the member lacks an object."""
+    """Binary values become hexadecimal strings. Raises OSError while the member lacks an object.
+
+    All tables but `phones` have the column `run_id`.
+    """
     (run_directory,) = (member_directory / "objects").glob("[0-9a-f]*")
-    run: Row = {}
-    tables: Tables = collections.defaultdict(list, {name: [] for name in ("shard_updates", "phone_updates")})
-    groups, versions, phones = {}, {}, {}
+    tables: Tables = collections.defaultdict(list)
+    events_by_run, phones = collections.defaultdict(list), {}
+    run_id = b""
     for tag, *fields in iterate_events(run_directory):
+        if tag == RUN_SELECTED:
+            (run_id,) = fields
+        elif tag == MEMBER_CHANGED:
+            phones[fields[0]] = {"phone_id": fields[0], "is_revoked": fields[1][1]}
+        elif tag < RUN_SELECTED:
+            events_by_run[run_id].append((tag, fields))
+    for run_id, events in events_by_run.items():
+        for name, rows in _build_run_tables(run_directory, events).items():
+            tables[name] += [row | {"run_id": run_id} for row in rows]
+    tables["phones"] = list(phones.values())
+    return {
+        name: [
+            {key: value.hex() if isinstance(value, bytes) else value for key, value in row.items()}
+            for row in rows
+        ]
+        for name, rows in tables.items()
+    }
+
+
+def _build_run_tables(run_directory: Path, events: list[tuple[int, list[Any]]]) -> Tables:
+    run: Row = {"state": "open", "halt_reason": "", "is_archived": False}
+    tables: Tables = collections.defaultdict(list, {name: [] for name in ("shard_updates", "phone_updates")})
+    groups, versions = {}, {}
+    for tag, fields in events:
         if tag == RUN_CREATED:
-            run["manifest"] = fields[2][0]
+            run["manifest"] = fields[0][0]
         elif tag == LIFECYCLE_CHANGED:
-            run["state"], run["halt_reason"] = fields[0][:2]
+            run["state"], run["halt_reason"], _, _, _, run["is_archived"] = fields[0][:6]
         elif tag == UPDATES_SAVED:
             stream, group_id, rows = fields
             for values in rows:
@@ -78,12 +111,10 @@ def read_tables(member_directory: Path) -> Tables:
             for group_id in fields[0]["group_ids"]:
                 groups.pop(group_id, None)
         elif tag == VERSIONS_CHANGED:
-            stream, (number, digest, _, _, blob_name), pruned_numbers = fields
-            versions[stream, number] = (digest, blob_name)
+            stream, (number, digest, _, phone_version_number, blob_name), pruned_numbers = fields
+            versions[stream, number] = (digest, phone_version_number, blob_name)
             for pruned_number in pruned_numbers:
                 del versions[stream, pruned_number]
-        elif tag == MEMBER_CHANGED:
-            phones[fields[0]] = {"phone_id": fields[0], "is_revoked": fields[1][2]}
 
     update_indices = {
         (row["phone_id"], index): row["step_index"]
@@ -93,24 +124,17 @@ def read_tables(member_directory: Path) -> Tables:
     for row in tables["shard_updates"]:
         row["phone_update_index"] = update_indices.get((row["phone_id"], row["step_index"]))
     heads = {}
-    for (stream, number), (digest, blob_name) in sorted(versions.items()):
+    for (stream, number), (digest, phone_version_number, blob_name) in sorted(versions.items()):
         weights, canonical = msgspec.msgpack.decode(
             read_object(run_directory, blob_name, run_directory / blob_name)
         )
         tables["versions"].append(
             {"stream": stream, "number": number, "weights": weights, "canonical": canonical}
+            | {"phone_version_number": phone_version_number}
         )
         heads[stream] = {"stream": stream, "version_digest": digest}
-    tables |= {
+    return tables | {
         "runs": [run],
         "unclaimed_groups": list(groups.values()),
         "stream_heads": list(heads.values()),
-        "phones": list(phones.values()),
-    }
-    return {
-        name: [
-            {key: value.hex() if isinstance(value, bytes) else value for key, value in row.items()}
-            for row in rows
-        ]
-        for name, rows in tables.items()
     }

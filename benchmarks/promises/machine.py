@@ -18,7 +18,7 @@ import sys
 import time
 import urllib.parse
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,9 +26,9 @@ import msgspec
 import psutil
 from tokenizers import Tokenizer
 
-from benchmarks.promises.deployment import Deployment, Fault, get_role
+from benchmarks.promises.deployment import Deployment, Fault, RunPlan, get_role
 from benchmarks.promises.disk_scan import PLANTED_MESSAGE, list_encodings, read_reference_prefixes, scan_files
-from benchmarks.promises.json_lines import append_row, read_rows
+from benchmarks.promises.json_lines import Row, append_row, read_rows
 from benchmarks.promises.log_files import read_tables
 from benchmarks.promises.record import digest_tables, read_slot
 
@@ -36,19 +36,22 @@ OPERATOR_MACHINE = "phones0"
 SPLITTUNE = (sys.executable, "-m", "splittune")
 ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
 TIMEOUT_SECONDS = 300
+SEAL_TIMEOUT_SECONDS = 600
+"""After an outage, `finish` waits up to 5 minutes for the phones' retries."""
+EXTERNAL_FAULT_KINDS = ("power_loss", "partition", "one_way_partition")
 LEDGER_MACHINE = "store0"
 """Its copy of the log is the one that the checks read."""
 FINAL_STATES = ("sealed", "halted")
 
 
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(condition: Callable[[], object], timeout_seconds: float = TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while time.monotonic() < deadline:
         with contextlib.suppress(OSError):
             if condition():
                 return
         time.sleep(0.2)
-    raise TimeoutError(f"{condition} did not hold within {TIMEOUT_SECONDS} s")
+    raise TimeoutError(f"{condition} did not hold within {timeout_seconds} s")
 
 
 def sleep_until(unix_time: float) -> None:
@@ -67,28 +70,40 @@ class Machine:
         self.record_directory.mkdir(parents=True, exist_ok=True)
         content = (shared_directory / "deployment.json").read_bytes()
         self.deployment = msgspec.json.decode(content, type=Deployment)
+        self.group_id: int | None = None
         self._run_directory = self.shared_directory / "run"
         self._settings_path = self.shared_directory / "settings.toml"
         self._snapshot_directory = self.shared_directory.with_name("snapshots") / name
 
+    @property
+    def _is_local_store(self) -> bool:
+        return self.role == "store" and self.deployment.has_local_store
+
     def share_store_url(self) -> None:
-        wait_until(lambda: shutil.copy(self.disk_directory / "url", self.shared_directory / "url"))
+        if self.deployment.has_local_store:
+            (self.shared_directory / "url").write_text(f"file:{self.disk_directory}/objects")
+        else:
+            wait_until(lambda: shutil.copy(self.disk_directory / "url", self.shared_directory / "url"))
 
     def initialize_run(self) -> None:
         deployment = self.deployment
         self._settings_path.write_text(deployment.format_settings())
         shutil.copy(self.shared_directory / "deployment.json", self.record_directory)
-        for name in deployment.list_machines("store"):
+        for name in [] if deployment.has_local_store else deployment.list_machines("store"):
             self._wait_for_listener(name)
         urls = [f"https://{deployment.addresses[name]}" for name in deployment.list_machines("shard")]
         options = ["--model", deployment.model, "--config", self._settings_path, "--store", self._read_url()]
+        options += ["--locale", "en"] * (len(deployment.runs) > 1)
         subprocess.run([*SPLITTUNE, "init", self._run_directory, *options, "--shard-url", *urls], check=True)
+        for plan in deployment.runs[1:]:
+            if not plan.start_fraction and not plan.predecessor:
+                self._create_run(plan)
 
     def start_program(self) -> None:
         """Does nothing if the program runs."""
-        if self._list_processes():
-            return
         self.disk_directory.mkdir(parents=True, exist_ok=True)
+        if self._list_processes() or self._is_local_store:
+            return
         if self.role == "shard":
             (self.disk_directory / "metrics.jsonl").unlink(missing_ok=True)
             (self.disk_directory / "metrics.jsonl").symlink_to(self.record_directory / "metrics.jsonl")
@@ -99,6 +114,7 @@ class Machine:
                 stderr=log,
                 env=os.environ | ENVIRONMENT,
                 start_new_session=True,
+                group=self.group_id,
             )
         append_row(self.record_directory / "starts.jsonl", {"process_id": process.pid})
 
@@ -109,6 +125,10 @@ class Machine:
     def take_snapshot(self) -> None:
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
         self._snapshot_directory.parent.mkdir(exist_ok=True)
+        if self._is_local_store:
+            self._snapshot_directory.mkdir()
+            self._run_admin_command("backup", str(self._snapshot_directory / "objects"))
+            return
         self._signal_processes(signal.SIGSTOP, signal.SIGSTOP)
         subprocess.run(["cp", "-a", self.disk_directory, self._snapshot_directory], check=True)
         self._signal_processes(signal.SIGCONT)
@@ -154,7 +174,7 @@ class Machine:
             state = {
                 "aliases": sorted(aliases),
                 "reference_prefixes": read_reference_prefixes(self.disk_directory)
-                if self.role == "shard"
+                if self.role == "store"
                 else [],
             }
             append_row(path, {"kind": "episode", "episode_index": index} | state)
@@ -164,17 +184,70 @@ class Machine:
                 ]
             for row in filter(None, (future.result() for future in futures)):
                 append_row(path, row | {"episode_index": index})
-        sleep_until(schedule_time + self.deployment.get_episode_start(len(self.deployment.episodes)))
+        sleep_until(schedule_time + self.deployment.get_schedule_seconds())
 
-    def finish_run(self) -> None:
-        self._run_admin_command("finish")
+    def operate_runs(self) -> None:
+        """Create and finish runs, beside `inject_faults`. `finish_runs` ends those that outlast it."""
+        start_time, schedule_seconds = time.time(), self.deployment.get_schedule_seconds()
+
+        def operate_run(plan: RunPlan) -> None:
+            if plan.predecessor:
+                (predecessor,) = (item for item in self.deployment.runs if item.name == plan.predecessor)
+                futures[predecessor].result()
+                wait_until(lambda: self._read_run_state(plan.predecessor) == "sealed", SEAL_TIMEOUT_SECONDS)
+            if plan.predecessor or plan.start_fraction:
+                sleep_until(start_time + plan.start_fraction * schedule_seconds)
+                self._create_run(plan)
+            if plan.token_count:
+                while (token_count := self._read_status(plan.name).get("token_count", 0)) < plan.token_count:
+                    time.sleep(10 if token_count < 0.8 * plan.token_count else 1)
+                if plan is self.deployment.runs[0]:
+                    # The keyboards exit once all listed runs are closed.
+                    last_path = self.shared_directory / self.deployment.runs[-1].name / "enrolment.json"
+                    wait_until(last_path.exists, SEAL_TIMEOUT_SECONDS)
+                self._finish_run(plan)
+            elif plan.end_fraction < 1:
+                sleep_until(start_time + plan.end_fraction * schedule_seconds)
+                self._finish_run(plan)
+
+        futures = {}
+        with ThreadPoolExecutor(len(self.deployment.runs)) as executor:
+            for plan in self.deployment.runs:
+                futures[plan] = executor.submit(operate_run, plan)
+        for future in futures.values():
+            future.result()
+
+    def finish_runs(self) -> None:
+        for plan in self.deployment.runs:
+            if plan.end_fraction == 1 and not plan.token_count:
+                self._finish_run(plan)
+
+    def record_adapters(self) -> None:
+        """Verify and export each run. Call it while the store runs, once all runs are sealed."""
+        directory = self.shared_directory.with_name("exports")
+
+        def export_run(plan: RunPlan) -> None:
+            histories = (self.disk_directory, self.record_directory.parent)
+            self._try_command("verify", self.shared_directory / plan.name, "--histories", *histories)
+            last_number = self._read_status(plan.name)["version_number"]
+            for name, version in (("latest", "latest"), ("last_version", last_number)):
+                options = ["--output-dir", directory / plan.name / name, "--version", version]
+                self._run_command("export", self.shared_directory / plan.name, *options)
+
+        with ThreadPoolExecutor(len(self.deployment.runs)) as executor:
+            list(executor.map(export_run, self.deployment.runs))
+        arguments = [directory, self.record_directory / "adapters.json"]
+        subprocess.run([sys.executable, "-m", "benchmarks.promises.adapters", *arguments], check=True)
 
     def record_state(self) -> None:
-        """Wait until the run is sealed. Then record the ledger, and the search of this machine's files."""
+        """Wait until the runs are sealed. Then record the ledger, and the search of this machine's files."""
         if self.role == "store":
-            wait_until(self._record_member)
+            wait_until(self._record_member, SEAL_TIMEOUT_SECONDS)
         else:
-            wait_until(lambda: self._read_run_state() in FINAL_STATES)
+            for plan in self.deployment.runs:
+                wait_until(
+                    lambda plan=plan: self._read_run_state(plan.name) in FINAL_STATES, SEAL_TIMEOUT_SECONDS
+                )
         if self.role == "phones":
             wait_until(lambda: not self._list_processes())
         tokenizer = Tokenizer.from_file(str(self.shared_directory / "tokenizer.json"))
@@ -183,11 +256,12 @@ class Machine:
         )
         secret_paths = [*self._run_directory.glob("*/*.secret"), self.shared_directory / "store-secret"]
         secrets = [path.read_bytes().strip() for path in secret_paths]
-        secrets.append(str(urllib.parse.urlsplit(self._read_url()).username).encode())
+        if password := urllib.parse.urlsplit(self._read_url()).username:
+            secrets.append(password.encode())
         scan_time = time.time()
         directories = (self.disk_directory, self.record_directory)
         files = [row for directory in directories for row in scan_files(directory, encodings, secrets)]
-        # The snapshot has the files of a run under load. Its references are no shard's current ones.
+        # The snapshot has the files of a run under load. Its references are not current.
         files += [
             row | {"phone_id": None} for row in scan_files(self._snapshot_directory, encodings, secrets)
         ]
@@ -209,10 +283,10 @@ class Machine:
         return True
 
     def _record_member(self) -> bool:
-        """Return False, or raise OSError, until this member has the whole log of the ended run."""
+        """Return False, or raise OSError, until this member has the whole log of the ended runs."""
         tables = read_tables(self.disk_directory)
         self._write_document("member.json", digest_tables(tables))
-        return tables["runs"][0]["state"] in FINAL_STATES
+        return sum(run["state"] in FINAL_STATES for run in tables["runs"]) >= len(self.deployment.runs)
 
     def _inject_fault(self, fault: Fault, aliases: set[str], episode_time: float) -> dict[str, object] | None:
         """Return the fault's record, or None if it is not this machine's to inject."""
@@ -220,6 +294,16 @@ class Machine:
         row: dict[str, object] = {"kind": fault.kind, "start_time": time.time()}
         if not (aliases & set(fault.targets) if fault.targets else self.name == OPERATOR_MACHINE):
             return None
+        if fault.kind in EXTERNAL_FAULT_KINDS:
+            with self._hold_external_fault(fault) as is_injected:
+                if not is_injected:
+                    return None
+                row["effect_time"] = time.time()
+                sleep_until(episode_time + fault.end_seconds)
+            row["end_time"] = time.time()
+            if fault.kind == "power_loss":
+                self.start_program()
+            return row
         match fault.kind:
             case "snapshot":
                 self.take_snapshot()
@@ -245,8 +329,6 @@ class Machine:
                 self._run_admin_command("rotate", "signing-key")
             case "drain-shard":
                 self._run_admin_command("drain-shard", self.name)
-            case _:
-                return None
         row["effect_time"] = time.time()
         if fault.kind == "drain-shard":
             wait_until(lambda: not self._list_processes())
@@ -259,6 +341,20 @@ class Machine:
             self._signal_processes(signal.SIGCONT)
             self.start_program()
         return row
+
+    @contextlib.contextmanager
+    def _hold_external_fault(self, fault: Fault) -> Iterator[bool]:
+        """Yield whether this process injects `fault`."""
+        yield False
+
+    def _create_run(self, plan: RunPlan) -> None:
+        options = ["--deployment", self._run_directory, "--locale", plan.locale.split("-")[0]]
+        if plan.predecessor:
+            options = ["--after", self.shared_directory / plan.predecessor]
+        self._run_command("init", self.shared_directory / plan.name, *options, *plan.options)
+
+    def _finish_run(self, plan: RunPlan) -> None:
+        self._run_command("admin", self.shared_directory / plan.name, "finish")
 
     def _find_training_phone(self) -> str:
         """Return the phone that was last admitted to its first epoch, and so has most of its steps left."""
@@ -305,6 +401,7 @@ class Machine:
                 self.record_directory,
                 f"{deployment.seed}-{self.name}",
                 deployment.slot_count,
+                len(deployment.runs),
             ),
         ]
 
@@ -325,15 +422,32 @@ class Machine:
                     process.send_signal(signal_number)
 
     def _run_admin_command(self, *arguments: str) -> None:
-        wait_until(lambda: subprocess.call([*SPLITTUNE, "admin", self._run_directory, *arguments]) == 0)
+        self._run_command("admin", self._run_directory, *arguments)
+
+    def _run_command(self, name: str, run_directory: Path, *arguments: object) -> None:
+        wait_until(lambda: self._try_command(name, run_directory, *arguments))
+
+    def _try_command(self, name: str, run_directory: Path, *arguments: object) -> bool:
+        """Record the try, and return whether it succeeded."""
+        row = {"command": [name, *map(str, arguments)], "run": run_directory.name, "start_time": time.time()}
+        command = [*SPLITTUNE, name, run_directory, *map(str, arguments)]
+        result = subprocess.run(
+            command, capture_output=True, text=True, check=False, env=os.environ | ENVIRONMENT
+        )
+        row |= {"exit_code": result.returncode, "output": result.stdout + result.stderr}
+        append_row(self.record_directory / "commands.jsonl", row)
+        return not result.returncode
 
     def _read_url(self) -> str:
         return (self.shared_directory / "url").read_text().strip()
 
-    def _read_run_state(self) -> str | None:
-        command = [*SPLITTUNE, "status", self._run_directory, "--json"]
+    def _read_run_state(self, run_name: str = "run") -> str | None:
+        return self._read_status(run_name).get("state")
+
+    def _read_status(self, run_name: str) -> Row:
+        command = [*SPLITTUNE, "status", self.shared_directory / run_name, "--json"]
         result = subprocess.run(command, capture_output=True, check=False, env=os.environ | ENVIRONMENT)
-        return None if result.returncode else json.loads(result.stdout)["state"]
+        return {} if result.returncode else json.loads(result.stdout)
 
     def _wait_for_listener(self, name: str) -> None:
         host, port = self.deployment.addresses[name].split(":")

@@ -6,7 +6,7 @@ import msgspec
 
 from benchmarks.promises.checks.durability import list_single_faults
 from benchmarks.promises.checks.limits import HINTED_CODES, KEYFRAME_WINDOW_SECONDS
-from benchmarks.promises.deployment import MAX_REFERENCE_AGE, get_role
+from benchmarks.promises.deployment import EPOCH_COUNT, MAX_REFERENCE_AGE, get_role
 from benchmarks.promises.json_lines import Row
 from benchmarks.promises.record import Attempt, Record
 
@@ -112,7 +112,7 @@ def lower_byte_limit(record: Record) -> None:
 
 
 def stop_sessions_early(record: Record) -> None:
-    for session, result in record.list_results("is_finished"):
+    for session, result in record.list_results("time"):
         session["stop"] = {"time": result["time"] - 1.1}
 
 
@@ -121,7 +121,7 @@ def shift_fault_to_start(record: Record, kind: str) -> None:
 
 
 def keep_revoked_reference(record: Record) -> None:
-    record.disk_scans["shard0"]["files"].append(
+    record.disk_scans["store0"]["files"].append(
         {"phone_id": record.list_faults("revoke-phone")[0]["phone_id"]}
     )
 
@@ -160,6 +160,62 @@ def fail_all_shards(record: Record) -> None:
             exchange["reply"] = {"refusal": {"code": "store_unavailable"}}
 
 
+def list_app_attempts(record: Record) -> list[Attempt]:
+    return [attempt for attempt in record.list_saved_attempts() if attempt.admission["session"]["is_app"]]
+
+
+def move_attempt_to_other_run(record: Record) -> None:
+    """Its batch has an earlier visit."""
+    admission = next(attempt for attempt in list_app_attempts(record) if attempt.grant["version"]).admission
+    other_runs = (run for run in record.index_runs().values() if run.run_id != admission["run_id"])
+    admission["run_id"] = next(other_runs).run_id
+
+
+def omit_listed_run(record: Record) -> None:
+    record.list_replies("runs")[0][1].pop(0)
+
+
+def delete_last_epoch(record: Record) -> None:
+    for attempt in list_app_attempts(record):
+        attempt.offer["epoch_index"] = min(attempt.offer["epoch_index"], EPOCH_COUNT - 2)
+
+
+def keep_text_of_ended_runs(record: Record) -> None:
+    for session, result in record.list_results("runs"):
+        result["stored_row_counts"] = session["row_counts"]
+
+
+def keep_references_of_all_runs(record: Record) -> None:
+    record.disk_scans["store0"]["files"] += [
+        {"phone_id": "00", "run_id": run.run_id} for run in record.index_runs().values()
+    ]
+
+
+def lower_app_byte_limits(record: Record) -> None:
+    for session, _ in record.list_results("runs"):
+        session["max_bytes"] = 1000
+
+
+def delete_most_receipts(record: Record) -> None:
+    """Keep those of one second in seven."""
+    for exchange, _ in record.list_replies("receipt"):
+        if exchange["reply_time"] % 7 > 1:
+            del exchange["reply"]["receipt"]
+
+
+def swap_adapters(record: Record) -> None:
+    first, second = (record.adapters[plan.name] for plan in record.deployment.runs[:2])
+    for name in ("perplexities", "last_version_digest"):
+        first[name], second[name] = second[name], first[name]
+
+
+def improve_control(record: Record) -> None:
+    for name, row in record.control_adapters.items():
+        row["perplexities"] = {
+            key: value / 1.03 for key, value in record.adapters[name]["perplexities"].items()
+        }
+
+
 MUTATIONS: dict[str, Callable[[Record], object]] = {
     "run_sealed": lambda record: record.tables["runs"][0].update(state="halted"),
     "faults_under_load": delay_schedule,
@@ -185,7 +241,7 @@ MUTATIONS: dict[str, Callable[[Record], object]] = {
     "frame_references": lambda record: (
         find_residual_attempt(record).exchanges[0]["request"]["frame"].update(version=9)
     ),
-    "reference_origins": lambda record: find_residual_attempt(record).admission.update(shard="another shard"),
+    "reference_origins": lambda record: find_residual_attempt(record).offer.update(key_digest="another key"),
     "reference_limits": lambda record: find_residual_attempt(record).grant.update(version=MAX_REFERENCE_AGE),
     "step_errors": lambda record: exceed_error_bound(
         record, find_result(record, "activation_error"), "activation_error"
@@ -218,4 +274,23 @@ MUTATIONS: dict[str, Callable[[Record], object]] = {
     "log_secrets": log_secret,
     "reference_deletion": keep_revoked_reference,
     "reference_encryption": add_plaintext_header,
+}
+EXTENDED_MUTATIONS: dict[str, Callable[[Record], object]] = {
+    "runs_under_load": lambda record: record.tables["runs"].pop(),
+    "audiences": move_attempt_to_other_run,
+    "identifiers_in_one_run": move_attempt_to_other_run,
+    "run_states": omit_listed_run,
+    "ended_run_released": keep_references_of_all_runs,
+    "message_in_one_run": move_attempt_to_other_run,
+    "finished_apps": delete_last_epoch,
+    "app_text_erased": keep_text_of_ended_runs,
+    "app_byte_limit": lower_app_byte_limits,
+    "app_stop_time": stop_sessions_early,
+    "exported_weights": swap_adapters,
+    "exported_perplexity": swap_adapters,
+    "control_perplexity": improve_control,
+    "leader_outage": delete_most_receipts,
+    "verify_agrees": lambda record: record.commands.append(
+        {"command": ["verify"], "run": "run", "exit_code": 1, "output": ""}
+    ),
 }

@@ -1,15 +1,17 @@
 """The record of a run, read as plain JSON. Nothing here imports splittune."""
 
+import dataclasses
 import hashlib
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
-from benchmarks.promises.deployment import Deployment, get_role
+from benchmarks.promises.deployment import Deployment, RunPlan, get_role
 from benchmarks.promises.json_lines import Row, read_rows
 from benchmarks.promises.log_files import Tables
 
@@ -32,6 +34,17 @@ def digest_tables(tables: Tables) -> dict[str, str]:
         name: hashlib.sha256("".join(sorted(map(json.dumps, tables[name]))).encode()).hexdigest()
         for name in TABLE_NAMES
     }
+
+
+def digest_sorted_values(vectors: list[np.ndarray]) -> str:
+    """The digest does not depend on how the values are divided into tensors."""
+    return hashlib.sha256((np.sort(np.concatenate(vectors).astype("<f4")) + 0).tobytes()).hexdigest()
+
+
+def for_each_run(check: Callable[["Record"], Comparisons]) -> Callable[["Record"], Comparisons]:
+    """Mark a check that gets the record of one run at a time."""
+    check.is_for_each_run = True
+    return check
 
 
 @dataclass
@@ -71,10 +84,52 @@ class Record:
     restored_tables: Tables
     """After all three disks of the sealed run were replaced by old ones, and phones returned."""
     restored_exchanges: list[Row]
+    commands: list[Row]
+    """Each try of an operator's command."""
+    adapters: dict[str, Row]
+    """By run name, as `adapters.py` measures them."""
+    control_adapters: dict[str, Row]
+    """The same of a rehearsal without faults."""
 
     @property
     def manifest(self) -> Row:
+        """Of the first run."""
         return json.loads(bytes.fromhex(self.tables["runs"][0]["manifest"]))
+
+    @property
+    def run_id(self) -> str:
+        """Of the first run."""
+        return self.tables["runs"][0].get("run_id") or self.manifest["run_id"]
+
+    def index_runs(self) -> dict[RunPlan, "Record"]:
+        run_ids = [json.loads(bytes.fromhex(row["manifest"]))["run_id"] for row in self.tables["runs"]]
+        # An audience's runs are planned in the order of their creation.
+        plans, runs = list(self.deployment.runs), {}
+        for run in map(self.select_run, run_ids):
+            (language,) = run.manifest.get("audience", {}).get("locales") or [""]
+            plan = next(plan for plan in plans if plan.locale.startswith(language))
+            plans.remove(plan)
+            runs[plan] = run
+        return runs
+
+    def select_run(self, run_id: str) -> "Record":
+        """Return a record that shares this one's rows, without those that name another run."""
+
+        def select_rows(rows: list[Row]) -> list[Row]:
+            return [row for row in rows if row.get("run_id") in (None, run_id)]
+
+        run_tag = int(run_id[:12], 16)
+        return dataclasses.replace(
+            self,
+            tables={name: select_rows(rows) for name, rows in self.tables.items()},
+            exchanges=select_rows(self.exchanges),
+            metrics={
+                name: [row for row in rows if row.get("run_tag", run_tag) == run_tag]
+                for name, rows in self.metrics.items()
+            },
+            restored_tables={name: select_rows(rows) for name, rows in self.restored_tables.items()},
+            restored_exchanges=select_rows(self.restored_exchanges),
+        )
 
     def list_rounds(self, stream: str) -> list[Row]:
         rounds = (row for row in self.tables["rounds"] if row["stream"] == stream)
@@ -122,15 +177,6 @@ class Record:
     def list_faults(self, *kinds: str) -> list[Row]:
         return [fault for fault in self.faults if fault["kind"] in kinds]
 
-    def list_disk_rollbacks(self) -> list[tuple[str, float]]:
-        """Return the machine and time of each replaced disk, and of each restart after a power loss."""
-        faults = self.list_faults("old_disk", "empty_disk", "start")
-        return [
-            (row["machine"], row.get("end_time", row["time"]))
-            for row in faults
-            if row["time"] > self.get_episode_time(0)
-        ]
-
     def list_samples(self) -> list[Row]:
         return [sample for samples in self.metrics.values() for sample in samples]
 
@@ -167,18 +213,32 @@ def read_slot(path: Path, shard_names: dict[str, str]) -> tuple[list[Row], list[
                 "reply_time": row["time"],
                 "reply_size": row["size"],
             }
+        elif row["event"] == "unparsed_request":
+            sessions[-1].setdefault("unparsed_requests", []).append(row)
+        elif row["event"] == "unparsed_reply":
+            sessions[-1].setdefault("unparsed_replies", []).append(row)
         else:
             sessions[-1][row["event"]] = row
     phone_ids = {}
     for exchange in exchanges.values():
         if enrolment := exchange["reply"].get("enrolment"):
             phone_ids[enrolment["token_digest"]] = enrolment["phone_id"]
+        if renewal := exchange["reply"].get("renewal"):
+            phone_ids[renewal["token_digest"]] = exchange["request"]["phone_id"]
         phone_id = phone_ids.get((enrolment or exchange)["token_digest"])
         exchange["phone_id"] = exchange["request"].get("phone_id", phone_id)
     return sessions, list(exchanges.values())
 
 
-def read_record(directory: Path) -> Record:
+def read_adapters(directory: Path) -> dict[str, Row]:
+    return {
+        name: row
+        for path in directory.glob("*/adapters.json")
+        for name, row in json.loads(path.read_bytes()).items()
+    }
+
+
+def read_record(directory: Path, control_directory: Path | None = None) -> Record:
     """`directory` has one subdirectory for each machine, as `machine.py` writes it."""
 
     def read_documents(name: str) -> dict[str, Any]:
@@ -218,4 +278,7 @@ def read_record(directory: Path) -> Record:
         disk_scans=disk_scans,
         restored_tables=restored_tables,
         restored_exchanges=[row for row in exchanges if follows_restore(row["session"])],
+        commands=[row for path in sorted(directory.glob("*/commands.jsonl")) for row in read_rows(path)],
+        adapters=read_adapters(directory),
+        control_adapters=read_adapters(control_directory) if control_directory else {},
     )

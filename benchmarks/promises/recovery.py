@@ -79,6 +79,21 @@ def measure_leader_fault(cluster, is_killed):
     return seconds
 
 
+def measure_leader_partition(cluster):
+    """The leader still reaches the store and its follower."""
+    index = cluster.wait_for_leader()
+    proxies = [cluster.get_route_proxies(shard.name)[index] for shard in cluster.shards.values()]
+    start_time = time.time()
+    for proxy in proxies:
+        proxy.start_partition()
+    # Steps continue for a while through the follower, even if no election follows.
+    cluster.wait_until(lambda: cluster.find_leader() != index)
+    seconds = measure_recovery(cluster, cluster.phones, start_time)
+    for proxy in proxies:
+        proxy.heal_partition()
+    return seconds
+
+
 def measure_member_fault(cluster, is_killed):
     store = cluster.store
     start_time = time.time()
@@ -94,6 +109,7 @@ FAULTS = {
     "shard-without-aggregators": measure_aggregator_partition,
     "leader-killed": functools.partial(measure_leader_fault, is_killed=True),
     "leader-paused": functools.partial(measure_leader_fault, is_killed=False),
+    "leader-without-shards": measure_leader_partition,
     "member-killed": functools.partial(measure_member_fault, is_killed=True),
     "member-paused": functools.partial(measure_member_fault, is_killed=False),
 }

@@ -36,18 +36,19 @@ def parse_frame(frame: bytes) -> Row:
     if not frame:
         return {}
     header = {"size": len(frame), "is_intact": zlib.crc32(frame[:-4]) == int.from_bytes(frame[-4:], "little")}
-    if frame[0] & 8:
-        return header | {"version": int.from_bytes(frame[1:3], "little"), "digest": frame[3:11].hex()}
-    return header
+    if not frame[0] & 8:
+        return header
+    version, digest = int.from_bytes(frame[1:3], "little"), frame[3:11].hex()
+    return header | ({"version": version, "digest": digest} if version else {"dictionary_digest": digest})
 
 
 def digest_secret(secret: bytes) -> str:
     return hashlib.sha256(secret).hexdigest()[:12]
 
 
-def parse_withdrawal(values: list[bytes]) -> Row:
+def parse_enrolment_key(values: list[bytes | None]) -> Row:
     """A phone's ID is a digest of its enrolment key."""
-    return {"phone_id": hashlib.sha256(values[0]).hexdigest()[:32]}
+    return {"phone_id": hashlib.sha256(values[0]).hexdigest()[:32]} if values and values[0] else {}
 
 
 RECEIPT = define_message(step_index=int, attempt_id=bytes.hex)
@@ -62,10 +63,14 @@ OFFER = define_message(
     key_digest=digest_secret,
     reference_version=int,
     reference_digest=bytes.hex,
+    row_mask=None,
+    copy_counts=None,
+    omitted_label_count=None,
+    dictionary=define_message(key=None, page_slots=define_list(lambda name: name[0])),
 )
 ADMIT_REQUEST = define_message(offers=define_list(OFFER), remaining_token_count=None, held_version_number=int)
 ADMIT_REPLY = define_message(
-    grants=define_list(define_message(version=int, digest=bytes.hex)),
+    grants=define_list(define_message(version=int, digest=bytes.hex, page_mask=int)),
     turn_timeout_milliseconds=None,
     max_update_token_count=None,
     run_progress_percent=None,
@@ -86,9 +91,13 @@ JOIN_REPLY = define_message(
     ),
     saved_steps=define_list(define_message(receipt=RECEIPT, batch_id=bytes.hex, epoch_index=int)),
     is_run_closed=bool,
-    next_run_url=None,
     renewed_records=None,
     phrase_key=bytes.hex,
+)
+RUNS_REPLY = define_message(
+    runs=define_list(define_message(run_id=bytes.hex, digest=None, state=str)),
+    next_run_url=None,
+    renewal=lambda token: {"token_digest": digest_secret(token.encode())},
 )
 # `admit` and `update` are recorded in the form that they have inside a step's request.
 PARSERS: dict[str, tuple[Parse, Parse]] = {
@@ -98,10 +107,14 @@ PARSERS: dict[str, tuple[Parse, Parse]] = {
     "backward": (STEP_REQUEST, STEP_REPLY),
     "update": (lambda body: {"update": UPDATE(body)}, lambda body: {"update": UPDATE_REPLY(body)}),
     "leave": (define_message(reason=int, update=UPDATE), lambda body: {"update": UPDATE_REPLY(body)}),
-    "withdraw": (parse_withdrawal, lambda body: {"is_withdrawn": True}),
+    "withdraw": (parse_enrolment_key, lambda body: {"is_withdrawn": True}),
+    "runs": (parse_enrolment_key, RUNS_REPLY),
+    "describe": (define_message(), define_message()),
     "check": (define_message(), define_message()),
     "evaluation": (define_message(), define_message()),
 }
+UNPARSED_NAMES = ("ping", "extend", "files")
+"""Of these requests, only the search for text and the size of the reply are recorded."""
 
 
 def take_http_message(buffer: bytearray) -> tuple[str, bytes] | None:
@@ -147,25 +160,32 @@ def record_connections(write_row: Callable[[Row], None], contains_text: Callable
             return result
 
         def _record_request(self, head: str, body: bytes) -> None:
-            name, _, attempt_id = head.split()[1].removeprefix("/v4/").partition("/")
-            if name.startswith(("ping", "extend")):
+            path = re.match(r"(?:/v4)?/(?:([0-9a-f]{32})/)?(\w+)/?(.*)", head.split()[1])
+            assert path, head
+            run_id, name, attempt_id = path.groups()
+            has_text = contains_text(head.encode() + body)
+            if name in UNPARSED_NAMES:
+                write_row({"event": "unparsed_request", "name": name, "has_text": has_text})
                 return
             self._request = {
                 "event": "request",
                 "id": secrets.token_hex(6),
+                "run_id": run_id,
                 "name": name,
                 "attempt_id": attempt_id,
                 "address": re.findall(r"(?im)^host: *(\S+)", head)[0],
                 "token_digest": digest_secret(re.findall(r"Bearer ([^.\s]+)", head)[0].encode()),
                 "start_time": self._start_time,
                 "size": len(head) + len(body),
-                "has_text": contains_text(head.encode() + body),
+                "has_text": has_text,
                 "request": PARSERS[name][0](msgspec.msgpack.decode(body)),
             }
             write_row(self._request)
 
         def _record_reply(self, head: str, body: bytes) -> None:
             status = int(head.split()[1])
+            if self._request is None:
+                write_row({"event": "unparsed_reply", "size": len(body)})
             if self._request is None or status == 406:
                 return
             values = msgspec.msgpack.decode(body)

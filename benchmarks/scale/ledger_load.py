@@ -4,10 +4,10 @@
         --pass-seconds 0.01 --computing-tokens 155000
     python -m benchmarks.scale.ledger_load --store file:a --shards 2 --rounds-per-second 4
 
-Each shard and each aggregator is a process. With `--pass-seconds`, the loop is closed: a pass starts whenever
-the limit allows. Otherwise passes end at random times. `--store replicated` starts three members on this
-machine. The output is one JSON object. The script fails if `verify` finds a violation, or if the ledger's
-updates are not the acknowledged ones. `--fault` kills or pauses the leader halfway through.
+Each aggregator is a process, and by default each shard. With `--pass-seconds`, the loop is closed: a pass
+starts whenever the limit allows. Otherwise passes end at random times. `--store replicated` starts three
+members on this machine. The output is one JSON object. The script fails if `verify` finds a violation, or if
+the ledger's updates are not the acknowledged ones. `--fault` kills or pauses the leader halfway through.
 
 On several machines, give each the same `--run-name`, and its own `--local-shards` and `--aggregators`. Each
 then reports the receipts of its own shards.
@@ -19,8 +19,10 @@ import contextlib
 import gc
 import hashlib
 import json
+import logging
 import math
 import multiprocessing
+import os
 import secrets
 import signal
 import sys
@@ -43,7 +45,7 @@ from benchmarks.scale.loaded_shard import (
     create_gradients,
     retry_until_available,
 )
-from splittune.aggregator.optimizer_process import move_to_child_process
+from splittune.aggregator.optimizer_process import OptimizerProcesses
 from splittune.aggregator.process import bind_committers
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
@@ -52,17 +54,19 @@ from splittune.commitlog.store_set import Member
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
+from splittune.errors import SplittuneError
+from splittune.event_loop import run_server_loop
 from splittune.ledger.client import Ledger
 from splittune.ledger.creation import create_run
 from splittune.ledger.records import RunState, Stream
-from splittune.processes import configure_allocator, raise_open_file_limit
+from splittune.processes import configure_allocator, exit_with_parent, raise_open_file_limit
 from splittune.protocol.aggregation import decode_address
 from splittune.rpc.commands import open_command_ledger
 from splittune.rpc.watermark import Watermark
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.training.stream_optimizer import StreamOptimizer
 
-SHAPES = {"pythia-14m": (128, 6), "distilgpt2": (768, 6), "pythia-1b": (2048, 16)}
+SHAPES = {"load-test": (32, 3), "pythia-14m": (128, 6), "distilgpt2": (768, 6), "pythia-1b": (2048, 16)}
 """Hidden size and block count."""
 RANK = 8
 PHONE_BLOCK_COUNT = 2
@@ -71,8 +75,18 @@ WARM_UP_SECONDS = 2.0
 """A closed loop is measured after this time plus two passes."""
 
 
-def run_shard(load: Load, shard_index: int) -> ShardTimes:
-    return uvloop.run(LoadedShard(load, shard_index).commit_steps())
+def start_session() -> None:
+    """Linux shares the processors among sessions, so many shards cannot starve an aggregator."""
+    os.setsid()
+    exit_with_parent()
+
+
+def run_shards(load: Load, shard_indices: range) -> list[ShardTimes]:
+    async def commit_steps() -> list[ShardTimes]:
+        return await asyncio.gather(*(LoadedShard(load, index).commit_steps() for index in shard_indices))
+
+    start_session()
+    return uvloop.run(commit_steps())
 
 
 def run_aggregator(load: Load) -> None:
@@ -81,12 +95,16 @@ def run_aggregator(load: Load) -> None:
 
     async def serve() -> None:
         create_committers = bind_committers(load.training, optimizers, quantize)
-        await AggregatorServer(load.access, Watermark(), create_committers).serve(AggregatorAddress())
+        await AggregatorServer(load.access, Watermark(), lambda header: create_committers).serve(
+            AggregatorAddress()
+        )
 
+    start_session()
     optimizers = {stream: StreamOptimizer(load.training, shapes) for stream, shapes in load.shapes.items()}
+    processes = OptimizerProcesses()
     for optimizer in optimizers.values():
-        move_to_child_process(optimizer)
-    uvloop.run(serve())
+        processes.attach_optimizer(optimizer)
+    run_server_loop(serve())
 
 
 def delay_store_requests(delay_seconds: float) -> None:
@@ -115,12 +133,40 @@ def find_leader(load: Load, aggregators: list[psutil.Process]) -> psutil.Process
     return next(item for item in aggregators if any(row.laddr.port == port for row in item.net_connections()))
 
 
-def inject_fault(load: Load, aggregators: list[psutil.Process], fault: str) -> None:
+def wait_for_first_update(load: Load) -> None:
     with open_command_ledger(load.access) as ledger:
         while not retry_until_available(ledger.read_status).update_count:
             time.sleep(0.5)
+
+
+def inject_fault(load: Load, aggregators: list[psutil.Process], fault: str) -> None:
+    wait_for_first_update(load)
     time.sleep(load.warm_up_seconds + load.duration_seconds / 2)
     find_leader(load, aggregators).send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+
+
+def slow_down_leader(load: Load, aggregators: list[psutil.Process], cores: set[int], factor: int) -> None:
+    """Each leader shares the lowest of `cores` with `factor - 1` busy processes. Runs until it is killed."""
+
+    def occupy_core() -> None:
+        start_session()
+        os.sched_setaffinity(0, [min(cores)])
+        while True:
+            pass
+
+    exit_with_parent()
+    wait_for_first_update(load)
+    for _ in range(factor - 1):
+        multiprocessing.get_context("fork").Process(target=occupy_core).start()
+    while True:
+        with contextlib.suppress(SplittuneError, psutil.Error, ValueError, StopIteration):
+            leader = find_leader(load, aggregators)
+            for process in aggregators:
+                for thread in process.threads():
+                    os.sched_setaffinity(
+                        thread.id, {min(cores)} if process is leader else cores - {min(cores)}
+                    )
+        time.sleep(1)
 
 
 def measure_version_delays(ledger: Ledger, shard_indices: range, shards: list[ShardTimes]) -> list[float]:
@@ -163,6 +209,7 @@ def create_loaded_run(load: Load) -> None:
 
 def summarize_receipts(load: Load, shards: list[ShardTimes]) -> dict[str, Any]:
     latencies = [seconds for times in shards for seconds in times.acknowledgement_seconds]
+    check_in_seconds = np.array([seconds for times in shards for seconds in times.check_in_seconds])
     counter_names = [name for name in shards[0].counters if name.endswith("_total")]
     return {
         "step_count": len(latencies),
@@ -176,6 +223,9 @@ def summarize_receipts(load: Load, shards: list[ShardTimes]) -> dict[str, Any]:
             float(np.diff(sorted(time for times in shards for time in times.receipt_times)).max()), 2
         ),
         "acknowledgement_milliseconds": compute_quantiles(latencies),
+        "check_in_count": len(check_in_seconds),
+        "check_in_count_within_2_seconds": int(np.count_nonzero(check_in_seconds <= 2)),
+        "check_in_milliseconds": compute_quantiles(check_in_seconds[np.isfinite(check_in_seconds)].tolist()),
         "shard_counters": {name: sum(times.counters[name] for times in shards) for name in counter_names},
     }
 
@@ -193,7 +243,19 @@ def summarize_rounds(ledger: Ledger) -> dict[str, Any]:
     }
 
 
-def run_load(load: Load, shard_indices: range, aggregator_count: int, fault: str | None) -> dict[str, Any]:
+def run_load(
+    load: Load,
+    shard_indices: range,
+    max_process_count: int,
+    aggregator_count: int,
+    fault: str | None,
+    leader_slowdown: int = 0,
+) -> dict[str, Any]:
+    cores = os.sched_getaffinity(0)
+    if leader_slowdown:
+        for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores - {min(cores)})
     retry_until_available(create_loaded_run, load)
     for stream in Stream:
         create_gradients(load.count_values(stream))
@@ -205,11 +267,17 @@ def run_load(load: Load, shard_indices: range, aggregator_count: int, fault: str
     for process in processes:
         process.start()
     aggregators = [psutil.Process(process.pid) for process in processes]
-    with ProcessPoolExecutor(max(len(shard_indices), 1), context) as pool:
-        results = pool.map(run_shard, [load] * len(shard_indices), shard_indices)
+    if leader_slowdown:
+        arguments = (load, aggregators, cores, leader_slowdown)
+        processes.append(context.Process(target=slow_down_leader, args=arguments))
+        processes[-1].start()
+    process_count = min(len(shard_indices), max_process_count)
+    with ProcessPoolExecutor(max(process_count, 1), context) as pool:
+        parts = [shard_indices[index::process_count] for index in range(process_count)]
+        results = pool.map(run_shards, [load] * process_count, parts)
         if fault:
             inject_fault(load, aggregators, fault)
-        shards = list(results)
+        shards = [times for part in results for times in part]
     cpu_seconds = [round(sum(item.cpu_times()[:2]), 1) for item in aggregators]
     with open_command_ledger(load.access) as ledger:
         while (status := retry_until_available(ledger.read_status)).state not in (
@@ -244,10 +312,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--pass-seconds", type=float, help="duration of a pass; closes the loop")
     parser.add_argument("--computing-tokens", type=int, default=155_000, help="the limit of a closed loop")
     parser.add_argument("--workers", type=int, default=sys.maxsize, help="of each shard (default: no limit)")
+    parser.add_argument("--processes", type=int, default=sys.maxsize, help="that the shards share")
     parser.add_argument("--aggregators", type=int, default=2, help="on this machine")
     parser.add_argument("--local-shards", type=int, nargs=2, metavar=("START", "END"), help="default: all")
     parser.add_argument("--store-delay", type=float, default=0, help="seconds added to each store request")
     parser.add_argument("--fault", choices=["kill", "pause"])
+    parser.add_argument("--rejoining-phones", type=int, default=0, help="of each shard, after an outage")
+    parser.add_argument("--check-ins-per-second", type=float, default=0, help="of the fleet")
+    parser.add_argument("--leader-slowdown", type=int, default=0, help="N gives the leader 1/N of a core")
     parser.add_argument("--run-name", default=secrets.token_hex(), help="default: a new run")
     return parser.parse_args()
 
@@ -264,6 +336,7 @@ def main() -> None:
         round_token_count = math.ceil(arguments.computing_tokens / 2)
     if arguments.store_delay:
         delay_store_requests(arguments.store_delay)
+    logging.basicConfig(level=logging.INFO, format="%(relativeCreated)6d ms %(message)s")
     configure_allocator()
     raise_open_file_limit()
     with contextlib.ExitStack() as stack:
@@ -287,11 +360,14 @@ def main() -> None:
             shard_count=arguments.shards,
             pass_seconds=arguments.pass_seconds,
             worker_count=arguments.workers,
+            rejoining_phone_count=arguments.rejoining_phones,
+            check_ins_per_second=arguments.check_ins_per_second / arguments.shards,
             warm_up_seconds=WARM_UP_SECONDS + 2 * arguments.pass_seconds if arguments.pass_seconds else 0,
             duration_seconds=arguments.seconds,
         )
         shard_indices = range(*arguments.local_shards or [arguments.shards])
-        print(json.dumps(run_load(load, shard_indices, arguments.aggregators, arguments.fault)))
+        counts = (arguments.processes, arguments.aggregators)
+        print(json.dumps(run_load(load, shard_indices, *counts, arguments.fault, arguments.leader_slowdown)))
 
 
 if __name__ == "__main__":

@@ -4,8 +4,8 @@
 
 Each night, every phone saves `--steps-per-night` steps and one phone update, 10,000 phones at a time and in
 the same order. The real state machine, paging, snapshots and log run on a directory. To save time and disk
-space, the steps are recorded without the rules' checks and without vectors, and the entries before each
-night's snapshot are emptied, since no start reads them.
+space, the steps are recorded without the rules' checks and without vectors. `--limit-divisor` divides the
+limits on the tails and the history cache, so that fewer phones reach them after as many nights.
 
 After each night, the log is filled until its next snapshot is due, which is the worst case. A new process
 then starts cold, claims the log, and decides real groups of random phones, whose histories it must load.
@@ -29,7 +29,6 @@ import numpy as np
 import uvloop
 
 from splittune.commitlog import StoreSet
-from splittune.commitlog.format import parse_index
 from splittune.config.store import StoreSettings
 from splittune.errors import RefusalCode
 from splittune.ledger import events, paging
@@ -40,8 +39,8 @@ from splittune.ledger.node import LedgerNode
 from splittune.ledger.opening import open_node
 from splittune.ledger.operations import enrolment
 from splittune.ledger.records import ShardUpdate, Stream
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.sketch import SKETCH_SIZE
-from splittune.ledger.state import LedgerState
 from splittune.objects.opening import open_object_stores
 
 RUN_ID = bytes(16)
@@ -70,12 +69,14 @@ def get_phone_id(index: int) -> bytes:
     return hashlib.sha256(index.to_bytes(8)).digest()[:16]
 
 
-def enrol_phones(state: LedgerState, phone_ids: Sequence[bytes]) -> None:
+def enrol_phones(state: RunLedger, phone_ids: Sequence[bytes]) -> None:
     for phone_id in phone_ids:
         enrolment.enrol_phone(state, phone_id, False, 10**6, phone_id[::-1])
 
 
-def record_updates(state: LedgerState, phone_ids: Sequence[bytes], stream: Stream, step_count: int) -> None:
+def build_rows(
+    state: RunLedger, phone_ids: Sequence[bytes], stream: Stream, step_count: int
+) -> list[events.UpdateRow]:
     """Give each phone its next step, or the phone update of its last `step_count` steps."""
     state.phones.require_histories(phone_ids)
     rows = []
@@ -87,33 +88,58 @@ def record_updates(state: LedgerState, phone_ids: Sequence[bytes], stream: Strea
         rows.append(
             events.UpdateRow(phone_id, indices, random.randbytes(8), *counts, 0, 1.0, SKETCH, batch_id)
         )
+    return rows
+
+
+def record_updates(state: RunLedger, phone_ids: Sequence[bytes], stream: Stream, step_count: int) -> None:
+    rows = build_rows(state, phone_ids, stream, step_count)
     state.record_event(events.UpdatesSaved(stream, random.randbytes(16), rows))
 
 
-async def save_night(settings: StoreSettings, phone_count: int, step_count: int, is_first: bool) -> dict:
+def create_empty_run(settings: StoreSettings) -> None:
+    weights = np.zeros(VALUE_COUNT, np.float32)
+    create_run(
+        settings,
+        RUN_ID,
+        b"",
+        epoch_count=1,
+        phone_weights=weights,
+        shard_weights=weights,
+        phone_canonical=b"",
+    )
+
+
+async def save_night(
+    settings: StoreSettings, phone_count: int, step_count: int, limit_divisor: int, is_first: bool
+) -> dict:
+    paging.MAX_TAIL_BYTES //= limit_divisor
+    paging.MAX_CACHE_BYTES //= limit_divisor
+    wave_phone_count, max_cache_bytes = WAVE_PHONE_COUNT // limit_divisor, 0
     node = open_node(settings, RUN_ID)
     await node.claim_leadership()
     phone_ids = list(map(get_phone_id, range(phone_count)))
-    for start in range(0, phone_count, WAVE_PHONE_COUNT):
-        wave = phone_ids[start : start + WAVE_PHONE_COUNT]
+    for start in range(0, phone_count, wave_phone_count):
+        wave = phone_ids[start : start + wave_phone_count]
         if is_first:
-            await node.call(enrol_phones, wave)
+            await node.call(enrol_phones, wave, run_id=RUN_ID)
         for stream in [Stream.SHARD] * step_count + [Stream.PHONE]:
-            await node.call(record_updates, wave, stream, step_count)
-            while node.state.run.phones.tail_bytes > 1.05 * paging.MAX_TAIL_BYTES:
+            await node.call(record_updates, wave, stream, step_count, run_id=RUN_ID)
+            max_cache_bytes = max(max_cache_bytes, node.state.runs[RUN_ID].phones.cache_bytes)
+            while node.state.runs[RUN_ID].run.phones.tail_bytes > 1.05 * paging.MAX_TAIL_BYTES:
                 await asyncio.sleep(0.01)
-    while node.state.run.phones.tail_bytes > paging.MAX_TAIL_BYTES:
+    while node.state.runs[RUN_ID].run.phones.tail_bytes > paging.MAX_TAIL_BYTES:
         await asyncio.sleep(0.1)
     assert node.leader
     await node.leader.write_snapshot(node.state.cut_snapshot())
-    last_index = node.position.index
     entry_count = 0
     while not node.leader.is_snapshot_due:
-        await node.call(record_updates, random.sample(phone_ids, GROUP_UPDATE_COUNT // 5), Stream.SHARD, 0)
+        await node.call(
+            record_updates, random.sample(phone_ids, GROUP_UPDATE_COUNT // 5), Stream.SHARD, 0, run_id=RUN_ID
+        )
         entry_count += 1
     await node.close()
     return {
-        "last_index": last_index,
+        "cache_megabytes": max_cache_bytes // 10**6,
         "replayed_entry_count": entry_count,
         "writer_peak_megabytes": get_peak_megabytes(),
     }
@@ -129,8 +155,8 @@ async def measure_start(settings: StoreSettings, phone_count: int, delay_seconds
         "start_seconds": round(time.monotonic() - start_time, 2),
         "start_cpu_seconds": round(time.process_time() - start_cpu_seconds, 2),
         "start_peak_megabytes": get_peak_megabytes(),
-        "step_count": sum(phone.step_count for _, phone in node.state.phones.phones.items()),
-        "segment_count": len(node.state.run.phones.segments),
+        "step_count": sum(phone.step_count for _, phone in node.state.runs[RUN_ID].phones.phones.items()),
+        "segment_count": len(node.state.runs[RUN_ID].run.phones.segments),
     }
     if delay_seconds:
         start_time = time.monotonic()
@@ -183,35 +209,25 @@ def run_in_process(function: Any, *arguments: Any) -> dict[str, Any]:
         return executor.submit(run_coroutine, function, *arguments).result()
 
 
-def empty_entries(directory: Path, end_index: int) -> None:
-    for path in directory.glob("*/log/**/*.entry"):
-        if parse_index(f"log/{path.name}") < end_index:
-            path.write_bytes(b"")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--directory", type=Path, required=True, help="for the store; 5 GB by default")
+    parser.add_argument("--directory", type=Path, required=True, help="for the store; 12 GB by default")
     parser.add_argument("--phones", type=int, default=1_000_000)
     parser.add_argument("--nights", type=int, default=5)
     parser.add_argument("--steps-per-night", type=int, default=10)
+    parser.add_argument("--limit-divisor", type=int, default=1)
     arguments = parser.parse_args()
     settings = StoreSettings(url=f"file://{arguments.directory.resolve()}", timeout_seconds=600)
-    weights = np.zeros(VALUE_COUNT, np.float32)
-    create_run(
-        settings,
-        RUN_ID,
-        b"",
-        epoch_count=1,
-        phone_weights=weights,
-        shard_weights=weights,
-        phone_canonical=b"",
-    )
+    create_empty_run(settings)
     for night_index in range(arguments.nights):
         night = run_in_process(
-            save_night, settings, arguments.phones, arguments.steps_per_night, night_index == 0
+            save_night,
+            settings,
+            arguments.phones,
+            arguments.steps_per_night,
+            arguments.limit_divisor,
+            night_index == 0,
         )
-        empty_entries(arguments.directory, night.pop("last_index") - 100)
         for delay_seconds in (0.0, 0.06):
             start = run_in_process(measure_start, settings, arguments.phones, delay_seconds)
             blob_bytes = sum(path.stat().st_size for path in arguments.directory.glob("*/blobs/*"))

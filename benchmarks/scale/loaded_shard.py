@@ -19,26 +19,29 @@ from splittune.config.store import StoreSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT, TrainingSettings
 from splittune.errors import RefusalError, StoreUnavailableError
 from splittune.ledger.client import Ledger
-from splittune.ledger.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
-from splittune.protocol import aggregation
-from splittune.protocol.aggregation import Renewal, ShardReport
+from splittune.ledger.records import PhoneUpdate, ShardUpdate, Stream
+from splittune.protocol.aggregation import RunReport, Shares
 from splittune.rpc.access import RunAccess
 from splittune.rpc.watermark import Watermark
 from splittune.run.credentials import Signer
 from splittune.shard.admission.queue import Slot
-from splittune.shard.admission.workers import Job, WorkerScheduler
+from splittune.shard.admission.workers import Job, RunWork, WorkerScheduler
 from splittune.shard.aggregator_client import AggregatorClient
+from splittune.shard.api.traffic_meter import TrafficMeter
+from splittune.shard.deployment_tracker import DeploymentTracker
 from splittune.shard.drain import DrainState
+from splittune.shard.lease import LeaseHolder
 from splittune.shard.run_gate import RunGate
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.group_commit import GroupCommitter
-from splittune.shard.store_client import StoreClient
+from splittune.shard.store_client import StoreClient, create_call_batcher
 from splittune.training.traffic_plan import plan_traffic
 from splittune.training.update_weight import weigh_update
 
 CLIP_NORM = 1e6
 """No synthetic update reaches it."""
 PHONES_PER_SHARD = 32
+STARTS_PER_SECOND = 25
 STEPS_PER_PHONE_UPDATE = 4
 GRADIENT_COUNT = 5
 POLL_SECONDS = 0.01
@@ -61,6 +64,10 @@ class Load:
     pass_seconds: float | None
     """Set in a closed loop."""
     worker_count: int
+    rejoining_phone_count: int = 0
+    """Of each shard. After an outage, each repeats its `join` every second until a commit succeeds."""
+    check_ins_per_second: float = 0.0
+    """Of each shard. A check-in is the ledger's part of a `join` with a new plan."""
     warm_up_seconds: float
     duration_seconds: float
 
@@ -83,6 +90,8 @@ class ShardTimes:
     """Of those receipts. All processes of a machine have the same monotonic clock."""
     adoption_times: list[float] = field(default_factory=list)
     """For each shard version, when the shard first held it or a later one."""
+    check_in_seconds: list[float] = field(default_factory=list)
+    """Until the ledger has the plan. Infinite after a refusal."""
     counters: dict[str, float] = field(default_factory=dict)
 
 
@@ -109,29 +118,34 @@ class LoadedShard:
         self._phone_ids = [
             (shard_index * PHONES_PER_SHARD + index).to_bytes(16) for index in range(PHONES_PER_SHARD)
         ]
-        self._lease = ShardLease(shard_id=str(shard_index), url="", load=0)
-        self._lease_number = 0
-        self._sequence_numbers = itertools.count()
+        shard_id, drain = str(shard_index), DrainState()
+        self._mean_computing_token_count = 0.0
+        self._lease = LeaseHolder(shard_id, "", drain, {load.run_id: self})
         self._leader = leader = load.access.create_leader_client(Watermark())
-        self._store = StoreClient(leader, load.access)
         self._client = AggregatorClient(leader.transport, leader.timeout_seconds, rounds_weights=True)
-        self._tracker = RunTracker(self._lease.shard_id, self._store, self._client, lambda orders: None)
+        store = StoreClient(leader, batcher=create_call_batcher(self._client))
+        self._deployment = DeploymentTracker(shard_id, store, self._client)
+        self._tracker = RunTracker(self._deployment, load.run_id)
+        self._store = self._tracker.store
         self._committer = GroupCommitter(
-            self._store.get_run_constants,
-            self._lease.shard_id,
-            self._client.commit_submission,
-            leader.timeout_seconds,
+            lambda: self._tracker.constants, shard_id, self._client.commit_submission, leader.timeout_seconds
         )
-        planner = functools.partial(plan_traffic, RunSettings(), sum(map(load.count_values, Stream)))
-        self._gate = RunGate(load.training, planner, self._tracker, DrainState(), Signer(b"", load.run_id))
+        value_counts = sum(map(load.count_values, Stream)), load.count_values(Stream.PHONE)
+        hidden_size = load.shapes[Stream.PHONE][0][1]
+        planner = functools.partial(plan_traffic, RunSettings(), *value_counts, hidden_size)
+        self._gate = RunGate(load.training, planner, self._tracker, drain, Signer(b"", load.run_id))
+        self._traffic = TrafficMeter(self._store)
         self._workers = WorkerScheduler(load.worker_count)
+        self._work = RunWork()
         self._has_capacity = asyncio.Event()
         self._start_time = self._end_time = math.inf
 
     async def commit_steps(self) -> ShardTimes:
+        await asyncio.sleep(self._random_generator.uniform(0, self._load.shard_count / STARTS_PER_SECOND))
         async with asyncio.TaskGroup() as group:
             coroutines = (
-                self._tracker.follow_ledger(self._build_report, self._apply_renewal),
+                self._deployment.hold_lease(self._lease.build_report, self._lease.apply_renewal),
+                self._tracker.follow_run(),
                 self._committer.run(),
             )
             background_tasks = list(map(group.create_task, coroutines))
@@ -142,12 +156,22 @@ class LoadedShard:
             while self._tracker.view.progress.phone_count < PHONES_PER_SHARD * self._load.shard_count:
                 await asyncio.sleep(RETRY_SECONDS)
             background_tasks.append(group.create_task(self._sample_state()))
+            if self._load.check_ins_per_second:
+                background_tasks += map(
+                    group.create_task, (self._start_check_ins(), self._traffic.save_periodically())
+                )
+            background_tasks += (
+                group.create_task(self._rejoin_after_outages(phone_id))
+                for phone_id in itertools.islice(
+                    itertools.cycle(self._phone_ids), self._load.rejoining_phone_count
+                )
+            )
             self._start_time = time.monotonic() + self._load.warm_up_seconds
             self._end_time = self._start_time + self._load.duration_seconds
             await self._start_steps()
             for task in background_tasks:
                 task.cancel()
-        await self._leader.call_method(aggregation.RELEASE_SHARD, self._build_report())
+        await self._lease.release_lease(self._leader)
         await self._leader.close()
         self._times.counters = self._committer.collect_metrics() | self._client.counters
         return self._times
@@ -163,14 +187,41 @@ class LoadedShard:
                     raise
                 await asyncio.sleep(refusal.retry_after_seconds)
 
-    def _build_report(self) -> ShardReport:
-        sequence_number = next(self._sequence_numbers)
-        return ShardReport(
-            lease=self._lease, lease_number=self._lease_number, sequence_number=sequence_number
-        )
+    async def _rejoin_after_outages(self, phone_id: bytes) -> None:
+        needs_join = False
+        while True:
+            await asyncio.sleep(self._random_generator.uniform(0.5, 1.0))
+            needs_join |= not self._tracker.is_current or self._committer.is_failing
+            if needs_join and self._tracker.is_current:
+                with contextlib.suppress(RefusalError):
+                    await self._store.call_ledger(Ledger.resume_phone, phone_id, 2**31, {}, 2**31, 1)
+                    needs_join = False
 
-    def _apply_renewal(self, report: ShardReport, renewal: Renewal) -> None:
-        self._lease_number = renewal.lease_number
+    async def _start_check_ins(self) -> None:
+        arrival_time = time.monotonic()
+        async with asyncio.TaskGroup() as group:
+            for index in itertools.count():
+                arrival_time += self._random_generator.exponential(1 / self._load.check_ins_per_second)
+                await asyncio.sleep(arrival_time - time.monotonic())
+                group.create_task(self._check_in_phone(index))
+
+    async def _check_in_phone(self, index: int) -> None:
+        phone_id, start_time = self._phone_ids[index % PHONES_PER_SHARD], time.monotonic()
+        self._traffic.add_bytes(phone_id, 1, 1)
+        try:
+            await self._store.call_ledger(Ledger.resume_phone, phone_id, 2**31 + index, {}, 2**31, 1)
+            self._times.check_in_seconds.append(time.monotonic() - start_time)
+        except RefusalError:
+            self._times.check_in_seconds.append(math.inf)
+
+    def build_report(self) -> RunReport:
+        return RunReport(computing_token_count=round(self._mean_computing_token_count))
+
+    def apply_shares(self, shares: Shares, report: RunReport) -> None:
+        """The load follows its own limits."""
+
+    def expire_attempts(self) -> None:
+        """Its updates name no lease."""
 
     async def _start_steps(self) -> None:
         step_indices = itertools.count()
@@ -200,6 +251,7 @@ class LoadedShard:
         pass_seconds = self._load.pass_seconds or 0.0
         # The passes of a real fleet are not in phase, so the first ones start at random times.
         share = (self._load.training.computing_token_count or 0) / self._load.shard_count
+        self._work.max_gradient_token_count = share
         pass_count = min(max(round(share / NOMINAL_STEP_TOKEN_COUNT), 1), self._load.worker_count)
         first_times = sorted(time.monotonic() + self._random_generator.uniform(0, pass_seconds, pass_count))
         while time.monotonic() < self._end_time:
@@ -211,10 +263,10 @@ class LoadedShard:
                 remaining_token_count=0,
                 sends_keyframes=False,
             )
-            job = Job(slot, is_gradient_pass=True)
+            job = Job(self._work, slot, is_gradient_pass=True)
             self._workers.add_job(job)
             await self._wait_for_open_run()
-            while not self._workers.start_jobs(share):
+            while not self._workers.start_jobs():
                 self._has_capacity.clear()
                 await self._has_capacity.wait()
             yield job, time.monotonic() + pass_seconds
@@ -223,7 +275,7 @@ class LoadedShard:
         while True:
             with contextlib.suppress(RefusalError):
                 return self._gate.require_open_run()
-            assert not self._tracker.is_halted
+            assert self._tracker.halt_reason is None
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _commit_step(
@@ -247,7 +299,7 @@ class LoadedShard:
             self._has_capacity.set()
         await self._save_update(update, self._committer.commit_shard_update)
         if job:
-            self._workers.release_slot(job.slot)
+            self._work.release_slot(job.slot)
             self._has_capacity.set()
         self._times.pass_end_times[phone_id, step_index] = pass_end_time
         if self._start_time <= time.monotonic() < self._end_time:
@@ -286,9 +338,8 @@ class LoadedShard:
         times = self._times.adoption_times
         interval_seconds = max(POLL_SECONDS, (self._load.pass_seconds or 0) / 20)
         weight = -math.expm1(-interval_seconds / AVERAGED_SECONDS)
-        mean_token_count = 0.0
         while True:
             times += [time.monotonic()] * (self._tracker.shard_version.number + 1 - len(times))
-            mean_token_count += weight * (self._workers.gradient_token_count - mean_token_count)
-            self._lease = dataclasses.replace(self._lease, computing_token_count=round(mean_token_count))
+            difference = self._work.gradient_token_count - self._mean_computing_token_count
+            self._mean_computing_token_count += weight * difference
             await asyncio.sleep(interval_seconds)

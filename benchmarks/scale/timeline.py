@@ -60,6 +60,8 @@ class Timeline:
     """
     sessions: Table
     """Those that used the network: start, end, phone."""
+    open_waits: Table = field(default_factory=dict)
+    """Those for a step that began with a failure or a refusal, and that no receipt ended: start."""
     shard_ids: list[str]
     """Indexed by the column `shard`."""
     shard_logs: list[ShardLog]
@@ -121,6 +123,7 @@ class _HistoryReader:
     def __init__(self) -> None:
         self.steps = _TableBuilder()
         self.sessions = _TableBuilder()
+        self.open_waits = _TableBuilder()
         self.totals = Counter[str]()
         self.shard_indexes: dict[str, int] = {}
 
@@ -163,7 +166,11 @@ class _HistoryReader:
         commits = {event.attempt_id: event for event in events if type(event) is CommitEvent}
         ends = {event.attempt_id: event.compute_seconds for event in events if type(event) is StepEndEvent}
         previous_time = None
-        for receipt, wait in pair_receipts_with_waits(events):
+        end = ReceiptEvent(step_index=-1, attempt_id="", latency_seconds=0)
+        *pairs, (_, last_wait) = pair_receipts_with_waits([*events, end])
+        if last_wait.is_interrupted:
+            self.open_waits.add_row(start=last_wait.start_time)
+        for receipt, wait in pairs:
             latency = max(receipt.latency_seconds, receipt.time - wait.start_time)
             grant = grants[receipt.attempt_id]
             commit = commits[receipt.attempt_id]
@@ -231,6 +238,7 @@ def load_timeline(directories: Iterable[Path]) -> Timeline:
     return Timeline(
         steps=reader.steps.build_table(),
         sessions=reader.sessions.build_table(),
+        open_waits=reader.open_waits.build_table(),
         shard_ids=list(reader.shard_indexes),
         shard_logs=shard_logs,
         totals=reader.totals,

@@ -19,7 +19,7 @@ import torch
 from safetensors.numpy import load_file
 from safetensors.torch import save_file
 
-from splittune.codec.interface import Codec, Reference, StepContext, TensorKind
+from splittune.codec.interface import Codec, LabelTerm, Reference, StepContext, TensorKind
 from splittune.codec.registry import build_profile, create_codec
 from splittune.config.data import DataFileSettings
 from splittune.config.loading import build_settings
@@ -136,10 +136,10 @@ class Replay:
             code_tensor("phone", phone.decode, HIDDEN, code_tensor("shard", shard.encode, HIDDEN))
             frame = code_tensor("phone", phone.encode, HEAD_GRADIENT)
             code_tensor("shard", shard.decode, HEAD_GRADIENT, frame)
-            call_timed("shard", "expected_rows", shard.store_derived_rows, get_tensor("expected_rows"))
+            label_term = LabelTerm(get_tensor(HEAD_GRADIENT.name) - get_tensor("expected_rows"), True)
+            call_timed("shard", "label_term", shard.store_label_term, label_term)
         else:
-            call_timed("shard", HEAD_GRADIENT.name, shard.decode_latest, HEAD_GRADIENT)
-            call_timed("shard", "expected_rows", shard.load_derived_rows)
+            call_timed("shard", "label_term", shard.load_label_term)
         code_tensor("phone", phone.decode, CUT_GRADIENT, code_tensor("shard", shard.encode, CUT_GRADIENT))
         arguments = get_tensor("ADAPTER_GRADIENT"), self._random_generator
         frame = call_timed("phone", "ADAPTER_GRADIENT", adapters.encode_gradient, *arguments)

@@ -1,18 +1,22 @@
-"""Acknowledged tokens per second of shards that share one GPU, with TLS, the codec and durable commits.
+"""Acknowledged tokens per second of a GPU shard, with TLS, the codec and durable commits.
 
-    python -m benchmarks.speed.gpu_shard --output-dir gpu-run --codec calibrated --shards 14 --workers 2
+    python -m benchmarks.speed.gpu_shard --output-dir gpu-run --compare
+    python -m benchmarks.speed.gpu_shard --output-dir gpu-run --device cpu --timer 220000
 
 Without `--model`, the model has the shape of pythia-1b and random weights. Phones replay the recorded
-frames of one packed batch (replayed_phone.py) and run on the shards' cores. Each repeat brings new phones
-to the same shards, is timed from the first phone's start to the last one's exit, and prints a JSON object.
+frames of one packed batch (replayed_phone.py). Each repeat brings new phones to the same shard, is timed from
+the first phone's start to the last one's exit, and prints a JSON object.
 """
 
 import argparse
 import json
 import multiprocessing
+import os
 import random
 import resource
 import socket
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -21,6 +25,7 @@ from pathlib import Path
 from unittest import mock
 from urllib.parse import urlsplit
 
+import psutil
 import torch
 
 from benchmarks.speed.random_model import VOCABULARY_SIZE, write_random_model
@@ -38,7 +43,7 @@ from splittune.monitoring import METRICS_FILE_NAME
 from splittune.phone.data.batches import tokenize_messages
 from splittune.phone.data.reader import read_messages
 from splittune.phone.runtime import PhoneRuntime
-from splittune.processes import count_usable_cores
+from splittune.processes import SINGLE_THREAD_ENVIRONMENT, count_usable_cores
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
@@ -55,8 +60,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--model")
     parser.add_argument("--device", default="cuda")
     parser.add_argument("--codec", choices=["none", "calibrated"], default="calibrated")
-    parser.add_argument("--shards", type=int, default=8)
-    parser.add_argument("--workers", type=int, default=2, help="of each shard")
+    parser.add_argument("--timer", type=float, help="tokens/s of a timer that replaces the device")
+    parser.add_argument(
+        "--products", choices=["host", "device"], default="device", help="of the codec, with --timer"
+    )
+    parser.add_argument("--shard-cores", help="such as 0-15; by default, the phones share the shard's cores")
     parser.add_argument("--phones", type=int, default=64, help="of each repeat")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--batches", type=int, default=4, help="of each phone")
@@ -78,7 +86,7 @@ def create_random_model(directory: Path, texts: list[str]) -> None:
 def measure_model(
     phone: PhoneModel, shard: ShardModel, samples: list[list[int]], compares: bool
 ) -> dict[str, float]:
-    """Time the shard's model alone on one thread, and compare its results with float32 on the CPU."""
+    """Time the shard's model alone on one step, and compare its results with float32 on the CPU."""
     spec = shard.spec
     batch = build_token_batch(samples)
     weights = initialize_adapters(spec, 0) + 0.002 * torch.randn(spec.full_layout.value_count)
@@ -132,15 +140,33 @@ def prepare_run(
 
 
 def start_servers(
-    cluster: LocalCluster, run: RunDirectory, settings: Settings, shard_urls: list[str]
-) -> None:
+    cluster: LocalCluster,
+    run: RunDirectory,
+    settings: Settings,
+    shard_url: str,
+    arguments: argparse.Namespace,
+) -> psutil.Process:
+    """Return the shard."""
     settings_path = run.path / "settings.toml"
     settings_path.write_text(format_settings(settings))
-    for index, url in enumerate(shard_urls):
-        name = f"shard-{index}"
-        options = ["--url", url, "--id", name, "--listen", LOOPBACK_HOST, "--config", settings_path]
-        cluster.start_process(name, ["shard", run.path, "--state-dir", run.path / "shards" / name, *options])
     cluster.start_process("aggregator", ["aggregator", run.path])
+    command = [
+        *(["taskset", "-c", arguments.shard_cores] if arguments.shard_cores else []),
+        sys.executable,
+        "-m",
+    ]
+    command += (
+        ["benchmarks.speed.timed_device", arguments.timer, arguments.products]
+        if arguments.timer
+        else ["splittune"]
+    )
+    command += ["shard", run.path, "--state-dir", run.path / "shards" / "shard", "--url", shard_url]
+    command += ["--listen", LOOPBACK_HOST, "--config", settings_path]
+    with (run.path / "logs" / "shard.log").open("ab") as log_file:
+        cluster.processes["shard"] = subprocess.Popen(
+            map(str, command), stderr=log_file, env=os.environ | SINGLE_THREAD_ENVIRONMENT
+        )
+    return psutil.Process(cluster.processes["shard"].pid)
 
 
 def wait_for_shards(cluster: LocalCluster, shard_urls: list[str]) -> None:
@@ -165,23 +191,36 @@ def count_acknowledged_tokens(run: RunDirectory) -> int:
         return ledger.read_status().token_count
 
 
-def measure_phones(fleet: ReplayedFleet, run: RunDirectory, phone_indexes: range) -> dict[str, float]:
+def measure_parent_seconds(shard: psutil.Process) -> tuple[float, float]:
+    """Return the processor time of the shard's event loop, and of all threads that share its GIL."""
+    [main_thread] = [thread for thread in shard.threads() if thread.id == shard.pid]
+    return main_thread.user_time + main_thread.system_time, sum(shard.cpu_times()[:2])
+
+
+def measure_phones(
+    fleet: ReplayedFleet, run: RunDirectory, shard: psutil.Process, phone_indexes: range
+) -> dict[str, float]:
     initial_token_count = count_acknowledged_tokens(run)
     initial_metrics = sum_shard_metrics(run)
     initial_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    initial_loop_seconds, initial_parent_seconds = measure_parent_seconds(shard)
     start_time = time.perf_counter()
     fleet.run_phones(phone_indexes)
     seconds = time.perf_counter() - start_time
+    loop_seconds, parent_seconds = measure_parent_seconds(shard)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     token_count = count_acknowledged_tokens(run) - initial_token_count
     time.sleep(METRICS_DELAY_SECONDS)
     metrics = sum_shard_metrics(run) - initial_metrics
     step_count = token_count // BATCH_TOKEN_COUNT
-    problem_prefixes = ("refusals", "audits", "audit_violations", "reference_mismatches", "recomputed")
+    problem_prefixes = ("refusals", "audits", "audit_violations", "reference_mismatches")
     return {
         "acknowledged_tokens_per_second": token_count / seconds,
         "seconds": seconds,
         "shard_cpu_seconds_per_step": metrics["cpu_seconds_total"] / step_count,
+        "parent_cpu_seconds_per_step": (parent_seconds - initial_parent_seconds) / step_count,
+        "event_loop_cpu_seconds_per_step": (loop_seconds - initial_loop_seconds) / step_count,
+        "steps_per_pass": metrics["pass_steps_total"] / metrics["passes_total"],
         "model_cpu_seconds_per_step": metrics["model_cpu_seconds_total"] / step_count,
         "phone_cpu_seconds_per_step": (sum(usage[:2]) - sum(initial_usage[:2])) / step_count,
         "uplink_bytes_per_step": metrics["uplink_body_bytes_total"] / step_count,
@@ -202,9 +241,10 @@ def build_run_settings(arguments: argparse.Namespace, calibration_path: Path) ->
             "codec.name": arguments.codec,
             "codec.calibrated.calibration_file": str(calibration_path),
             "samples.pack": True,
+            # The phones repeat one message, which they would otherwise leave out.
+            "samples.max_phrase_repetitions": 0,
             "fleet.phones": arguments.repeats * arguments.phones,
             "fleet.active_phones": arguments.phones,
-            "shard.worker_count": arguments.workers,
             "shard.keyframe_bytes_per_second": 10**10,
             "training.epochs": arguments.epochs,
             "training.planned_token_count": step_count * BATCH_TOKEN_COUNT,
@@ -212,6 +252,7 @@ def build_run_settings(arguments: argparse.Namespace, calibration_path: Path) ->
             "training.round_token_count": 256 * BATCH_TOKEN_COUNT,
             "training.pace_phones": False,
             "phone.role": "train",
+            "training.computing_token_count": 64 * BATCH_TOKEN_COUNT,
             "training.in_flight_token_count": 2 * arguments.phones * BATCH_TOKEN_COUNT,
         }
         | dict(assignment.split("=", 1) for assignment in arguments.set)
@@ -236,7 +277,7 @@ def run_benchmark(arguments: argparse.Namespace, shard_urls: list[str]) -> None:
     print_result(result)
 
     with LocalCluster(run.path / "logs") as cluster:
-        start_servers(cluster, run, settings, shard_urls)
+        shard = start_servers(cluster, run, settings, shard_urls[0], arguments)
         runtime = PhoneRuntime(run.bundle)
         replace_computation(runtime, visits)
         # With its EOS, this message has two tokens, so every packed batch is full.
@@ -248,7 +289,7 @@ def run_benchmark(arguments: argparse.Namespace, shard_urls: list[str]) -> None:
         wait_for_shards(cluster, shard_urls)
         time.sleep(METRICS_DELAY_SECONDS)
         for start in range(0, settings.fleet.phones, arguments.phones):
-            print_result(measure_phones(fleet, run, range(start, start + arguments.phones)))
+            print_result(measure_phones(fleet, run, shard, range(start, start + arguments.phones)))
     token_count = count_acknowledged_tokens(run)
     assert token_count == settings.training.planned_token_count, f"the ledger holds {token_count} tokens"
 
@@ -256,7 +297,7 @@ def run_benchmark(arguments: argparse.Namespace, shard_urls: list[str]) -> None:
 def main() -> None:
     arguments = parse_arguments()
     torch.set_num_threads(1)
-    with reserve_shard_urls(arguments.shards) as shard_urls:
+    with reserve_shard_urls(1) as shard_urls:
         run_benchmark(arguments, shard_urls)
 
 

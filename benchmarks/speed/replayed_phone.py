@@ -4,7 +4,7 @@ The phone's protocol code, references and adapter synchronization are real, and 
 """
 
 import gc
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -79,7 +79,7 @@ def record_visits(
 
 
 class _ReplayedCoder:
-    """Builds links like the `calibrated` codec: the frames of a visit."""
+    """Builds links like the `calibrated` codec: a visit's cut activation and cut gradient."""
 
     max_activation_error = 0.0
 
@@ -87,7 +87,7 @@ class _ReplayedCoder:
         self.exchanges_head_tensors = visit.head_gradient_frame is not None
         self._visit = visit
         self._reference = reference
-        self._frames: list[bytes] = []
+        self._frames = {TensorKind.CUT_ACTIVATION: b"", TensorKind.CUT_GRADIENT: b""}
 
     def encode(self, kind: TensorKind, tensor: np.ndarray) -> bytes:
         is_activation = kind == TensorKind.CUT_ACTIVATION
@@ -95,16 +95,17 @@ class _ReplayedCoder:
         if self._visit.extends_reference:
             header, payload = split_frame(frame, kind)
             frame = build_frame(kind, payload, None if header.is_keyframe else self._reference)
-        self._frames.append(frame)
+        self._frames[kind] = frame
         return frame
 
     def decode(self, kind: TensorKind, frame: bytes) -> np.ndarray:
-        self._frames.append(frame)
+        self._frames[kind] = frame
         # Not zero, or the phone would skip its backward pass.
         return np.ones(1, np.float32)
 
     def build_link(self) -> tuple[bytes, bytes] | None:
-        return (pack_link(self._frames), b"") if self._visit.extends_reference else None
+        frames = [self._frames[TensorKind.CUT_ACTIVATION], self._frames[TensorKind.CUT_GRADIENT]]
+        return (pack_link(frames), b"") if self._visit.extends_reference else None
 
 
 class ReplayedFleet(Fleet):
@@ -124,8 +125,12 @@ def replace_computation(runtime: PhoneRuntime, visits: list[RecordedVisit]) -> N
 
     def run_forward(*_: object) -> SimpleNamespace:
         """Follows `open_step` on the phone's compute thread."""
-        return SimpleNamespace(output=torch.from_numpy(visit.activation), backward=torch.zeros_like)
+        return SimpleNamespace(output=visit.activation, backward=np.zeros_like)
 
+    # Recorded frames name no dictionary, so the phone must offer none.
+    codec = runtime.settings.codec
+    calibrated = replace(codec.calibrated, predicts_rows=False)
+    runtime.settings = replace(runtime.settings, codec=replace(codec, calibrated=calibrated))
     runtime.codec = SimpleNamespace(
         open_step=open_step,
         adapters=SimpleNamespace(
@@ -137,5 +142,5 @@ def replace_computation(runtime: PhoneRuntime, visits: list[RecordedVisit]) -> N
     runtime.model = SimpleNamespace(
         estimate_pass_bytes=lambda layout: 1,
         forward=run_forward,
-        head=SimpleNamespace(compute_loss_gradient=lambda *_: (0.0, torch.zeros(1))),
+        head=SimpleNamespace(compute_loss_gradient=lambda *_: (0.0, np.zeros(1, np.float32))),
     )

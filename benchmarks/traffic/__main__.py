@@ -12,8 +12,8 @@ import json
 import tempfile
 from pathlib import Path
 
-from benchmarks.accuracy.__main__ import PUBLISHED_SEEDS, read_records
-from benchmarks.accuracy.cases import Job, run_job
+from benchmarks.accuracy.__main__ import PUBLISHED_SEEDS
+from benchmarks.accuracy.cases import Job, read_records, run_job
 from benchmarks.rivals.configurations import RIVALS
 from benchmarks.rivals.registration import register_rivals
 from benchmarks.traffic.tables import format_tables

@@ -14,9 +14,7 @@ from typing import Any
 
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, PhoneUpdateEvent, read_history
-
-STEPS_PER_ADAPTER_FRAME = 2.75
-"""Measured for phones of 500 full samples, with no version lag (journal/traffic-by-run-size.md)."""
+from splittune.planning.estimate import STEPS_PER_ADAPTER_FRAME
 
 
 def extrapolate_traffic(run_directory: Path, phone_token_count: int) -> dict[str, Any]:

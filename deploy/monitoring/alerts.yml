@@ -3,13 +3,36 @@ groups:
   - name: splittune
     rules:
       - alert: SplittuneRunHalted
-        expr: max(splittune_shard_run_halted) == 1
+        expr: >-
+          max by (run) (splittune_shard_run_halted or splittune_aggregator_run_state{code="halted"}) == 1
+          or max(splittune_shard_deployment_halted) == 1
         labels: {severity: critical}
-        annotations: {summary: "The store lost acknowledged data, and the run is halted."}
+        annotations: {summary: "The store lost acknowledged data, and run {{ $labels.run }} is halted."}
+      - alert: SplittuneRunMakesNoProgress
+        # Phones train at night, so a day without a step is normal.
+        expr: >-
+          max by (run) (max_over_time(splittune_aggregator_run_acknowledged_tokens[10m]))
+          == max by (run) (max_over_time(splittune_aggregator_run_acknowledged_tokens[1h] offset 26h))
+          and on (run) splittune_aggregator_run_state{code=~"open|draining"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "Run {{ $labels.run }} has saved no step for 26 hours."}
+      - alert: SplittuneRunIsStuck
+        expr: >-
+          sum by (run) (increase(splittune_shard_acknowledged_steps_total[15m])) == 0
+          and sum by (run) (avg_over_time(splittune_shard_queued_phones[15m])) > 1
+          and on (run) splittune_aggregator_run_state{code="open"} == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "Phones wait for run {{ $labels.run }}, which saves no step."}
+      - alert: SplittuneRunFailed
+        expr: splittune_shard_failed_runs > 0 or splittune_aggregator_run_failed == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot load or serve a run."}
       - alert: SplittunePhoneContradictsStore
         expr: >-
-          sum(increase(splittune_shard_refusals_total{code="ledger_rollback"}[1h])) > 0
-          unless max(max_over_time(splittune_shard_run_halted[1h])) == 1
+          sum by (run) (increase(splittune_shard_refusals_total{code="ledger_rollback", run!=""}[1h])) > 0
+          unless max by (run) (max_over_time(splittune_shard_run_halted[1h])) == 1
         labels: {severity: critical}
         annotations: {summary: "The store lacks a record that a phone holds under a retired signing key."}
       - alert: SplittuneStoreDamaged
@@ -46,18 +69,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is over 80% full."}
       - alert: SplittuneAggregationBacklog
-        expr: sum(rate(splittune_shard_refusals_total{code="aggregation_backlog"}[2m])) > 0
+        expr: sum by (run) (rate(splittune_shard_refusals_total{code="aggregation_backlog"}[2m])) > 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "Shards refuse steps because no aggregator keeps up."}
+        annotations: {summary: "Shards refuse steps of run {{ $labels.run }} because no aggregator keeps up."}
       - alert: SplittuneErrorBoundViolated
         expr: increase(splittune_shard_audit_violations_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} audited an activation beyond the error bound."}
       - alert: SplittuneRunWorseThanStart
-        expr: max(splittune_shard_evaluation_worse_than_start) == 1
+        expr: max by (run) (splittune_shard_evaluation_worse_than_start) == 1
         labels: {severity: critical}
-        annotations: {summary: "The evaluating phones measure a higher perplexity than at the start."}
+        annotations: {summary: "Run {{ $labels.run }} has a higher perplexity than at the start."}
       - alert: SplittuneProcessDown
         expr: up{job=~"splittune-.*"} == 0
         for: 2m
@@ -67,19 +90,22 @@ groups:
         expr: >-
           sum(rate(splittune_shard_refusals_total{code=~"overloaded|keyframe_budget"}[5m]))
           > sum(rate(splittune_shard_acknowledged_steps_total[5m]))
-          or avg(avg_over_time(splittune_shard_waiting_steps[5m])) > 1
+          or avg(sum by (instance) (avg_over_time(splittune_shard_waiting_steps[5m]))) > 1
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Steps queue for admission, or shards refuse more than they acknowledge."}
       - alert: SplittuneSlowSteps
-        # A step takes from a second to minutes, by the model and the links, so the run is its own baseline.
+        # A step takes from a second to minutes, by the model and the links, so each run is its own baseline.
+        # With fewer steps, a p99 is that of one slow phone, or of a night's first minutes.
         expr: >-
-          histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[5m])))
-          > 3 * clamp_min(
-            histogram_quantile(0.99, sum by (le) (rate(splittune_shard_step_duration_seconds_bucket[1d] offset 1h))), 5)
+          histogram_quantile(0.99, sum by (run, le) (rate(splittune_shard_step_duration_seconds_bucket[5m])))
+          > 3 * clamp_min(histogram_quantile(0.99,
+            sum by (run, le) (rate(splittune_shard_step_duration_seconds_bucket[1d] offset 1h))), 5)
+          and sum by (run) (increase(splittune_shard_step_duration_seconds_count[1d] offset 1h)) > 1000
+          and sum by (run) (increase(splittune_shard_step_duration_seconds_count[5m])) > 200
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The p99 duration of steps is over three times that of the day before."}
+        annotations: {summary: "The p99 duration of run {{ $labels.run }}'s steps is over three times that of the day before."}
       - alert: SplittuneReferencesMissed
         expr: >-
           rate(splittune_shard_reference_mismatches_total[15m])

@@ -18,37 +18,37 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 
 | Entry | Bug | Status | Test | Attempt or note |
 | --- | --- | --- | --- | --- |
-| [K1](../secrets-across-runs.md) | A secret typed in every run was decoded | partly fixed | `phone/test_phrase_filter.py::test_secret_of_an_earlier_run_is_marked_until_withdrawal`<br>xfail: `phone/test_phrase_filter.py::test_secret_in_the_initial_adapter_is_marked` | A phrase filter covers `init --after`. No attempt for new phone state |
+| [K1](secrets-across-runs.md) | A secret typed in every run was decoded | partly fixed | `phone/test_phrase_filter.py::test_secret_of_an_earlier_run_is_marked_until_withdrawal`<br>xfail: `phone/test_phrase_filter.py::test_secret_in_the_initial_adapter_is_marked` | A phrase filter covers `init --after`. No attempt for new phone state |
 | [K2](verify-false-violations.md) | `verify` failed correct runs after a phone lost history | fixed | `audit/test_verification.py::test_history_with_any_lost_events_passes` |  |
 | [K3](long-messages-truncated.md) | Long messages were silently truncated | fixed | `phone/test_batches.py::test_long_message_is_divided_into_samples` |  |
-| [K4](../fleet-limit-claims.md) | Keyframes exceeded the fleet's budget | partly fixed | `end_to_end/test_fleet_limits.py::test_new_shard_admits_no_keyframe_while_another_has_reserved_the_whole_budget`<br>xfail: `shard/admission/test_keyframe_budget.py::test_keyframes_that_exceed_their_estimate_stay_within_the_budget` | Reserving the 16-bit size left 68% to 97% of the budget unused |
+| [K4](fleet-limit-claims.md) | Keyframes exceeded the fleet's budget | partly fixed | `end_to_end/test_fleet_limits.py::test_new_shard_admits_no_keyframe_while_another_has_reserved_the_whole_budget`<br>xfail: `shard/admission/test_keyframe_budget.py::test_keyframes_that_exceed_their_estimate_stay_within_the_budget` | Reserving the 16-bit size left 68% to 97% of the budget unused |
 | [K5](lost-phone-updates.md) | Acknowledged steps never got their phone update | partly fixed | `phone/test_phone_updates.py::test_steps_of_a_crashed_session_are_replayed`<br>xfail: `phone/test_phone_updates.py::test_step_of_a_deleted_batch_gets_its_phone_update`<br>xfail: `phone/test_phone_updates.py::test_step_of_a_phone_that_returns_to_a_closed_run_gets_its_phone_update` | Steps are replayed. Argued impossible once the text is erased |
 | [K6](histories-split-in-one-term.md) | After several old disks, an election dropped commits | partly fixed | `replication/test_disks.py::test_restarted_store_waits_if_an_old_disk_has_commits_after_the_branch`<br>xfail: `replication/test_rule.py::test_restarted_store_waits_if_only_the_last_commit_of_a_disk_is_after_the_branch` | A stricter rule and more frequent samples both failed. The rest is argued impossible |
 | [K7](patroni-old-disk.md) | Patroni loses commits after an old disk | open | xfail: `deploy/test_patroni_known_issues.py::test_old_disk_is_not_promoted`<br>xfail: `deploy/test_patroni_known_issues.py::test_promotion_fence_stops_a_deposed_primary_beside_an_old_disk`<br>xfail: `deploy/test_patroni_known_issues.py::test_commits_resume_if_the_standby_takes_the_vacant_leader_key` | A `pre_promote` hook that refuses every promotion still lost commits |
 | [K8](old-store-trains-on.md) | Phones trained on a restored old store | partly fixed | `faults/test_store_rollback.py::test_restarted_shard_halts_an_old_store_before_any_phone_trains_on_it`<br>xfail: `faults/test_store_rollback.py::test_no_phone_trains_on_an_old_store_after_the_shards_disks_are_lost` | Shards keep a watermark. Argued impossible if their disks are lost too |
-| [K9](../edited-manifest.md) | A server trained with an edited manifest | fixed | `run/test_operator_commands.py::test_server_with_an_edited_manifest_exits` |  |
-| [K10](../per-client-limits.md) | One phone's connections, replies and rows had no limit | fixed | `shard/test_listener.py::test_one_phone_loses_its_oldest_connections_past_its_limit` |  |
+| [K9](edited-manifest.md) | A server trained with an edited manifest | fixed | `run/test_operator_commands.py::test_server_with_an_edited_manifest_exits` |  |
+| [K10](per-client-limits.md) | One phone's connections, replies and rows had no limit | fixed | `shard/test_listener.py::test_one_phone_loses_its_oldest_connections_past_its_limit` |  |
 | [K11](direct-commits.md) | Direct commits had no write budget | fixed | `aggregator/test_server.py::test_direct_commits_keep_all_shards_within_the_write_budget` |  |
 | [K12](optimizer-state-not-retried.md) | A failed write of the optimizer's state was not retried | fixed | `aggregator/test_aggregator.py::test_failed_write_of_the_optimizer_state_is_retried` |  |
 | [K13](finished-phone-references.md) | A finished phone's references stayed on a shard | fixed | `end_to_end/test_reference_deletion.py::test_finished_phone_is_deleted_without_its_leave_request` |  |
-| [K14](../fleet-limit-claims.md) | Shards together exceeded the limits on tokens and phones | fixed | `end_to_end/test_fleet_limits.py::test_step_of_a_shard_that_was_paused_past_its_lease_is_refused` |  |
+| [K14](fleet-limit-claims.md) | Shards together exceeded the limits on tokens and phones | fixed | `end_to_end/test_fleet_limits.py::test_step_of_a_shard_that_was_paused_past_its_lease_is_refused` |  |
 | [K15](final-evaluation-skipped.md) | The last version was exported before its evaluation | fixed | `evaluation/test_federated_run.py::test_unevaluated_adapters_get_no_federated_figures_and_no_default_export` |  |
 | [K16](second-run-on-the-same-text.md) | A second run on the same text ends worse | partly fixed | `training/test_same_text_chain.py::test_second_run_weights_down_only_the_text_of_the_first`<br>xfail: `training/test_known_accuracy_issues.py::test_second_run_on_the_same_text_is_no_worse_than_its_start` | Fixed for phones that keep their state. Otherwise, lower rates still left 1.3% |
-| [K17](../accuracy-of-0.4.0.md), [2](large-model-compression-cost.md) | Compression costs pythia-1b 1.2% on eight languages | open | xfail: `benchmarks/test_recorded_accuracy.py::test_recorded_1b_runs_on_eight_languages_are_within_one_percent` | 25% more bytes gave +1.75%, -0.28% and +1.07%, which is inconclusive. Not adopted |
+| [K17](../accuracy-of-0.4.0.md), [2](large-model-compression-cost.md) | Compression costs pythia-1b 1.2% on eight languages | open | none | 25% more bytes gave +1.75%, -0.28% and +1.07%, which is inconclusive. Not adopted |
 | [K18](federated-perplexity-bias.md) | Quantized weights bias the federated perplexity | open | xfail: `training/test_known_accuracy_issues.py::test_federated_perplexity_is_close_to_that_of_stock_peft` | No attempt. Measured to have either sign, so no constant corrects it |
 | [K19](paused-sqlite-writer.md), [2](store-double-fault-waits.md) | A paused SQLite writer, or a double fault, stops commits | open | xfail: `store/test_known_issues.py::test_paused_sqlite_writer_does_not_stop_commits`<br>xfail: `replication/test_rule.py::test_commits_resume_with_two_intact_disks_after_a_double_fault` | SQLite: no attempt, argued unsafe. Store: counting restarted voters lost commits in the model |
-| [K20](killed-worker.md) | A killed worker killed its shard; leases preceded readiness | fixed | `shard/test_forked_passes.py::test_shard_continues_without_killed_workers` |  |
+| [K20](killed-worker.md) | A killed worker killed its shard; leases preceded readiness | fixed | `shard/test_pass_processes.py::test_shard_continues_without_killed_workers` |  |
 | [K21](ignored-interrupt-and-kernel-cache.md) | Interrupts were ignored, and numba's cache had no lock | fixed | `cli/test_main.py::test_interrupt_inside_a_finalizer_stops_the_command` | The 72 s drain followed the documented rule |
-| [K22](../upgrade-from-0-2-0.md) | After 0.2.0, rates were rescaled and withdrawn users stay revoked | partly fixed | `upgrade/test_release_0_2_0.py::test_configured_learning_rate_is_not_scaled_by_the_size_of_the_run`<br>xfail: `upgrade/test_release_0_2_0.py::test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run` | No attempt for withdrawals: 0.2.0 stored them exactly like revocations |
-| [K23](../attention-probe.md) | Wrong bfloat16 attention, lost chat template, bypassed certificate pin | fixed | `model/test_parts.py::test_large_key_bias_keeps_bfloat16_accurate` |  |
+| [K22](upgrade-from-0-2-0.md) | After 0.2.0, rates were rescaled and withdrawn users stay revoked | partly fixed | `upgrade/test_release_0_2_0.py::test_configured_learning_rate_is_not_scaled_by_the_size_of_the_run`<br>xfail: `upgrade/test_release_0_2_0.py::test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run` | No attempt for withdrawals: 0.2.0 stored them exactly like revocations |
+| [K23](attention-probe.md) | Wrong bfloat16 attention, lost chat template, bypassed certificate pin | fixed | `model/test_parts.py::test_large_key_bias_keeps_bfloat16_accurate` |  |
 | [K24](../privacy.md), [2](../update-weights.md) | A shard can recover text; sign-flipped gradients pass | open | xfail: `cli/test_known_result_issues.py::test_shard_cannot_recover_tokens`<br>xfail: `cli/test_known_result_issues.py::test_sign_flipped_gradient_gets_a_lower_weight` | Recovery: no attempt this round. A test for flips detected only 17% to 46% |
 | [K25](calibration-memory.md) | pythia-1b's first calibration needed 26 GB | fixed | `codec/test_calibration_threads.py::test_calibrations_use_the_threads_that_fit_in_memory` | One thread still needs an estimated 12 GB |
 | [K26](privacy-limit-reported-as-closure.md) | A privacy limit was reported as the run's closure | fixed | `phone/test_phone_updates.py::test_phone_at_its_privacy_limit_replays_and_awaits_the_end_of_the_run` |  |
 | [K27](partial-timeline-segment.md) | A partial timeline segment hid confirmed commits | fixed | `replication/test_timeline_segments.py::test_start_completes_a_partial_segment_up_to_the_switch` |  |
 | [K28](partial-timeline-segment.md) | A partial timeline segment outranked an intact disk | fixed | `replication/test_timeline_segments.py::test_start_completes_a_partial_segment_up_to_the_switch` |  |
-| [K29](../update-weight-statistics.md), [2](../repetitive-phone-schedule.md) | One repetitive phone set later weights near 0 | fixed | `end_to_end/test_repetitive_phone.py::test_repetitive_first_phone_has_little_effect_in_both_streams` |  |
-| [K30](../update-weight-statistics.md) | Updates after a loss spike counted as outliers | fixed | `training/test_update_weight.py::test_limit_follows_a_loss_spike_after_two_updates` |  |
-| [K31](../update-weight-statistics.md) | Unsaved requests set other phones' weights near 0 | fixed | `training/test_update_weight.py::test_unsaved_requests_have_no_effect` |  |
+| [K29](update-weight-statistics.md), [2](repetitive-phone-schedule.md) | One repetitive phone set later weights near 0 | fixed | `end_to_end/test_repetitive_phone.py::test_repetitive_first_phone_has_little_effect_in_both_streams` |  |
+| [K30](update-weight-statistics.md) | Updates after a loss spike counted as outliers | fixed | `training/test_update_weight.py::test_limit_follows_a_loss_spike_after_two_updates` |  |
+| [K31](update-weight-statistics.md) | Unsaved requests set other phones' weights near 0 | fixed | `training/test_update_weight.py::test_unsaved_requests_have_no_effect` |  |
 | [K32](large-round-never-commits.md) | A round with gigabytes of sums never committed | fixed | `aggregator/test_large_rounds.py::test_large_round_commits_whole_and_another_aggregator_deletes_its_sums_in_batches` |  |
 | [K33](zeroed-block-spreads.md) | One zeroed block erased steps on all three members | partly fixed | `replication/test_undetected_damage.py::test_damaged_member_with_the_newest_wal_serves_no_client`<br>xfail: `replication/test_undetected_damage.py::test_file_that_is_truncated_under_the_primary_erases_no_copy` | Copies are compared. Three attempts to refuse a serving primary's write failed |
 | [K34](stale-store-copy.md), [2](deposed-primary-serves-dump.md) | Backups and store moves read a stale server | partly fixed | `run/test_operator_commands.py::test_stale_copy_of_the_store_is_refused`<br>xfail: `replication/test_failover.py::test_deposed_primary_is_read_only_before_its_successor_is_promoted` | A fence leaves seconds. A login lease and a table lock both hindered healthy dumps |
@@ -58,11 +58,11 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [K38](retained-version-loses-phone-adapters.md) | A retained version lost its phone adapters | fixed | `store/test_ledger.py::test_shard_version_keeps_its_phone_version_during_concurrent_phone_rounds` |  |
 | [K39](aggregator-cannot-load-state.md) | On slow links, restarted aggregators never loaded their state | fixed | `store/test_transaction_timeouts.py::test_optimizer_state_that_takes_longer_than_the_timeout_is_read` |  |
 | [K40](authority-private-key.md) | The authority's private key reached phones | fixed | `run/test_operator_commands.py::test_private_key_in_the_authority_file_does_not_reach_phones` |  |
-| [K41](../first-token-copy-limit.md) | A message's first token bypassed the copy limit | partly fixed | `phone/test_repetition.py::test_first_token_counts_toward_the_repetition_limit`<br>xfail: `phone/test_repetition.py::test_message_of_one_token_has_a_copy_limit`<br>xfail: `phone/test_phrase_filter.py::test_first_token_of_an_earlier_run_is_not_trained_again` | Numbers are limited. Three rules for other tokens harmed everyday messages |
+| [K41](first-token-copy-limit.md) | A message's first token bypassed the copy limit | partly fixed | `phone/test_repetition.py::test_first_token_counts_toward_the_repetition_limit`<br>xfail: `phone/test_repetition.py::test_message_of_one_token_has_a_copy_limit`<br>xfail: `phone/test_phrase_filter.py::test_first_token_of_an_earlier_run_is_not_trained_again` | Numbers are limited. Three rules for other tokens harmed everyday messages |
 | [K42](withdrawal-before-enrolment.md) | A withdrawal between runs revoked nothing | fixed | `phone/test_interrupted_work.py::test_withdrawal_before_enrolment_in_a_run_revokes_the_phone` |  |
 | [K43](withdrawal-on-full-storage.md), [2](erasure-on-full-storage.md) | Full storage lost withdrawals and kept deleted messages | fixed | `phone/test_withdrawal.py::test_withdrawal_on_full_storage_survives_a_kill` |  |
-| [K44](next-run-authority.md), [2](../next-run-policy.md) | `init --after` reverted the authority and the enrolment policy | fixed | `run/test_operator_commands.py::test_next_run_keeps_a_changed_authority` |  |
-| [K45](../per-client-limits.md) | One phone's stalled uploads locked a shard | fixed | `end_to_end/test_connections.py::test_stalled_uploads_of_one_phone_block_neither_others_nor_the_operator` |  |
+| [K44](next-run-authority.md), [2](next-run-policy.md) | `init --after` reverted the authority and the enrolment policy | fixed | `run/test_operator_commands.py::test_next_run_keeps_a_changed_authority` |  |
+| [K45](per-client-limits.md) | One phone's stalled uploads locked a shard | fixed | `end_to_end/test_connections.py::test_stalled_uploads_of_one_phone_block_neither_others_nor_the_operator` |  |
 | [K46](aggregator-keeps-connections.md) | An aggregator kept connections without a token | fixed | `aggregator/test_server.py::test_connection_without_a_token_is_closed` |  |
 | [K47](evaluating-phone-keeps-text.md) | An evaluating phone kept its text after the seal | fixed | `phone/test_roles.py::test_evaluating_phone_erases_its_text_if_the_run_is_sealed_during_its_session` |  |
 | [K48](verify-false-violations.md) | `verify` failed correct runs after `init --after` | fixed | `audit/test_verification.py::test_records_of_another_run_are_skipped` |  |
@@ -77,29 +77,29 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [K57](private-round-count.md) | Gradual arrivals multiplied a private run's rounds | partly fixed | `training/test_round_plan.py::test_private_run_with_gradual_arrivals_has_round_count_rounds`<br>xfail: `training/test_round_plan.py::test_private_run_with_gradual_arrivals_and_no_hint_has_about_round_count_rounds`<br>xfail: `end_to_end/test_differential_privacy.py::test_waves_of_phones_that_do_not_overlap_stay_near_round_count` | Rounds follow `--planned-tokens`. Resizing later rounds still gave 126 for 100, and worse perplexity |
 | [K58](shard-stays-halted.md) | A shard that once missed its store stayed halted | fixed | `run/test_operator_commands.py::test_shard_that_starts_before_its_store_exists_recovers` |  |
 | [K59](store-commands-wrong-answers.md) | `store recover` and `store status` gave wrong answers | fixed | `replication/test_rule.py::test_forced_recovery_leaves_out_the_disk_of_another_store` |  |
-| [K60](../share-below-one-token.md) | A first phone with one short message was never admitted | fixed | `end_to_end/test_fleet_limits.py::test_step_is_admitted_if_each_share_is_below_one_token` |  |
+| [K60](share-below-one-token.md) | A first phone with one short message was never admitted | fixed | `end_to_end/test_fleet_limits.py::test_step_is_admitted_if_each_share_is_below_one_token` |  |
 | [K61](pgbouncer-failover.md) | Servers behind PgBouncer never found the new primary | fixed | `store/test_pgbouncer.py::test_ledger_follows_failovers_behind_pgbouncer` |  |
 | [K62](primary-that-cannot-commit.md) | A primary that could not commit was not replaced | fixed | `replication/test_partial_failures.py::test_new_primary_whose_port_is_blocked_is_replaced` |  |
 | [K63](staged-local-conf.md) | A misspelled `local.conf` stopped all three members | fixed | `replication/test_damaged_data.py::test_running_members_ignore_a_staged_local_conf` |  |
 | [K64](paused-client-blocks-vacuum.md) | A paused aggregator's transaction blocked vacuum | fixed | `store/test_transaction_timeouts.py::test_servers_end_a_paused_transaction_after_its_own_timeout` |  |
 | [K65](hung-reference-disk.md) | A hung reference disk stalled a shard's phones | fixed | `faults/test_hung_disk.py::test_phones_train_with_keyframes_while_the_reference_disk_hangs` |  |
-| [K66](../slow-uplink-livelock.md) | A phone's own slow upload failed its ping | fixed | `phone/test_lost_requests.py::test_upload_that_the_kernel_still_transmits_is_not_silence` |  |
-| [K67](../byte-limit-overrun.md) | One overrun of `max_bytes` stopped a phone permanently | fixed | `phone/test_interrupted_work.py::test_overruns_of_max_bytes_do_not_block_later_sessions` |  |
-| [K68](../unused-working-server.md), [2](../lost-requests.md) | A phone hung or failed although a server worked | fixed | `deploy/test_proxies.py::test_first_join_through_nginx_passes_over_a_paused_shard` |  |
+| [K66](slow-uplink-livelock.md) | A phone's own slow upload failed its ping | fixed | `phone/test_lost_requests.py::test_upload_that_the_kernel_still_transmits_is_not_silence` |  |
+| [K67](byte-limit-overrun.md) | One overrun of `max_bytes` stopped a phone permanently | fixed | `phone/test_interrupted_work.py::test_overruns_of_max_bytes_do_not_block_later_sessions` |  |
+| [K68](unused-working-server.md), [2](lost-requests.md) | A phone hung or failed although a server worked | fixed | `deploy/test_proxies.py::test_first_join_through_nginx_passes_over_a_paused_shard` |  |
 | [K69](example-app-without-package.md) | A lost package or full storage stopped the example app | fixed | `phone/test_keyboard_app.py::test_lost_package_of_a_later_run_is_downloaded_again` |  |
 | [K70](rolling-upgrade.md) | The documented rolling upgrade crashed old aggregators | fixed | `store/test_ledger.py::test_store_is_not_upgraded_while_an_older_server_uses_it` | Such an upgrade is now refused |
 | [K71](reference-deletion-orders.md) | Shards kept old runs' references, and repeated old deletions | fixed | `end_to_end/test_reference_deletion.py::test_restart_applies_only_the_orders_that_the_shard_has_missed` |  |
-| [K72](../keyframe-estimate-outlier.md) | One 16-bit step throttled a shard's keyframes | fixed | `shard/admission/test_keyframe_budget.py::test_one_phone_does_not_raise_the_estimate_of_others` |  |
+| [K72](keyframe-estimate-outlier.md) | One 16-bit step throttled a shard's keyframes | fixed | `shard/admission/test_keyframe_budget.py::test_one_phone_does_not_raise_the_estimate_of_others` |  |
 | [K73](psycopg-stalls-large-writes.md) | Large writes hung with psycopg 3.2 | fixed | `test_packaging.py::test_requirements_exclude_releases_of_psycopg_whose_large_writes_stall` | The requirements now exclude that release |
 | [K74](app-default-dtype.md), [2](audit-options-and-matplotlib.md) | Crashes with an app's dtype, autocast or `MPLBACKEND` | fixed | `phone/test_app_arithmetic.py::test_phone_trains_under_any_default_dtype_and_autocast` |  |
 | [K75](phone-error-types.md), [2](withdrawal-after-corrupt-snapshot.md), [3](next-run-url.md) | Wrong errors for EIO, clocks, corrupt snapshots and URLs | fixed | `phone/test_errors.py::test_input_output_error_is_retryable` |  |
 | [K76](audit-options-and-matplotlib.md) | `audit-privacy` failed with column options and MLP targets | fixed | `audit/test_privacy.py::test_privacy_audit_supports_the_mlp_output_as_lora_target` |  |
 | [T1](rehearsal-without-returning-phone.md) | No phone joined the rehearsal's restored store | fixed | `benchmarks/test_promises.py::test_every_check_holds_in_a_rehearsal` | The harness was changed. The cause is inferred |
-| [T2](../weak-fault-tests.md), [2](../fault-tests-under-overload.md) | Rerouting exceeded 10 s; its test could check nothing | partly fixed | `deploy/test_patroni.py::test_phones_of_a_shard_without_the_store_are_acknowledged_by_another`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[rerouting]` | A view that expires sooner did not shorten the phones' wait on a loaded machine |
-| [T3](../weak-fault-tests.md) | Tests avoided real bugs, or accepted wrong limits | fixed | `faults/test_step_faults.py::test_shards_refuse_with_a_hint_while_no_aggregator_runs` | The cases of K7 and K19 are now expected failures |
-| [T4](../strict-promise-checks.md) | CI's rehearsal ignored violations of timed checks | partly fixed | `benchmarks/test_promises.py::test_every_check_detects_its_planted_violation`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[failover]`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[faults_under_load]`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[stop_time]` | Each is now a test, but may fail: they missed their limits on shared cores |
-| [T5](../strict-promise-checks.md), [2](shard-memory-metric.md) | Promise checks exempted known bugs | fixed | `benchmarks/test_promises.py::test_round_counts_detects_one_update_with_a_weight_of_zero` |  |
-| [T6](../weak-fault-tests.md) | No fault test checked large streams or forked passes | fixed | `faults/test_random_faults.py::test_random_faults_with_forked_passes_and_large_streams` |  |
+| [T2](weak-fault-tests.md), [2](fault-tests-under-overload.md) | Rerouting exceeded 10 s; its test could check nothing | partly fixed | `deploy/test_patroni.py::test_phones_of_a_shard_without_the_store_are_acknowledged_by_another`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[rerouting]` | A view that expires sooner did not shorten the phones' wait on a loaded machine |
+| [T3](weak-fault-tests.md) | Tests avoided real bugs, or accepted wrong limits | fixed | `faults/test_step_faults.py::test_shards_refuse_with_a_hint_while_no_aggregator_runs` | The cases of K7 and K19 are now expected failures |
+| [T4](strict-promise-checks.md) | CI's rehearsal ignored violations of timed checks | partly fixed | `benchmarks/test_promises.py::test_every_check_detects_its_planted_violation`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[failover]`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[faults_under_load]`<br>xfail: `benchmarks/test_promises.py::test_timed_check_holds_in_a_rehearsal[stop_time]` | Each is now a test, but may fail: they missed their limits on shared cores |
+| [T5](strict-promise-checks.md), [2](shard-memory-metric.md) | Promise checks exempted known bugs | fixed | `benchmarks/test_promises.py::test_round_counts_detects_one_update_with_a_weight_of_zero` |  |
+| [T6](weak-fault-tests.md) | No fault test checked large streams or forked passes | fixed | `faults/test_random_faults.py::test_random_faults_with_forked_passes_and_large_streams` |  |
 
 ## Found later
 
@@ -114,7 +114,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [app-update-blocks-erasure](app-update-blocks-erasure.md) | An updated app erased nothing until its download completed | fixed | `phone/test_keyboard_app.py::test_deleted_message_is_erased_before_the_download_of_a_shipped_run` |  |
 | [authority-files](authority-files.md) | The phones' authority was stale, malformed or secret | fixed | `run/test_authority.py::test_changed_authority_reaches_the_enrolment_file` |  |
 | [callback-error-keeps-closed-run-text](callback-error-keeps-closed-run-text.md) | An error in `record_sent_messages` kept a closed run's text | fixed | `phone/test_keyboard_app.py::test_failing_record_of_sent_messages_prevents_no_erasure_of_a_closed_run` |  |
-| [clipping-norm-of-0-1-0](../clipping-norm-of-0-1-0.md) | Runs of 0.1.0 gave short steps a weight near 0 | fixed | `upgrade/test_upgrade.py::test_update_that_the_old_release_would_clip_keeps_its_weight` |  |
+| [clipping-norm-of-0-1-0](clipping-norm-of-0-1-0.md) | Runs of 0.1.0 gave short steps a weight near 0 | fixed | `upgrade/test_upgrade.py::test_update_that_the_old_release_would_clip_keeps_its_weight` |  |
 | [clone-copies-zeroed-block](clone-copies-zeroed-block.md) | Clones copied a standby's zeroed block to all three members | partly fixed | `replication/test_undetected_damage.py::test_clones_do_not_copy_the_damage_of_a_new_primary`<br>xfail: `replication/test_undetected_damage.py::test_clones_do_not_copy_the_damage_of_a_table_without_an_index` | A new primary checks its indexes. One disk has no evidence of other damage |
 | [closed-run-keeps-unsent-messages-listed](closed-run-keeps-unsent-messages-listed.md) | A kill made the next run skip an unsent step | fixed | `phone/test_keyboard_app.py::test_step_that_a_kill_left_unrecorded_is_trained_in_the_next_run` |  |
 | [command-erasure-order](command-erasure-order.md) | `splittune phone` erased too late, or for the wrong run | fixed | `phone/test_command.py::test_failed_download_of_another_run_erases_nothing` |  |
@@ -146,7 +146,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [deletion-filters-untrained-text](deletion-filters-untrained-text.md) | A deletion made the next run discard untrained text | fixed | `phone/test_phrase_filter.py::test_text_that_a_paused_run_never_trained_on_is_new_to_the_next_run` |  |
 | [detached-standby-cancels-election](detached-standby-cancels-election.md) | A standby that detached cancelled its own election | fixed | `replication/test_partial_failures.py::test_primary_with_repeated_stalls_is_replaced` |  |
 | [diverged-history-copies](diverged-history-copies.md) | Two incomplete copies of a history counted as two phones | fixed | `audit/test_verification.py::test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone` |  |
-| [documentation-contradictions](../documentation-contradictions.md) | The documents had 21 contradictions | fixed | `protocol/test_document.py::test_lora_modules_are_documented_in_order` | The test covers one of them |
+| [documentation-contradictions](documentation-contradictions.md) | The documents had 21 contradictions | fixed | `protocol/test_document.py::test_lora_modules_are_documented_in_order` | The test covers one of them |
 | [download-blocks-erasure](download-blocks-erasure.md) | `splittune phone enrolment.json` erased nothing on full storage | fixed | `phone/test_full_storage.py::test_download_of_an_installed_package_needs_no_space` |  |
 | [download-not-durable](download-not-durable.md) | A power loss could leave a manifest without its files | fixed | `phone/test_errors.py::test_download_syncs_its_files_directory_before_the_manifest_exists` |  |
 | [drain-outlasts-restart](drain-outlasts-restart.md) | A drain outlasted a restart after SIGKILL | fixed | `end_to_end/test_administration.py::test_restart_ends_the_drain_of_a_killed_shard` |  |
@@ -209,7 +209,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [later-runs-mask-shared-phrases](later-runs-mask-shared-phrases.md) | Later runs of a chain stop learning shared phrases | open | xfail: `end_to_end/test_shared_phrases.py::test_second_run_continues_to_learn_a_shared_phrase` | Four emulated rules did not help, or would train on secrets again |
 | [later-runs-overconfident](later-runs-overconfident.md) | A later run on repeated text ruined the adapter | partly fixed | `training/test_head_correction.py::test_known_label_of_an_earlier_run_is_trained_between_unknown_ones`<br>xfail: `training/test_head_correction.py::test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged[0-4]` | Fixed across runs. The same gradient within a run did not help in emulation |
 | [later-runs-unlearn-numbers](later-runs-unlearn-numbers.md) | Later runs of a chain unlearned numbers | fixed | `phone/test_phrase_filter.py::test_only_a_code_of_an_earlier_run_is_marked_in_a_new_sentence` |  |
-| [leaked-key-in-next-run](../leaked-key-in-next-run.md) | `init --after` gave no warning of a leaked authority key | fixed | `run/test_authority.py::test_next_run_warns_of_the_private_key_of_an_old_run` |  |
+| [leaked-key-in-next-run](leaked-key-in-next-run.md) | `init --after` gave no warning of a leaked authority key | fixed | `run/test_authority.py::test_next_run_warns_of_the_private_key_of_an_old_run` |  |
 | [log-settings-prevent-start](log-settings-prevent-start.md) | Log settings in local.conf made all disks count as damaged | fixed | `replication/test_other_clients.py::test_log_settings_do_not_prevent_a_restart_with_open_savepoints` |  |
 | [lost-receipt-trains-twice-in-next-run](lost-receipt-trains-twice-in-next-run.md) | After a lost receipt, the next run repeated messages | partly fixed | `phone/test_keyboard_app.py::test_step_that_was_saved_before_a_power_loss_is_trained_in_one_run`<br>xfail: `phone/test_keyboard_app.py::test_message_of_an_unanswered_step_is_trained_in_one_run[before_commit-False-2]` | Sent batches count as trained, so a lost request skips them. No further attempt |
 | [migrated-future-cutoff](migrated-future-cutoff.md) | A migrated future cutoff skipped untrained messages | partly fixed | `phone/test_keyboard_app.py::test_migrated_future_cutoff_skips_no_untrained_message`<br>xfail: `phone/test_keyboard_app.py::test_future_cutoff_of_a_deleted_message_skips_no_untrained_message` | File times and typing order decide most cases. The rest is argued impossible |
@@ -222,7 +222,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [next-run-loses-hub-model](next-run-loses-hub-model.md) | `init --after --model` dropped the Hub name and commit | fixed | `run/test_next_run_inputs.py::test_local_copy_keeps_the_hub_name_and_commit` |  |
 | [old-authority-stays-trusted](old-authority-stays-trusted.md) | The manual's change of authority left the old one trusted | fixed | `run/test_authority.py::test_removed_authority_leaves_the_enrolment_file` | Only the manual changed, so the test also passed before |
 | [old-server-after-upgrade](old-server-after-upgrade.md) | An old aggregator, partitioned during an upgrade, damaged the store | fixed | `upgrade/test_release_0_2_0.py::test_old_server_that_was_paused_or_partitioned_cannot_use_the_upgraded_store` |  |
-| [old-store-lost-but-reachable](../old-store-lost-but-reachable.md) | `set-store --old-store-lost` closed a store that was in use | fixed | `run/test_store_moves.py::test_store_that_servers_use_is_not_closed_as_lost` |  |
+| [old-store-lost-but-reachable](old-store-lost-but-reachable.md) | `set-store --old-store-lost` closed a store that was in use | fixed | `run/test_store_moves.py::test_store_that_servers_use_is_not_closed_as_lost` |  |
 | [old-text-misclassified](old-text-misclassified.md) | Later runs confused new and old text | fixed | `training/test_same_text_chain.py::test_one_short_new_message_is_trained_beside_old_ones` |  |
 | [one-stale-update-lowers-learning-rate](one-stale-update-lowers-learning-rate.md) | One very old update lowered a round's learning rate | fixed | `aggregator/test_aggregator.py::test_one_update_on_an_old_version_does_not_lower_a_large_rounds_learning_rate` |  |
 | [outage-ends-cool-down](outage-ends-cool-down.md) | An outage during the cool-down sealed the run | fixed | `aggregator/test_aggregator.py::test_store_outage_does_not_end_the_cool_down` |  |
@@ -236,7 +236,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [phrase-filter-reveals-codes](phrase-filter-reveals-codes.md) | The phrase filter and its key revealed a repeated code | partly fixed | `phone/test_phrase_filter.py::test_entries_that_depend_on_a_code_do_not_grow_with_its_sentences`<br>xfail: `phone/test_phrase_filter.py::test_filter_and_its_key_do_not_confirm_a_guess`<br>xfail: `phone/test_phrase_filter.py::test_filter_and_its_key_do_not_reveal_a_repeated_secret_of_words` | A code's entries no longer add up. No attempt for words, or for guesses |
 | [previous-progress-file](previous-progress-file.md) | The previous run's progress file closed an open run | fixed | `phone/test_roles.py::test_previous_runs_progress_file_is_ignored` |  |
 | [private-finish-refuses-replay](private-finish-refuses-replay.md) | A private run sealed without a refused phone update | fixed | `phone/test_phone_updates.py::test_private_run_admits_the_replay_of_a_step_in_its_open_round` |  |
-| [private-rounds-after-upgrade](../private-rounds-after-upgrade.md) | An upgraded private run had a quarter of its `round_count` | fixed | `training/test_round_plan.py::test_private_run_of_release_0_3_0_keeps_its_round_size` |  |
+| [private-rounds-after-upgrade](private-rounds-after-upgrade.md) | An upgraded private run had a quarter of its `round_count` | fixed | `training/test_round_plan.py::test_private_run_of_release_0_3_0_keeps_its_round_size` |  |
 | [proxy-exceeds-timeouts](proxy-exceeds-timeouts.md) | A silent proxy made calls exceed their timeouts | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_ends_with_a_download_or_withdrawal` |  |
 | [proxy-uses-all-time](proxy-uses-all-time.md) | Behind a proxy, one unreachable server used the whole timeout | fixed | `phone/test_dialing.py::test_wait_for_the_proxy_leaves_time_for_other_servers` |  |
 | [qwen2-merged-tokenizer](exported-tokenizer.md) | A merged `qwen2` export can encode text unlike training | fixed | `model/test_export_tokenizer.py` |  |
@@ -251,8 +251,8 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [reference-eviction](reference-eviction.md) | The reference cache refused references although it had room | fixed | `references/test_cache.py::test_deleted_directory_frees_the_budget_of_phones_that_do_not_return` |  |
 | [refused-phones-lower-mean-traffic](refused-phones-lower-mean-traffic.md) | Refused phones lowered the reported traffic per phone | fixed | `store/test_phones.py::test_traffic_omits_phones_that_were_only_refused_or_withdrawn` |  |
 | [refused-sum-drops-replay](refused-sum-drops-replay.md) | A refused update lost a replayed step's phone update | fixed | `phone/test_phone_updates.py::test_refused_update_of_a_new_step_does_not_lose_a_later_replay` |  |
-| [refuted-gradient-and-pipeline-leads](../refuted-gradient-and-pipeline-leads.md) | Faults changed a frozen model's gradients under `svd` | refuted |  | The differences are the codec's permitted error |
-| [refuted-gradient-and-pipeline-leads](../refuted-gradient-and-pipeline-leads.md) | Terminated store connections stayed in pipeline mode | refuted |  | 1,709 terminations lost no transaction |
+| [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Faults changed a frozen model's gradients under `svd` | refuted |  | The differences are the codec's permitted error |
+| [refuted-gradient-and-pipeline-leads](refuted-gradient-and-pipeline-leads.md) | Terminated store connections stayed in pipeline mode | refuted |  | 1,709 terminations lost no transaction |
 | [repacked-old-text](repacked-old-text.md) | Repacked old text counted as new | fixed | `training/test_same_text_chain.py::test_old_long_messages_are_weighted_down_after_packing_is_turned_on` |  |
 | [replay-blocks-byte-limited-phone](replay-blocks-byte-limited-phone.md) | A replay above `max_bytes` blocked the steps that fit | fixed | `phone/test_plan.py::test_last_epoch_replay_that_exceeded_the_byte_limit_follows_the_unsaved_steps` |  |
 | [replay-refused-after-cool-down](replay-refused-after-cool-down.md) | A finishing run awaited phone updates, but refused their replays | fixed | `phone/test_phone_updates.py::test_only_replays_are_admitted_after_the_cool_down` |  |
@@ -273,12 +273,12 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 | [saving-with-some-histories](saving-with-some-histories.md) | `report` printed a wrong compression factor | fixed | `cli/test_results.py::test_report_with_some_histories_prints_no_saving` |  |
 | [sent-steps-tracked-twice](sent-steps-tracked-twice.md) | Two records of sent steps disagreed with the ledger | fixed | `phone/test_keyboard_app.py::test_step_that_max_bytes_prevented_is_trained_in_the_next_run` |  |
 | [servers-terminate-backup](servers-terminate-backup.md) | Servers terminated `pg_dump` if the store's URL had an `application_name` | fixed | `store/test_transaction_timeouts.py::test_servers_keep_a_dump_that_shares_their_application_name` |  |
-| [shard-health](../shard-health.md) | `/health` was wrong with a full store or halted run | fixed | `shard/test_health.py::test_shard_whose_commits_fail_is_unhealthy_while_it_renews_its_lease` |  |
+| [shard-health](shard-health.md) | `/health` was wrong with a full store or halted run | fixed | `shard/test_health.py::test_shard_whose_commits_fail_is_unhealthy_while_it_renews_its_lease` |  |
 | [short-sessions-replay-for-ever](short-sessions-replay-for-ever.md) | Sessions of one step replayed it for ever | fixed | `phone/test_phone_updates.py::test_observer_is_not_called_for_a_replay` |  |
 | [silent-outage-ends-cool-down](silent-outage-ends-cool-down.md) | An outage without a store error ended the cool-down | fixed | `aggregator/test_aggregator.py::test_outage_between_two_polls_does_not_end_the_cool_down` |  |
 | [simulate-ignores-changed-calibration](simulate-ignores-changed-calibration.md) | A resumed `simulate` ignored a changed calibration file | fixed | `simulation/test_output_directory.py::test_finished_simulation_is_not_reported_for_other_inputs` |  |
 | [slow-proxy-blocks-withdrawal](slow-proxy-blocks-withdrawal.md) | Behind a slow proxy, withdrawals were not confirmed | fixed | `phone/test_dialing.py::test_withdrawal_with_several_shards_waits_for_a_slow_proxy` |  |
-| [sqlite-upgrade-beside-old-servers](../sqlite-upgrade-beside-old-servers.md) | A SQLite store was upgraded while old servers used it | fixed | `store/test_ledger.py::test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open` |  |
+| [sqlite-upgrade-beside-old-servers](sqlite-upgrade-beside-old-servers.md) | A SQLite store was upgraded while old servers used it | fixed | `store/test_ledger.py::test_sqlite_store_is_not_upgraded_while_an_older_server_has_it_open` |  |
 | [standby-checkpoint-failure](standby-checkpoint-failure.md) | A standby whose checkpoints failed was never cloned | fixed | `replication/test_undetected_damage.py::test_standby_that_cannot_write_a_checkpoint_is_cloned` |  |
 | [standby-reader-prevents-failover](standby-reader-prevents-failover.md) | A reader on a standby prevented the failover | fixed | `replication/test_other_clients.py::test_reader_on_a_standby_prevents_no_failover` |  |
 | [stop-skips-messages](stop-skips-messages.md) | A stop can make the app skip a step's messages | open | xfail: `phone/test_keyboard_app.py::test_withdrawal_after_a_stop_during_an_upload_skips_no_untrained_message` | No attempt |
@@ -316,3 +316,4 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [Checkpoints whose tokenizer, configuration and weights disagree](checkpoint-disagreements.md)
 - [A diverged adapter was exported silently, and an adapter was applied to other weights](diverged-adapter-is-exported.md)
 - [`init` altered another application's tables, and `status` migrated a store](foreign-schema-version.md)
+- [The leader of an old copy replaces the history of a store that returns](old-copy-replaces-intact-store.md)

@@ -17,10 +17,10 @@ Held-out perplexity with pythia-14m, one figure for each run:
 | And the weight by masked rows | 5.45, 5.07 | 38.5, 38.6 | 225, 236 |
 | And counted in labels (the fix) | 4.26, 4.29 | 39.5 | 194 |
 
-The last column is the tiny run of [update-weight-statistics.md](../update-weight-statistics.md), which reaches 88 without that phone. A phone
+The last column is the tiny run of [update-weight-statistics.md](update-weight-statistics.md), which reaches 88 without that phone. A phone
 with 2,000 copies of "on my way" beside ten with real chat gave 79.5, for 77.7 without it.
 
 **Tests.** `test_short_repeated_messages_keep_their_weight`, `test_repetitions_that_the_shard_trains_on_keep_their_weight` and
 `test_only_first_labels_that_are_numbers_are_omitted`.
 
-**Cost.** A first token that is no number [has no copy limit](../first-token-copy-limit.md), as in 0.3.0.
+**Cost.** A first token that is no number [has no copy limit](first-token-copy-limit.md), as in 0.3.0.

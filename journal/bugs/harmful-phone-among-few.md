@@ -2,7 +2,7 @@
 
 This describes releases up to 0.4.0. [Stateless rules](../update-weights.md) have replaced the mechanism, and its tests.
 
-- **Found by** an independent tester (a model), as a cost of [the fix for K29 to K31](../update-weight-statistics.md).
+- **Found by** an independent tester (a model), as a cost of [the fix for K29 to K31](update-weight-statistics.md).
 - **Cause:** The median needs four other phones, so that no single phone sets it. With fewer, only `max_update_norm` applies.
 - **Failed attempt (0618e40, undone):** With two or three other phones, the limit was 10 times the largest norm that any of them had had. With 4 phones of pythia-14m
   and three seeds, a phone that multiplies its gradients by -100 then gave a held-out perplexity of 68.9 to 70.6, instead of 76.9 to 79.3. In 205 updates, an honest phone reached at most 2.6 times that norm.

@@ -4,7 +4,9 @@ Found by the maintainers' [accuracy runs](../accuracy-of-0.4.0.md#eight-language
 
 **Cause.** Not established. Half the noise in both the package and the codec gave +0.8%, which three noisy pairs cannot tell from the default.
 
-**Test.** `test_recorded_1b_runs_on_eight_languages_are_within_one_percent` is expected to fail.
+[Later pairs](../compression-gate.md#finer-frames-and-a-finer-package) pass in short emulations, and two long real runs do not. [A stand-in and longer emulations](../long-run-cost.md) exclude some causes.
+
+**Test.** None: one pair of runs takes over two core-hours.
 
 ## The error of the adapter gradient
 

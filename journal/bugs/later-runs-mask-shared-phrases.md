@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model), together with [the unlearned numbers](later-runs-unlearn-numbers.md). Release 0.3.0, which has no filter, does not have it.
 - **Symptom:** After six `init --after` runs, held-out perplexity is 8% above that with new phone state in each run.
-- **Cause:** True hits of [the phrase filter](../secrets-across-runs.md). A phone supplies an unpredicted label in one run only, and cannot distinguish a sentence of all users from its own secret.
+- **Cause:** True hits of [the phrase filter](secrets-across-runs.md). A phone supplies an unpredicted label in one run only, and cannot distinguish a sentence of all users from its own secret.
   If those first copies leave the label's loss above 1.5 nats, and the phrase's above 4, the shard masks all later ones.
 - **Test:** `test_second_run_continues_to_learn_a_shared_phrase` is expected to fail. Its second run lowers the loss by 0.004 nats, and by 0.97 with new phones, with which it passes.
 

@@ -1,6 +1,6 @@
 # `init --after` accepted a restored store that lacked revocations
 
-- **Found by** a model that fixed the [other gaps of `init --after`](../next-run-policy.md).
+- **Found by** a model that fixed the [other gaps of `init --after`](next-run-policy.md).
 - **Symptom:** After a restore that lost only a `revoke-phone` or a `retire-previous`, the next run accepted that phone or secret.
 - **Cause:** Both commands changed only the store. A shard's watermark shows the loss, but only if that shard runs after the restore.
 - **Fix:** Once the store has confirmed the change, `admin` creates an empty file in `admin/revoked/`, named after the phone's ID or the retired

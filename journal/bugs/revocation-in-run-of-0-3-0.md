@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model), as a lead. It was reproduced with two runs that 0.3.0 created on PostgreSQL:
 the command failed with "no such phone is enrolled".
 
-**Cause.** `init --after` of 0.3.0 wrote no `former_phones` ([next-run-policy.md](../next-run-policy.md)).
+**Cause.** `init --after` of 0.3.0 wrote no `former_phones` ([next-run-policy.md](next-run-policy.md)).
 
 **Fix.** `revoke-phone` also looks for the ID, and its token ID, in the manifest's previous runs. A next run keeps the store's URL by default.
 The first version searched all runs of the store. Another independent tester (a model) showed that an unrelated run then confirmed the revocation, while the phone kept training.

@@ -54,6 +54,10 @@ class LogNotFoundError(ConfigurationError):
     """The store holds no commit log under the prefix."""
 
 
+class RunNotFoundError(ConfigurationError):
+    """The deployment has no such run, or has archived it, so that it no longer changes."""
+
+
 class LogExistsError(ConfigurationError):
     """The store already holds a commit log under the prefix."""
 
@@ -83,6 +87,12 @@ class NoMessagesError(DataError):
 
 class PhoneStorageError(SplittuneError):
     """A phone's state directory cannot be read or written."""
+
+    is_retryable = True
+
+
+class ConcurrentCallError(SplittuneError):
+    """Another call has changed a phone's state directory, or is changing it."""
 
     is_retryable = True
 

@@ -61,6 +61,8 @@ def lock_directory(directory: Path) -> Iterator[None]:
         raise ConfigurationError(f"cannot use the directory {directory}: {error.strerror}") from error
     with file:
         lock_descriptor(file.fileno(), f"another process uses {directory}; stop it first")
+        # A forked child would hold the lock for a moment after this process is killed, and block a restart.
+        os.register_at_fork(after_in_child=file.close)
         yield
 
 

@@ -9,7 +9,7 @@ import socket
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -28,6 +28,10 @@ DURATION_BOUNDS_SECONDS = (0.1, 0.25, 0.5, 1, 2, 4, 8, 15, 30, 60, 120, 300, 900
 
 CollectMetrics = Callable[[], dict[str, float]]
 """Names that end in `_total` are counters. `name:value` adds the label `code`, or `le` to a bucket."""
+
+
+def add_run_label(metrics: Mapping[str, float], run_id: bytes) -> dict[str, float]:
+    return {f"{key}@{run_id.hex()}": value for key, value in metrics.items()}
 
 
 def create_counters(names: Iterable[str]) -> Counter[str]:
@@ -99,7 +103,8 @@ class _MetricsCollector(Collector):
         metrics = self._collect_metrics()
         families = dict[str, Metric]()
         histogram_names = {key.partition("_bucket:")[0] for key in metrics if "_bucket:" in key}
-        for key, value in metrics.items():
+        for labelled_key, value in metrics.items():
+            key, _, run_label = labelled_key.partition("@")
             name, _, label_value = key.partition(":")
             stem, _, suffix = name.rpartition("_")
             if stem in histogram_names:
@@ -112,7 +117,7 @@ class _MetricsCollector(Collector):
                 family_name, Metric(prefix + family_name, family_name.replace("_", " "), family_type)
             )
             labels = {"le" if family_type == "histogram" else "code": label_value} if label_value else {}
-            family.add_sample(prefix + name, labels, value)
+            family.add_sample(prefix + name, labels | {"run": run_label} if run_label else labels, value)
         yield from families.values()
 
 

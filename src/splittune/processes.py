@@ -12,8 +12,6 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-import psutil
-
 SINGLE_THREAD_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
@@ -56,10 +54,21 @@ def configure_library_threads(command_name: str) -> None:
         os.environ.setdefault("OMP_NUM_THREADS", str(count_usable_cores()))
 
 
+def measure_resident_bytes() -> int:
+    """Return 0 on a system without Linux's `/proc`."""
+    try:
+        return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+    except OSError:
+        return 0
+
+
 def measure_available_bytes() -> int:
     """Return the memory that this process may still take, limited by its container's."""
+    # Imported here because phones lack it.
+    import psutil
+
     limits = read_memory_limits(Path("/sys/fs/cgroup"), Path("/proc/self/cgroup"))
-    own_bytes = psutil.Process().memory_info().rss
+    own_bytes = measure_resident_bytes()
     return min([psutil.virtual_memory().available, *(limit - own_bytes for limit in limits)])
 
 
@@ -122,14 +131,20 @@ def raise_open_file_limit() -> int:
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
-def configure_allocator() -> None:
-    """Make glibc use one heap, which only `release_free_memory` trims. Call it before any thread starts.
+def share_one_heap() -> None:
+    """Make glibc create no further arena.
 
     By default each thread has an arena, whose free memory no other thread reuses and whose top `malloc_trim`
     skips (journal/process-memory.md).
     """
     if hasattr(_LIBC, "malloc_trim"):
         _LIBC.mallopt(_M_ARENA_MAX, 1)
+
+
+def configure_allocator() -> None:
+    """Make glibc use one heap, which only `release_free_memory` trims. Call it before any thread starts."""
+    share_one_heap()
+    if hasattr(_LIBC, "malloc_trim"):
         _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
         # Setting M_TRIM_THRESHOLD stops glibc from raising this threshold by itself.
         _LIBC.mallopt(_M_MMAP_THRESHOLD, _MAX_MMAP_THRESHOLD_BYTES)

@@ -12,9 +12,9 @@ Result = TypeVar("Result")
 _JobQueue = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None]
 
 
-def start_thread(job: Callable[[], Result], name: str) -> Future[Result]:
+def start_thread(job: Callable[[], Result], name: str, *, is_daemon: bool = False) -> Future[Result]:
     future: Future[Result] = Future()
-    threading.Thread(target=_complete_future, args=(future, job), name=name).start()
+    threading.Thread(target=_complete_future, args=(future, job), name=name, daemon=is_daemon or None).start()
     return future
 
 

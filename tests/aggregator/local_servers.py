@@ -8,7 +8,7 @@ from splittune.aggregator.process import bind_committers
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.ledger.records import ShardLease
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import ShardReport
+from splittune.protocol.aggregation import RunReport, ShardReport
 from splittune.rpc.access import RunAccess
 from splittune.rpc.watermark import Watermark
 from splittune.shard.aggregator_client import AggregatorClient
@@ -39,20 +39,23 @@ class LocalServers(contextlib.AsyncExitStack):
         self.tasks = {}
         """By server."""
         self.leader = access.create_leader_client(watermark or Watermark())
-        self.store = StoreClient(self.leader, access)
+        self.store = StoreClient(self.leader, access.run_id)
         self.aggregators = AggregatorClient(
             self.leader.transport, access.store.timeout_seconds, rounds_weights=rounds_weights
         )
         self.push_async_callback(self.stop_all_aggregators)
         self.push_async_callback(self.leader.close)
 
-    async def start_aggregators(self, count=1, optimizers=OPTIMIZERS):
+    def launch_aggregator(self, optimizers=OPTIMIZERS, load_run=None, watermark=None):
+        load_run = load_run or (lambda header: bind_committers(TRAINING, optimizers, quantize))
+        server = AggregatorServer(self.access, watermark or Watermark(), load_run)
+        self.tasks[server] = asyncio.create_task(server.serve(AggregatorAddress()))
+        return server
+
+    async def start_aggregators(self, count=1, optimizers=OPTIMIZERS, load_run=None):
         """Return the contacts of all aggregators, the leader's first, once these have joined."""
         for _ in range(count):
-            server = AggregatorServer(
-                self.access, Watermark(), bind_committers(TRAINING, optimizers, quantize)
-            )
-            self.tasks[server] = asyncio.create_task(server.serve(AggregatorAddress()))
+            self.launch_aggregator(optimizers, load_run)
         while True:
             membership = (await self.leader.call_method(aggregation.RENEW_SHARD, None, 60)).membership
             if len(membership.aggregators) >= len(self.tasks):
@@ -75,8 +78,15 @@ class LocalServers(contextlib.AsyncExitStack):
         for server in list(self.tasks):
             await self.stop_aggregator(server)
 
-    async def renew_lease(self, lease=LEASE, **fields):
-        return await self.leader.call_method(aggregation.RENEW_SHARD, ShardReport(lease=lease, **fields))
+    async def renew_lease(self, lease=LEASE, lease_number=0, sequence_number=0, **run_fields):
+        report = ShardReport(
+            shard_id=lease.shard_id,
+            url=lease.url,
+            lease_number=lease_number,
+            sequence_number=sequence_number,
+            runs={RUN_ID: RunReport(**run_fields)},
+        )
+        return await self.leader.call_method(aggregation.RENEW_SHARD, report)
 
 
 def run_with_servers(access, scenario, count=1, optimizers=OPTIMIZERS, **options):

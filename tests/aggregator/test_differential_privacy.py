@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 import scipy.stats
 
+from splittune.aggregator import open_round
 from splittune.aggregator.service import Aggregator
 from splittune.audit.findings import Check
 from splittune.audit.verification import verify_run
@@ -54,6 +55,7 @@ class RecordingOptimizer:
 
     def __init__(self, stream):
         self._stream = stream
+        self.compute_step_fraction = OPTIMIZERS[stream].compute_step_fraction
         self.inputs = {}
 
     def apply_round(self, weights, state, round_sum, progress):
@@ -94,7 +96,7 @@ class FaultyRun:
 def run_schedule(path, seed, magnitude, monkeypatch):
     """Phone 0 retries, floods and exceeds its limit with aligned gradients whose values are `magnitude`."""
     seeded_secrets = types.SimpleNamespace(token_bytes=random.Random(seed).randbytes)
-    for module in ("ledger.client", "ledger.reader", "aggregator.open_round"):
+    for module in ("ledger.client", "aggregator.open_round"):
         monkeypatch.setattr(f"splittune.{module}.secrets", seeded_secrets)
     random_source = random.Random(seed)
     run = FaultyRun(path)
@@ -157,12 +159,15 @@ def test_one_phones_whole_effect_on_the_noised_sums_is_within_the_accounted_boun
     assert 0.9 * PRIVACY.epsilon < accountant.get_epsilon(PRIVACY.delta) <= PRIVACY.epsilon
 
 
-def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(tmp_path):
+def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(tmp_path, monkeypatch):
     run = FaultyRun(tmp_path)
     inputs = run.optimizers[Stream.SHARD].inputs
-    heads = []
-    peek_head = run.ledger.peek_head
-    run.ledger.peek_head = lambda stream: heads.append(peek_head(stream)) or heads[-1]
+    seeds, derive_noise = [], open_round.derive_noise
+    monkeypatch.setattr(
+        open_round,
+        "derive_noise",
+        lambda seed, *arguments: seeds.append(seed) or derive_noise(seed, *arguments),
+    )
     with run.ledger:
         run.ledger.commit_group("s", [build_update(index) for index in range(3)])
         run.run_new_aggregator("before")
@@ -176,7 +181,7 @@ def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(t
     sums = [total.gradient_sum for total, _ in inputs.values()]
     assert np.abs(np.corrcoef(sums) - np.eye(3)).max() < 0.7
     stored = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
-    assert PHONE_IDS[0] in stored and not any(head.noise_seed in stored for head in heads)
+    assert PHONE_IDS[0] in stored and seeds and not any(seed in stored for seed in seeds)
 
 
 def test_ledger_refuses_a_second_update_in_a_round_and_a_step_past_the_limit(store_settings):

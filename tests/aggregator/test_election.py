@@ -47,8 +47,61 @@ def test_unreachable_leader_that_extends_the_log_is_kept():
     assert find_claim_time(lambda detector, now: LogTip("1", "leader", int(now))) is None
 
 
+def test_leader_that_no_shard_reaches_is_replaced_although_it_answers_and_extends_the_log():
+    claim_time = find_claim_time(
+        lambda detector, now: detector.record_answer(isolated_seconds=now) or LogTip("1", "leader", int(now))
+    )
+    assert 2 <= claim_time <= 2.2
+
+
+def test_isolation_justifies_one_claim_against_one_leader():
+    detector = FailureDetector(random.Random(0))
+    assert not detector.should_claim(TIP, "own", 0)
+    detector.record_answer(isolated_seconds=3)
+    assert [detector.should_claim(TIP, "own", now) for now in (0.1, 0.2)] == [True, False]
+    detector.record_answer(isolated_seconds=3)
+    assert not detector.should_claim(LogTip("2", "rival", 6), "own", 0.3)
+
+
+def test_successive_leaders_that_no_shard_reaches_get_longer_terms():
+    detector, now, terms = FailureDetector(random.Random(0)), 0.0, []
+    for epoch in range(5):
+        start_time = now
+        while not detector.should_claim(LogTip(str(epoch), "rival", epoch), "own", now := now + 0.1):
+            detector.record_answer(isolated_seconds=now - start_time)
+        terms.append(round(now - start_time))
+    assert terms == [2, 2, 2, 4, 8]
+
+
 def test_pause_of_the_follower_is_no_evidence_against_the_leader():
     assert find_claim_time(lambda detector, now: TIP, interval_seconds=30) is None
+
+
+def test_leaders_that_fall_silent_after_one_entry_get_longer_terms_until_one_is_stable():
+    detector, now = FailureDetector(random.Random(0)), 0.0
+
+    def measure_silence(epoch, answering_seconds=0):
+        nonlocal now
+        start_time = now + answering_seconds
+        while not detector.should_claim(LogTip(str(epoch), "rival", epoch), "own", now := now + 0.1):
+            if now < start_time:
+                detector.record_answer()
+        return now - start_time
+
+    silences = [measure_silence(epoch) for epoch in range(6)]
+    assert max(silences[:3]) < 3 and silences[3] > 4 and silences[5] > 16
+    assert measure_silence(6, answering_seconds=12) < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short terms double the timeout for silence")
+def test_each_of_six_leaders_that_are_paused_in_succession_is_replaced_within_5_seconds():
+    detector, now = FailureDetector(random.Random(0)), 0.0
+    for epoch in range(6):
+        pause_time = now + 5
+        while not detector.should_claim(LogTip(str(epoch), "rival", epoch), "own", now := now + 0.1):
+            if now < pause_time:
+                detector.record_answer()
+        assert now - pause_time <= 5
 
 
 @pytest.mark.parametrize("claim_seconds", [3, 10])

@@ -9,9 +9,10 @@ import pytest
 from splittune.aggregator.fleet import Fleet
 from splittune.aggregator.shares import KEYFRAME_WINDOW_SECONDS, compute_fractions
 from splittune.ledger.records import ShardLease
-from splittune.protocol.aggregation import NO_SHARES, Demand, ShardReport
-from splittune.shard.admission.capacity import FleetLimits, ShardLimits
+from splittune.protocol.aggregation import NO_SHARES, Demand, RunReport, ShardReport
+from splittune.shard.admission.capacity import FleetLimits
 from splittune.shard.admission.service import Admission
+from splittune.shard.admission.shard_resources import ShardResources
 
 LEASE_SECONDS = 5
 STEP_TOKEN_COUNT = 100
@@ -28,6 +29,7 @@ class ModelShard:
             "phone_limit": phone_limit,
             "keyframe_bytes_per_second": bytes_per_second,
         }
+        self.run_id = b"run"
         self.shares = NO_SHARES
         self.step_count = self.sent_bytes = self.max_total_bytes = 0
         self._sequence_numbers = itertools.count()
@@ -40,9 +42,8 @@ class ModelShard:
             max(self.max_total_bytes - self.sent_bytes, self.step_count * STEP_BYTES),
         )
         sizes = (STEP_TOKEN_COUNT, 1, STEP_BYTES)
-        return ShardReport(
-            lease=self.lease,
-            sequence_number=next(self._sequence_numbers),
+        run = RunReport(
+            load=self.lease.load,
             demands=tuple(
                 Demand(count, size * has_work, has_work)
                 for count, size in zip(held_counts, sizes, strict=True)
@@ -50,10 +51,16 @@ class ModelShard:
             keyframe_total_bytes=self.sent_bytes,
             **self.limits,
         )
+        return ShardReport(
+            shard_id=self.lease.shard_id,
+            sequence_number=next(self._sequence_numbers),
+            runs={self.run_id: run},
+        )
 
     def apply_shares(self, report, shares):
         if shares is not None:
-            self.shares, self.max_total_bytes = shares, report.keyframe_total_bytes + shares.keyframe_bytes
+            self.shares = shares
+            self.max_total_bytes = report.runs[self.run_id].keyframe_total_bytes + shares.keyframe_bytes
 
     def renew_lease(self, fleet, now):
         report = self.build_report()
@@ -75,7 +82,7 @@ class ModelShard:
 
 
 def answer_report(fleet, report, now):
-    return fleet.grant_shares(report) if fleet.record_report(report, now) else None
+    return fleet.grant_shares(report).get(*report.runs) if fleet.record_report(report, now) else None
 
 
 def create_fleet(shards, now=0.0, is_inherited=False):
@@ -232,17 +239,34 @@ def test_pause_of_the_leader_expires_no_lease():
 
 def test_replacement_of_a_lost_idle_shard_has_most_of_the_keyframe_budget():
     limits = FleetLimits(10**6, 10**6, keyframe_bytes_per_second=1000)
-    admission = Admission(ShardLimits(1, 10**6, 100), lambda: limits, 100)
+    admission = Admission(ShardResources(1, 10**6), 100, lambda: limits, 100)
     replacement = ModelShard("a", bytes_per_second=1000)
     fleet = create_fleet([replacement])
     for sequence_number in range(3):
-        report = ShardReport(
-            lease=replacement.lease,
-            sequence_number=sequence_number,
-            demands=admission.measure_demands(),
-            keyframe_bytes_per_second=1000,
-        )
+        run = RunReport(demands=admission.measure_demands(), keyframe_bytes_per_second=1000)
+        report = ShardReport(shard_id="a", sequence_number=sequence_number, runs={b"run": run})
         admission.apply_shares(answer_report(fleet, report, 0.0), 0)
     fleet.add_shard(replacement.lease, 2)
     replacement.renew_lease(fleet, 0.0)
     assert replacement.shares.keyframe_bytes == 9000
+
+
+def test_runs_have_their_own_token_limits_and_share_the_keyframe_budget():
+    shards = [ModelShard(name, token_limit=1000, bytes_per_second=2000) for name in "abcd"]
+    for shard, run_id in zip(shards, (b"x", b"x", b"y", b"z"), strict=True):
+        shard.run_id = run_id
+    steps = [shard_id for time, shard_id in run_fleet(shards, 200) if time > 10]
+    assert [shard.shares.token_count for shard in shards] == [500, 500, 1000, 1000]
+    assert 300 < len(steps) <= 400 and min(map(steps.count, "abcd")) > 50
+
+
+def test_shard_that_drops_a_run_releases_its_share_and_leaves_its_list():
+    shards = leaving, staying = [ModelShard(name, token_limit=1000) for name in "ab"]
+    fleet = create_fleet(shards)
+    for now, shard in enumerate(3 * shards):
+        shard.renew_lease(fleet, now / 10)
+    leaving.run_id, leaving.shares = b"next", NO_SHARES
+    for shard in shards:
+        shard.renew_lease(fleet, 1.0)
+    assert (leaving.shares.token_count, staying.shares.token_count) == (1000, 1000)
+    assert [lease.shard_id for lease in fleet.list_shards(b"run")] == ["b"]

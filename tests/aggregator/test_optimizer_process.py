@@ -5,7 +5,7 @@ COMPARE_ROUNDS = """
 import sys
 import numpy as np
 import psutil
-from splittune.aggregator.optimizer_process import move_to_child_process
+from splittune.aggregator.optimizer_process import OptimizerProcesses
 from splittune.config.training import TrainingSettings
 from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import OptimizerState, RoundSum, StreamOptimizer
@@ -21,12 +21,13 @@ def apply_rounds(optimizer):
 
 optimizer = StreamOptimizer(TrainingSettings(learning_rate=0.01), [(8, 2048), (6144, 8)] * 4)
 expected = apply_rounds(optimizer)
-move_to_child_process(optimizer)
+OptimizerProcesses().attach_optimizer(optimizer)
 map_matrices, optimizer.map_matrices = optimizer.map_matrices, None
 assert expected.any() and np.array_equal(apply_rounds(optimizer), expected)
 if "--kill" in sys.argv:
     optimizer.map_matrices = map_matrices
-    psutil.Process().children()[0].kill()
+    for child in psutil.Process().children():
+        child.kill()
     assert np.array_equal(apply_rounds(optimizer), expected)
 """
 
@@ -37,7 +38,7 @@ def test_child_process_computes_the_same_weights_and_exits_with_its_parent():
     assert result.returncode == 0, result.stderr
 
 
-def test_parent_computes_the_same_weights_after_its_child_is_killed():
+def test_parent_computes_the_same_weights_after_its_children_are_killed():
     result = subprocess.run(
         [sys.executable, "-c", COMPARE_ROUNDS, "--kill"], capture_output=True, timeout=120
     )

@@ -14,7 +14,8 @@ import pytest
 
 from splittune.aggregator import api, version_feed
 from splittune.aggregator.combiner import CommitCombiner
-from splittune.aggregator.server import ENTRY_CHECK_SECONDS
+from splittune.aggregator.leadership import Leadership
+from splittune.commitlog import LogLeader
 from splittune.config.store_url import get_store_directory
 from splittune.errors import (
     ConfigurationError,
@@ -29,11 +30,13 @@ from splittune.ledger.client import Ledger
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.submissions import RunConstants
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import Demand, Membership
+from splittune.protocol.aggregation import Membership
 from splittune.rpc.commands import open_command_ledger
 from splittune.rpc.transport import Transport
 from splittune.rpc.watermark import Watermark
 from splittune.shard.api import listener
+from splittune.shard.api.listener import _Connection
+from splittune.shard.store_client import create_call_batcher
 from tests.aggregator.local_servers import (
     LEASE,
     SIGNING_KEY,
@@ -84,7 +87,7 @@ def test_any_aggregator_commits_a_sum_and_serves_its_version(access, monkeypatch
             await servers.aggregators.commit_submission(build_steps_submission(range(3)))
             == [build_receipt()] * 3
         )
-        while (version := await servers.aggregators.wait_for_version(Stream.SHARD, 0)) is None:
+        while (version := await servers.aggregators.wait_for_version(RUN_ID, Stream.SHARD, 0)) is None:
             pass
         return version
 
@@ -108,7 +111,7 @@ def test_follower_takes_over_with_the_leases_and_receipts_of_the_leader(access):
         renewed = await servers.renew_lease(lease_number=renewal.lease_number, sequence_number=1)
         assert renewed.membership.shards == (LEASE, dataclasses.replace(other, is_draining=True))
         # Shard b may still use any share.
-        assert (renewed.lease_number, renewed.shares) == (renewal.lease_number, None)
+        assert (renewed.lease_number, renewed.shares) == (renewal.lease_number, {})
         servers.aggregators.follow_membership(renewed.membership, "a")
         for phone_index, attempt_id in ((0, b"b"), (1, b"a")):
             submission = build_steps_submission(
@@ -119,21 +122,112 @@ def test_follower_takes_over_with_the_leases_and_receipts_of_the_leader(access):
     run_with_servers(access, scenario, 2)
 
 
-def test_follower_does_not_take_over_a_log_with_a_gap_that_its_memory_hides(access, monkeypatch):
-    monkeypatch.setattr("splittune.aggregator.server.ENTRY_CHECK_SECONDS", 3600)
+def test_large_fleet_relays_its_calls_in_batches_and_still_gets_errors_and_a_new_leader(access, monkeypatch):
+    answer_request, paths = Leadership.answer_request, []
+
+    async def record_path(leadership, path, body):
+        paths.append(path)
+        return await answer_request(leadership, path, body)
 
     async def scenario(servers):
+        shards = tuple(dataclasses.replace(LEASE, shard_id=str(index)) for index in range(13))
+        servers.aggregators.follow_membership(Membership(shards, servers.leader.aggregators), "0")
+        servers.leader.client_count = len(shards)
+        store = dataclasses.replace(servers.store, batcher=create_call_batcher(servers.aggregators))
+
+        async def enrol_phones(indices):
+            calls = (
+                store.call_ledger(Ledger.enrol_phone, index.to_bytes(16), False, index) for index in indices
+            )
+            assert [record.planned_token_count for record in await asyncio.gather(*calls)] == list(indices)
+
+        monkeypatch.setattr(Leadership, "answer_request", record_path)
+        await enrol_phones(range(1000, 1030))
+        assert 0 < paths.count(aggregation.CALL_OPERATIONS.path) < 30
+        await store.call_ledger(Ledger.revoke_phone, bytes(16), True)
+        with pytest.raises(RefusalError, match="revoked"):
+            await enrol_phones([0])
+        await servers.stop_aggregator(servers.get_leader())
+        await enrol_phones(range(2000, 2030))
+
+    run_with_servers(access, scenario, 3)
+
+
+def test_batch_commits_once_and_answers_the_calls_beside_a_failed_one(access, monkeypatch):
+    commit, committing_tasks = LogLeader.commit, []
+
+    async def record_commit(leader):
+        committing_tasks.append(asyncio.current_task())
+        return await commit(leader)
+
+    def encode_enrolment(run_id, phone_index):
+        arguments = (phone_index.to_bytes(16), False, phone_index)
+        return Ledger.enrol_phone.name, Ledger.enrol_phone.encode_arguments(run_id, arguments)
+
+    async def scenario(servers):
+        await servers.store.call_ledger(Ledger.revoke_phone, bytes(16), True)
+        calls = [encode_enrolment(RUN_ID, index) for index in (1000, 0, 1001)]
+        calls += [encode_enrolment(bytes(16), 1002), ("unknown", b""), (Ledger.enrol_phone.name, b"")]
+        monkeypatch.setattr(LogLeader, "commit", record_commit)
+        reply = await servers.get_leader().leadership.answer_request(
+            aggregation.CALL_OPERATIONS.path, aggregation.encode_message(calls)
+        )
+        assert committing_tasks.count(asyncio.current_task()) == 1
+        results = aggregation.decode_message(reply, aggregation.CALL_OPERATIONS.reply_type)
+        plans = [item and Ledger.enrol_phone.decode_result(item).planned_token_count for item in results]
+        assert plans == [1000, None, 1001, None, None, None]
+
+    run_with_servers(access, scenario)
+
+
+def test_calls_that_time_out_at_a_stalled_leader_cost_no_connections(access, monkeypatch):
+    answer_request, connection_made, connections = Leadership.answer_request, _Connection.connection_made, []
+    has_recovered = asyncio.Event()
+
+    async def stall_calls(leadership, path, body):
+        if path.startswith(aggregation.LEDGER_PATH) or path == aggregation.CALL_OPERATIONS.path:
+            await has_recovered.wait()
+        return await answer_request(leadership, path, body)
+
+    async def scenario(servers):
+        shards = tuple(dataclasses.replace(LEASE, shard_id=str(index)) for index in range(13))
+        servers.aggregators.follow_membership(Membership(shards, servers.leader.aggregators), "0")
+        servers.leader.client_count = len(shards)
+        store = dataclasses.replace(servers.store, batcher=create_call_batcher(servers.aggregators))
+        await store.call_ledger(Ledger.read_status)
+        monkeypatch.setattr(Leadership, "answer_request", stall_calls)
+        monkeypatch.setattr(
+            _Connection, "connection_made", lambda *items: connections.append(connection_made(*items))
+        )
+        for _ in range(5):
+            calls = [asyncio.create_task(store.call_ledger(Ledger.read_status)) for _ in range(200)]
+            assert not (await asyncio.wait(calls, timeout=0.1))[0]
+            for call in calls:
+                call.cancel()
+        has_recovered.set()
+        assert (await store.call_ledger(Ledger.read_status)).update_count == 0
+
+    run_with_servers(access, scenario, 3)
+    assert len(connections) < 32
+
+
+def test_follower_that_takes_over_fills_a_gap_from_its_memory(access):
+    async def scenario(servers):
         leader = servers.get_leader()
+        # The loser of a contested first election would leave an entry that is not in the log.
+        await servers.start_aggregators(1)
         (follower,) = set(servers.tasks) - {leader}
         await servers.aggregators.commit_submission(build_steps_submission(range(3)))
-        await wait_for_condition(lambda: follower.collect_metrics()["version"])
+        await wait_for_condition(lambda: follower.collect_metrics().get(f"version@{RUN_ID.hex()}"))
         await servers.stop_aggregator(leader)
-        for path in sorted(get_store_directory(access.store.url).rglob("*.entry"))[:-1]:
+        paths = sorted(get_store_directory(access.store.url).rglob("*.entry"))[:-1]
+        for path in paths:
             path.unlink()
-        await wait_for_condition(lambda: follower.leadership or follower.collect_metrics()["store_damaged"])
-        assert not follower.collect_metrics()["elections_won_total"]
+        await wait_for_condition(lambda: follower.leadership)
+        assert all(path.exists() for path in paths)
 
-    run_with_servers(access, scenario, 2)
+    run_with_servers(access, scenario)
+    assert run_with_servers(access, read_status).update_count == 3
 
 
 def test_newcomers_and_commands_do_not_depose_an_idle_leader(access):
@@ -172,9 +266,12 @@ def test_renewal_has_nothing_of_former_shards(access):
         for index in range(20):
             lease = dataclasses.replace(LEASE, shard_id=str(index))
             renewal = first if index == 0 else await servers.renew_lease(lease, **fields)
-            assert (renewal.shares, renewal.membership.shards) == ((1, 100, 10, 1000), (lease,))
+            assert (renewal.shares, renewal.membership.shards) == ({RUN_ID: (1, 100, 10, 1000, 0)}, (lease,))
             report = aggregation.ShardReport(
-                lease=lease, lease_number=renewal.lease_number, sequence_number=1, demands=3 * (Demand(),)
+                shard_id=lease.shard_id,
+                lease_number=renewal.lease_number,
+                sequence_number=1,
+                runs={RUN_ID: aggregation.RunReport()},
             )
             await servers.leader.call_method(aggregation.RELEASE_SHARD, report)
         return await servers.store.call_ledger(Ledger.read_metadata)
@@ -214,7 +311,7 @@ def test_commit_interval_keeps_all_aggregators_within_the_write_budget(access, a
     settings = dataclasses.replace(access.store, write_budget_bytes_per_second=2000)
 
     async def commit_twice(ledger):
-        combiner = CommitCombiner(ledger, settings, lambda commit: None, lambda: aggregator_count)
+        combiner = CommitCombiner(ledger, settings, lambda commit: None, lambda: aggregator_count, lambda: 1)
         task = asyncio.create_task(combiner.run())
         for index in range(2):
             await combiner.commit_submission(build_steps_submission([index]))
@@ -333,33 +430,54 @@ def test_half_uploaded_submission_times_out(tmp_path):
     run_with_servers(create_access(tmp_path, timeout_seconds=5), send_half_of_a_body)
 
 
-@pytest.mark.parametrize("keeps_last_entry", [False, True])
-def test_aggregators_stop_while_the_store_lacks_a_recent_entry(access, tmp_path, keeps_last_entry):
-    """They have its records in memory, but would acknowledge updates that no restarted one can load."""
+def count_damage_reports(servers):
+    return sum(server.collect_metrics()["store_damaged"] for server in servers.tasks)
+
+
+def test_leader_writes_lost_entries_again(access, tmp_path):
+    """It would otherwise acknowledge updates that no restarted aggregator can load."""
 
     async def scenario(servers):
-        def count_damage_reports():
-            return sum(server.collect_metrics()["store_damaged"] for server in servers.tasks)
-
         await servers.renew_lease()
         await servers.aggregators.commit_submission(build_steps_submission([0]))
-        contents = {path: path.read_bytes() for path in sorted(tmp_path.rglob("*.entry"))}
-        if keeps_last_entry:
-            # An idle leader writes its last entry again after a rollback.
-            contents.popitem()
+        contents = {path: path.read_bytes() for path in tmp_path.rglob("*.entry")}
         # The names remain, as in the memory of a replica, so the leader's listings show no loss.
         for path, content in contents.items():
             path.write_bytes(bytes(len(content)))
-        await wait_for_condition(lambda: count_damage_reports() == 2)
-        assert not any(server.leadership for server in servers.tasks)
-        with pytest.raises(LedgerRollbackError, match="missing or damaged"):
-            await servers.leader.transport.call_method(servers.leader.leader, aggregation.RENEW_SHARD, None)
+        await wait_for_condition(lambda: all(path.read_bytes() == data for path, data in contents.items()))
 
-        for path, content in contents.items():
-            path.write_bytes(content)
-        await wait_for_condition(lambda: any(server.leadership for server in servers.tasks))
+    async def check_restart(servers):
         status = await read_status(servers)
         assert (status.state, status.update_count) == (RunState.OPEN, 1)
+
+    run_with_servers(access, scenario)
+    run_with_servers(access, check_restart)
+
+
+def test_no_leader_accepts_updates_while_the_store_lacks_a_saved_gradient(access, tmp_path):
+    async def scenario(servers):
+        await servers.renew_lease()
+        earlier_paths = set(tmp_path.rglob("blobs/*"))
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        [path] = set(tmp_path.rglob("blobs/*")) - earlier_paths
+        content = path.read_bytes()
+        path.write_bytes(bytes(len(content)))
+        await wait_for_condition(lambda: count_damage_reports(servers) == 2)
+        await servers.stop_aggregator(servers.get_leader())
+        await wait_for_condition(lambda: any(server.leadership for server in servers.tasks))
+        contact = servers.get_leader().leadership.fleet.list_aggregators()[0]
+        submission = aggregation.encode_message(build_steps_submission([1]))
+        with pytest.raises(LedgerRollbackError, match=path.name):
+            await servers.leader.transport.send_request(contact, aggregation.COMMIT_PATH, submission)
+        assert (await servers.renew_lease()).view.runs[RUN_ID].run_state is RunState.HALTED
+        assert (await read_status(servers)).update_count == 1
+
+        path.write_bytes(content)
+        await wait_for_condition(lambda: count_damage_reports(servers) == 0)
+        await servers.renew_lease()
+        await servers.aggregators.commit_submission(build_steps_submission([1]))
+        status = await read_status(servers)
+        assert (status.state, status.update_count) == (RunState.OPEN, 2)
 
     run_with_servers(access, scenario, count=2)
 
@@ -377,14 +495,3 @@ def test_follower_holds_a_probe_and_answers_it_once_elected(access, monkeypatch)
         await probe
 
     run_with_servers(access, scenario, 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an aggregator reads back only recent entries")
-def test_running_aggregator_reports_a_lost_older_entry(access, tmp_path):
-    async def scenario(servers):
-        [server] = servers.tasks
-        min(tmp_path.rglob("*.entry")).write_bytes(b"")
-        await asyncio.sleep(3 * ENTRY_CHECK_SECONDS)
-        assert server.collect_metrics()["store_damaged"]
-
-    run_with_servers(access, scenario)

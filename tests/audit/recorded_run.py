@@ -166,7 +166,8 @@ class RecordedRun:
 
     def call_leader(self, function):
         """Call `function(state)`, which may break the ledger's rules."""
-        return self.ledger.connection.run_coroutine(self.ledger.connection.node.call(function))
+        connection = self.ledger.connection
+        return connection.run_coroutine(connection.node.call(function, run_id=self.ledger.run_id))
 
     def replace_blob(self, select_name, content):
         """Give the blob `select_name(state)` another content with a valid checksum."""

@@ -44,7 +44,7 @@ def flip_bit(tmp_path):
 
 
 def get_run(ledger):
-    return ledger.connection.node.state.run
+    return ledger.connection.node.state.runs[ledger.run_id].run
 
 
 def get_stream(ledger, stream=Stream.SHARD):

@@ -10,7 +10,7 @@ from benchmarks.promises import check
 from benchmarks.promises.checks.aggregation import iterate_rounds
 from benchmarks.promises.checks.limits import is_token_count_unknown
 from benchmarks.promises.deployment import ROLES, Deployment, Fault
-from benchmarks.promises.mutations import MUTATIONS, find_finished_attempt, find_update
+from benchmarks.promises.mutations import EXTENDED_MUTATIONS, MUTATIONS, find_finished_attempt, find_update
 from benchmarks.promises.record import read_record
 from benchmarks.promises.rehearsal import find_free_addresses, run_rehearsal
 from tests.tiny_models import create_tiny_model
@@ -23,8 +23,6 @@ EPISODES = [
     [Fault("pause", ("aggregator1",))],
     [Fault("drain-shard", ("shard1",), 6, 6)],
 ]
-TIMED_CHECKS = ["faults_under_load", "failover", "rerouting", "stop_time"]
-"""A loaded machine exceeds their limits, so the suite runs them only on the stored record."""
 
 
 def record_rehearsal(output_directory):
@@ -67,7 +65,8 @@ def assert_check_holds(name, record):
 def test_every_check_holds_in_a_rehearsal(rehearsal_record):
     check.print_summary(rehearsal_record)
     for name in check.CHECKS:
-        if name not in TIMED_CHECKS:
+        # The suite runs the timed checks only on the stored record.
+        if name not in check.TIMED_CHECKS:
             assert_check_holds(name, rehearsal_record)
 
 
@@ -84,11 +83,16 @@ def read_stored_record(directory):
 def test_every_check_detects_its_planted_violation(tmp_path):
     record = read_stored_record(tmp_path)
     assert check.CHECKS.keys() == MUTATIONS.keys()
+    assert check.EXTENDED_CHECKS.keys() == EXTENDED_MUTATIONS.keys()
     for name in check.CHECKS:
         count, violations = check.run_check(name, record)
         if name == "message_saved_once":
             # The record is from a client that trained a restored phone's newer message twice.
             assert {phone for phone, _ in violations} == {"0-phones0-6-2"}
+            violations = []
+        if name == "reference_deletion":
+            # The record is from a shard that kept the references of finished phones on an old disk.
+            assert [machine for _, machine in violations] == ["shard0"] * 3
             violations = []
         assert count and not violations and check.detects_mutation(name, record), name
 
@@ -99,6 +103,27 @@ def test_round_counts_detects_one_update_with_a_weight_of_zero(tmp_path):
     row["weighted_token_count"] = sum(other["weight"] * other["token_count"] for other in other_updates)
     update["weight"] = 0.0
     assert check.run_check("round_counts", record)[1] == [(row["stream"], row["number"])]
+
+
+@pytest.mark.parametrize(
+    ("offered_slots", "grant", "violation_count"),
+    [
+        ([0, 2], {"version": 0, "page_mask": 0b100}, 0),
+        ([0, 2], {"version": 0, "page_mask": 0b010}, 1),
+        ([0, 2], {"version": 1, "page_mask": 0}, 1),
+        (None, {"version": 0, "page_mask": 0}, 1),
+    ],
+)
+def test_frame_references_detects_a_dictionary_that_was_not_granted(
+    tmp_path, offered_slots, grant, violation_count
+):
+    record = read_stored_record(tmp_path)
+    attempt = next(attempt for attempt in record.list_saved_attempts() if not attempt.grant["version"])
+    attempt.exchanges[0]["request"]["frame"]["dictionary_digest"] = "00"
+    attempt.grant.update(grant)
+    if offered_slots is not None:
+        attempt.offer["dictionary"] = {"page_slots": offered_slots}
+    assert len(check.run_check("frame_references", record)[1]) == violation_count
 
 
 def test_gradients_delivered_detects_a_missing_update_and_a_missing_cut_gradient(tmp_path):
@@ -150,7 +175,7 @@ def test_token_count_of_a_step_that_join_listed_before_its_replay_is_known(tmp_p
 def test_checks_import_nothing_from_the_package():
     directory = Path(check.__file__).parent
     names = ("check", "deployment", "disk_scan", "json_lines", "log_files", "machine", "mutations")
-    names += ("record", "wire")
+    names += ("adapters", "messages", "record", "wire")
     for path in [*directory.glob("checks/*.py"), *(directory / f"{name}.py" for name in names)]:
         nodes = ast.walk(ast.parse(path.read_text()))
         imports = [ast.unparse(node) for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]

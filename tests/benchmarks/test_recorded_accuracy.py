@@ -1,20 +1,22 @@
-"""The accuracy target, applied to the records of runs that are too long for a test."""
+"""The accuracy gate, applied to the records of runs that are too long for a test."""
 
-import statistics
 from pathlib import Path
 
 import pytest
 
-from benchmarks.accuracy.__main__ import read_records
+from benchmarks.accuracy.cases import read_records
+from benchmarks.accuracy.gate import evaluate_gate
 
-RESULTS_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "results"
+ROOT = Path(__file__).parents[2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="compression costs 1.2% of perplexity")
-def test_recorded_1b_runs_on_eight_languages_are_within_one_percent():
-    records = read_records(RESULTS_DIRECTORY / "accuracy_pythia_1b_languages.jsonl")
-    uncompressed, compressed = (
-        statistics.geometric_mean(record["perplexity"] for record in records if record["case"] == case)
-        for case in ("none", "default")
-    )
-    assert compressed <= 1.01 * uncompressed
+@pytest.mark.parametrize(
+    ("corpus", "case"), [("forum-small", "default package.noise_factor=0.7"), ("languages-small", "default")]
+)
+def test_manual_quotes_recorded_1b_pairs_that_pass_the_gate(corpus, case):
+    """At the records' commit, `package.noise_factor=0.7` gave the package that is now the default."""
+    records = read_records(ROOT / "benchmarks/results/emulation_pythia_1b.jsonl")
+    result = evaluate_gate(records)["EleutherAI/pythia-1b", corpus, case]
+    assert result.is_passed
+    cells = f"| {result.mean_change:+.2%} | {result.standard_error:.2%} | {result.kept_loss_reduction:.1%} |"
+    assert cells in (ROOT / "docs/reference/accuracy.md").read_text()

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.scale.peak.summary import summarize_check_ins, summarize_fault
 from benchmarks.scale.summary import (
     split_latencies,
     summarize_aggregator_loss,
@@ -83,6 +84,26 @@ def test_steps_that_an_aggregator_loss_delays_count_for_that_fault_only():
     assert summary["waiting_phones_seconds_from_fault"]["p100"] == 7
     assert (latencies["aggregator_loss"]["p100"], latencies["no_fault"]["p100"]) == (7, 1)
     assert split_latencies(timeline, {})["no_fault"]["p100"] == 7
+
+
+def test_wait_that_no_receipt_ends_counts_against_a_fault():
+    timeline = create_timeline(
+        [[*range(101), *range(106, 300)], [*range(101), *range(112, 300)]], lambda *_: 0
+    )
+    timeline.open_waits = {"start": np.array([110.0, 290.0])}
+    summary = summarize_fault(timeline, timeline, 100, rate=200, end=300)
+
+    assert (summary["longest_receipt_gap_seconds"], summary["waits_over_20_seconds"]) == (6, 1)
+    assert summary["step_wait_seconds"]["p100"] == 190
+
+
+def test_check_in_without_an_answer_is_late():
+    rows = [
+        {"time": 0, "answer": ["grant", 1.0, 0]},
+        {"time": 0, "answer": ["overloaded", 3.0, 9]},
+        {"time": 0},
+    ]
+    assert summarize_check_ins(rows)["fraction_within_2_seconds"] == pytest.approx(1 / 3, abs=1e-4)
 
 
 @pytest.mark.parametrize(("code", "expected_start_time"), [("overloaded", 0), ("ahead_of_run", 50)])

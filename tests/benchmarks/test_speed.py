@@ -38,7 +38,7 @@ def test_random_model_is_valid_and_follows_its_seed(model_directory, tmp_path):
 
 
 def test_replayed_phones_match_the_references_of_a_real_shard(model_directory, tmp_path):
-    options = "--device cpu --shards 1 --phones 2 --repeats 1 --batches 2 --epochs 2".split()  # noqa: SIM905
+    options = "--device cpu --timer 220000 --phones 2 --repeats 1 --batches 2 --epochs 2".split()  # noqa: SIM905
     result = read_last_result(
         "speed.gpu_shard", "--model", model_directory, "--output-dir", tmp_path, *options
     )

@@ -60,10 +60,6 @@ def test_load_test_model(tmp_path):
     assert inspect_model(ModelSettings(name=str(tmp_path))).hidden_size == 64
 
 
-def test_reference_cache(tmp_path):
-    assert run_benchmark("scale.reference_cache", "--directory", tmp_path, "--phones", 8)
-
-
 def test_overload(model_directory, tmp_path):
     options = ["--model", model_directory, "--data", TRAIN_PATH, "--output-dir", tmp_path]
     output = run_benchmark("scale.overload", *options, "--active-phones", 2, "--messages-per-phone", 100)

@@ -1,3 +1,4 @@
+import argparse
 import contextlib
 import json
 import subprocess
@@ -7,10 +8,11 @@ from pathlib import Path
 import pytest
 
 from benchmarks.traffic.extrapolation import extrapolate_traffic
+from benchmarks.traffic.reference_job import select_messages
 from benchmarks.traffic.tables import group_runs, iterate_total_rows
 from splittune.phone.client.transport import Link
 from splittune.phone.history import HISTORY_FILE_NAME, GrantEvent, HistoryWriter, PhoneUpdateEvent
-from tests.cluster_harness import write_data_file
+from tests.cluster_harness import create_messages, write_data_file
 from tests.tiny_models import create_tiny_model
 
 
@@ -62,3 +64,25 @@ def test_benchmark_runs_a_rival_codec_in_every_process(tmp_path):
     summary = json.loads(results_path.read_text())["summary"]
     assert summary["codec"] == "int4"
     assert 0 < sum(summary["payload_bytes_by_epoch"]["cut_activation"]) < summary["uncompressed_bytes"] / 8
+
+
+def test_reference_job_joins_users_of_one_locale_until_each_phone_is_full(tmp_path):
+    model_directory = create_tiny_model("gpt2", tmp_path / "model")
+    corpus_path, locales_path = (
+        write_data_file(tmp_path / "data.jsonl", [9, 3, 3, 5, 2, 2]),
+        tmp_path / "locales.json",
+    )
+    locales_path.write_text(json.dumps({"user 0": "de"}))
+    values = {"model": str(model_directory), "corpus": [corpus_path], "locales": locales_path, "locale": "en"}
+    phones, held_out = select_messages(argparse.Namespace(phones=2, samples=4, typed=True, **values))
+    assert list(phones.values()) == [create_messages(4, 3), create_messages(3, 1) + create_messages(1, 2)]
+    assert list(held_out.values()) == [create_messages(2, 5)]
+    with pytest.raises(SystemExit, match="too little text for phone 0 of 1 samples"):
+        select_messages(
+            argparse.Namespace(
+                phones=1,
+                samples=1,
+                typed=False,
+                **values | {"corpus": [write_data_file(corpus_path, [1, 1])]},
+            )
+        )

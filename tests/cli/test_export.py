@@ -1,4 +1,5 @@
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 
 from splittune import build_settings
 from splittune.cli import export
+from splittune.cli.main import build_parser
 from splittune.config.model import ModelSettings
 from splittune.errors import ConfigurationError
 from splittune.model.export import check_export_directory, export_adapter, export_merged_model
@@ -150,3 +152,27 @@ def test_export_that_fails_at_its_privacy_guarantee_does_not_load(tmp_path, is_m
     with pytest.raises(IsADirectoryError):
         export.run_command(arguments)
     assert not (output_directory / ("config.json" if is_merged else "adapter_config.json")).exists()
+
+
+def test_export_is_on_the_disk_when_the_command_ends(tmp_path, monkeypatch):
+    create_tiny_model("gpt2", tmp_path / "model")
+    run, directory, synced_inodes = create_run(tmp_path), tmp_path / "adapter", set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+    export.run_command(build_parser().parse_args(["export", str(run.path), "--output-dir", str(directory)]))
+    assert (directory / "adapter_model.safetensors").exists()
+    assert {path.stat().st_ino for path in (*directory.iterdir(), directory, tmp_path)} <= synced_inodes
+
+
+def test_second_export_cannot_put_its_weights_under_the_model_card_of_the_first(tmp_path, monkeypatch):
+    create_tiny_model("gpt2", tmp_path / "model")
+    run, directory = create_run(tmp_path), tmp_path / "adapter"
+    arguments = build_parser().parse_args(["export", str(run.path), "--output-dir", str(directory)])
+
+    def export_again(*_):
+        monkeypatch.undo()
+        export.run_command(arguments)
+
+    monkeypatch.setattr("splittune.model.export.write_tokenizer", export_again)
+    with pytest.raises(ConfigurationError, match="another export"):
+        export.run_command(arguments)
+    export.run_command(arguments)

@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+import pytest
+
 import splittune
 
 LIST_IMPORTS = """
@@ -22,8 +24,8 @@ def test_every_public_name_resolves():
     assert not hasattr(splittune, "simulat")
 
 
-INTERRUPT_IN_FINALIZER = """
-import signal, time
+DISCARDED_INTERRUPT = """
+import contextlib, signal, sys, time
 from splittune.cli import main, status
 
 class Resource:
@@ -31,7 +33,14 @@ class Resource:
         signal.raise_signal(signal.SIGTERM)
 
 def run_command(arguments):
-    Resource()
+    if sys.argv[1] == "finalizer":
+        Resource()
+    else:
+        # torch does this while it imports NumPy.
+        with contextlib.suppress(BaseException):
+            signal.raise_signal(signal.SIGTERM)
+    if sys.argv[1] == "half imported module":
+        raise AttributeError("module 'numpy' has no attribute 'matrix'")
     time.sleep(30)
 
 status.run_command = run_command
@@ -39,5 +48,8 @@ main.main(["status", "run"])
 """
 
 
-def test_interrupt_inside_a_finalizer_stops_the_command():
-    assert subprocess.run([sys.executable, "-c", INTERRUPT_IN_FINALIZER], check=False).returncode == 130
+@pytest.mark.parametrize("case", ["finalizer", "library", "half imported module"])
+def test_discarded_interrupt_stops_the_command(case):
+    command = [sys.executable, "-c", DISCARDED_INTERRUPT, case]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stderr) == (130, "splittune: stopped; the same command resumes\n")

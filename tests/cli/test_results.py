@@ -23,7 +23,7 @@ from splittune.ledger.records import Stream
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
 from splittune.model.spec import inspect_model
-from splittune.report.held_out import build_evaluation_batches
+from splittune.report.held_out import HeldOutText, build_evaluation_batches
 from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
 from splittune.training.progress import RunProgress
@@ -76,7 +76,10 @@ class Simulation:
         self.held_out_path = directory / "held_out.jsonl"
         texts = [MARKUP] * 5 + create_messages(30, seed=100)
         self.held_out_path.write_text(
-            "".join(json.dumps({"user": "a", "text": text}) + "\n" for text in texts)
+            "".join(
+                json.dumps({"user": index % 6, "text": text, "locale": ["<i>", "pt_BR"][index % 2]}) + "\n"
+                for index, text in enumerate(texts)
+            )
         )
         self.path = directory / "run"
         self.observer = RecordingObserver()
@@ -167,6 +170,46 @@ def test_evaluate_reproduces_the_summary(simulation, run_cli):
     assert initial["tuned"]["perplexity"] == pytest.approx(simulation.summary.initial_perplexity, rel=1e-5)
 
 
+def test_run_adapter_and_merged_model_get_the_same_figures_for_each_group(simulation, run_cli, tmp_path):
+    run_cli("export", simulation.path, "--merge", "--output-dir", tmp_path / "merged")
+    expected = {group.name: group.perplexity.value for group in simulation.summary.groups}
+    assert list(expected) == ["All users", "Locale <i>", "Locale pt-br", "Light users", "Heavy users"]
+    assert "Locale <i>" in ReportPage(simulation.path / "report.html").text
+
+    for path in (simulation.path, simulation.path / "adapter", tmp_path / "merged"):
+        arguments = ["evaluate", path, "--eval-data", simulation.held_out_path]
+        groups = json.loads(run_cli(*arguments, "--json"))["groups"]
+        assert {item["name"]: item["perplexity"]["value"] for item in groups} == pytest.approx(
+            expected, rel=1e-4
+        )
+        assert "Locale pt-br" in run_cli(*arguments)
+
+
+def test_evaluate_fails_if_one_locale_is_worse_than_the_baseline(simulation, run_cli, tmp_path):
+    # Training improved English by 4% and the symbols hardly at all, so the start is worse only on English.
+    rows = [(index % 4, text, "en") for index, text in enumerate(create_messages(40, seed=100))]
+    rows += [(f"x{index % 4}", "".join(Random(index).choices("QXZ#%", k=60)), "xx") for index in range(200)]
+    path = tmp_path / "text.csv"
+    path.write_text("user,text,locale\n" + "".join(f'{user},"{text}",{tag}\n' for user, text, tag in rows))
+    arguments = ["--eval-data", path, "--baseline", simulation.path]
+
+    errors = run_cli("evaluate", simulation.path.with_name("initial"), *arguments, expected_status=1)
+
+    assert "Locale en: significantly WORSE" in errors
+    assert "Locale xx" not in errors
+
+
+def test_evaluate_names_what_it_cannot_score(simulation, run_cli, tmp_path):
+    adapter_path = simulation.path / "adapter"
+    data = ["--eval-data", simulation.held_out_path]
+    other_model = create_tiny_model("gpt2", tmp_path / "other", seed=1)
+    assert "--eval-data is required" in run_cli("evaluate", adapter_path, expected_status=2)
+    assert "neither a run" in run_cli("evaluate", tmp_path, *data, expected_status=2)
+    assert "other weights" in run_cli(
+        "evaluate", adapter_path, *data, "--model", other_model, expected_status=2
+    )
+
+
 def test_training_text_is_not_reported_as_held_out(simulation, run_cli, tmp_path):
     training_path = simulation.path.with_name("train.jsonl")
 
@@ -196,6 +239,7 @@ def test_regression_from_the_initial_adapter_fails_and_compare_shows_it(simulati
     assert ["training.learning_rate", "default", "0.02"] in rows
     assert rows[2][:2] == ["Perplexity", f"{simulation.summary.perplexity:.2f}"]
     assert rows[2][-1].startswith("(+")
+    assert next(row for row in rows if row[:3] == ["All", "users", "(6)"])[-1] == "WORSE"
     assert "splittune report" in run_cli("compare", tmp_path, expected_status=2)
 
 
@@ -324,7 +368,9 @@ def test_phone_that_never_enrolled_is_not_reported(simulation, operator_director
 
 def test_held_out_messages_are_not_packed(simulation):
     messages = {"a": create_messages(30)}
-    batches = build_evaluation_batches(messages, simulation.spec, SampleSettings(pack=True))
+    batches = build_evaluation_batches(
+        HeldOutText(messages, None), simulation.spec, SampleSettings(pack=True)
+    ).batches
     assert sum(len(batch.layout.sample_row_counts) for batch in batches) == 30
 
 
@@ -348,3 +394,9 @@ def test_set_store_accepts_only_a_store_that_holds_the_run(operator_directory, r
     run_cli("admin", operator_directory, "set-store", url)
 
     assert json.loads(run_cli("status", operator_directory, "--json"))["state"] == "sealed"
+
+
+def test_simulate_refuses_a_missing_device_before_it_creates_a_run(run_cli, tmp_path):
+    output = run_cli("simulate", "--device", "cuda:99", "--output-dir", tmp_path / "run", expected_status=2)
+    assert "device is 'cuda:99'" in output
+    assert not (tmp_path / "run").exists()

@@ -24,14 +24,16 @@ from splittune.codec.calibrated.stored_axes import ReflectedAxes
 from splittune.codec.error_bound import compute_sample_errors
 from splittune.codec.frames import split_frame
 from splittune.codec.half_precision import decode_half_precision, encode_half_precision
-from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.codec.interface import Dictionary, Reference, StepContext, TensorKind
 from splittune.codec.registry import create_codec
 from splittune.codec.svd.low_rank import LowRankFactors
 from splittune.codec.weights.packed_matrix import PackedMatrix
 from splittune.config.codec import CodecSettings
 from splittune.config.training import TrainingSettings
 from splittune.evaluation import coding
+from splittune.kernels.byte_layout import HAS_WIDE_PRODUCT, has_byte_product
 from splittune.model.batch_layout import BatchLayout
+from splittune.model.phone.tiles import Operand, read_byte_tile, round_wide_tile
 from splittune.references.cache import ReferenceCache
 from splittune.references.chain import compute_root_digest, extend_reference
 
@@ -71,7 +73,7 @@ def run_visits(codec, cache):
     for epoch_index in range(3):
         tensor = tensor + 0.4 * draw_normal(len(tensor), 2) @ draw_normal(2, HIDDEN_SIZE)
         tensor.flags.writeable = False
-        reference = cache.load_reference(*names, root_digest, key) or Reference(digest=root_digest)
+        reference = cache.load_reference(names[1], root_digest, key) or Reference(digest=root_digest)
         context = StepContext(
             layout=LAYOUT, reference=reference, epoch_index=epoch_index, random_generator=RANDOM_GENERATOR
         )
@@ -83,7 +85,7 @@ def run_visits(codec, cache):
             assert_close(decoded, tensor, 3)
             assert kind != activation or compute_sample_errors(decoded, tensor, LAYOUT).max() <= 0.2
         if link := encoder.build_link():
-            assert cache.store_reference(*names, extend_reference(reference, *link), key)
+            assert cache.store_reference(names[1], extend_reference(reference, *link), key)
     return frames
 
 
@@ -96,7 +98,31 @@ def run_codec(name):
     canonical = adapters.decode_sync(adapters.encode_sync(adapters.quantize(weights, None), None), None)
     assert_close(adapters.dequantize(canonical), weights, 0.3)
     with tempfile.TemporaryDirectory() as directory:
-        return run_visits(codec, ReferenceCache(directory, 1 << 20))
+        return run_visits(codec, ReferenceCache(Path(directory), 1 << 20))
+
+
+def run_predicted_steps(codec, frames=None):
+    """Return the frames of three first visits, the last of which merges, and digests of pages and links."""
+    distinct_rows, pages, digests = draw_normal(12, HIDDEN_SIZE), [], []
+    frames = frames or [[], [], []]
+    for step_frames in frames:
+        context = StepContext(
+            layout=LAYOUT,
+            reference=Reference(),
+            dictionary=Dictionary(tuple(pages), b"digest", merges_pages=len(pages) == 2),
+            epoch_index=0,
+            random_generator=RANDOM_GENERATOR,
+        )
+        encoder, decoder = codec.open_step(context), codec.open_step(context)
+        kinds = (TensorKind.CUT_ACTIVATION, TensorKind.HEAD_GRADIENT)
+        for kind in () if step_frames else kinds:
+            tensor = RANDOM_GENERATOR.choice(distinct_rows, (2, LAYOUT.row_count)).T @ np.float32([1, 0.3])
+            step_frames.append(encoder.encode(kind, tensor.T).hex())
+        for kind, frame in zip(kinds, step_frames, strict=True):
+            decoder.decode(kind, bytes.fromhex(frame))
+        pages.append(decoder.build_page())
+        digests.append(hashlib.sha256(b"".join([*pages[-1], *decoder.build_link()])).hexdigest()[:16])
+    return {"frames": frames, "digests": digests}
 
 
 def run_evaluation():
@@ -116,7 +142,7 @@ def compute_digests(fixture):
             header, stream = split_frame(bytes.fromhex(frame), kind)
             payload = parse_payload(stream, row_counts, HIDDEN_SIZE)
             if header.is_keyframe:
-                layer_sum = LayerSum(row_counts, HIDDEN_SIZE)
+                layer_sum = LayerSum(row_counts, np.zeros((LAYOUT.row_count, HIDDEN_SIZE), np.float32))
             if payload.gains is not None:
                 payload.gains.scale_coefficients(layer_sum.coefficients)
             for layer in payload.layers:
@@ -134,6 +160,21 @@ def compute_digests(fixture):
     return [hashlib.sha256(array).hexdigest()[:16] for array in arrays]
 
 
+def run_byte_products(fixture):
+    """Check the processor's dot-product instruction, if it has one, on the fixed matrix."""
+    matrix = PackedMatrix(bytes.fromhex(fixture["matrix"]))
+    indices = np.flatnonzero(matrix.fits_bytes)
+    weight, columns = matrix.read_rows(indices), np.arange(len(indices))
+    rows = draw_normal(100, matrix.shape[1])
+    tiles = [(read_byte_tile(matrix, indices), 0.02), (round_wide_tile(weight), 0.001)]
+    for tile, tolerance in tiles[: 1 + HAS_WIDE_PRODUCT]:
+        outputs, totals = np.empty((len(rows), len(indices)), np.float32), np.zeros_like(rows)
+        tile.store_products(Operand(rows), outputs, columns)
+        assert_close(outputs, rows @ weight.T, tolerance)
+        tile.add_combinations(outputs, columns, totals)
+        assert_close(totals, outputs @ weight, tolerance)
+
+
 def forbid_executable_memory():
     set_mdwe, refuse_exec_gain = 65, 1
     if ctypes.CDLL(None, use_errno=True).prctl(set_mdwe, refuse_exec_gain, 0, 0, 0):
@@ -149,11 +190,17 @@ def main():
     run_codec("none")
     run_evaluation()
     fixture = json.loads(FIXTURE_PATH.read_text())
+    if has_byte_product():
+        run_byte_products(fixture)
+    codec = create_codec(CodecSettings(), SPEC, build_profile(), TrainingSettings())
+    predicted = run_predicted_steps(codec)
     if "--write" in sys.argv:
+        fixture["predicted"] = predicted
         fixture["frames"] = {kind.name: [frame.hex() for frame in frames[kind]] for kind in TensorKind}
         fixture["digests"] = compute_digests(fixture)
         FIXTURE_PATH.write_text(json.dumps(fixture, indent=1) + "\n")
     assert compute_digests(fixture) == fixture["digests"], compute_digests(fixture)
+    assert run_predicted_steps(codec, fixture["predicted"]["frames"]) == fixture["predicted"]
     print(*sorted({name.partition(".")[0] for name, module in sys.modules.items() if module}))
 
 

@@ -25,6 +25,12 @@
 #ifndef DAMAGE
 #define DAMAGE 0 /* Whether listed objects can be unreadable, as after a disk fault under a running replica. */
 #endif
+#ifndef DELETION
+#define DELETION 0 /* Whether entries below a committed one are packed and deleted. It needs ENTRIES=2. */
+#endif
+#ifndef PARTIAL_PACKS
+#define PARTIAL_PACKS 0 /* Whether all replicas can lose the last entries once, if a partial pack has the committed ones. */
+#endif
 #ifndef FAULTY_REPLICAS
 #define FAULTY_REPLICAS REPLICAS
 #endif
@@ -45,6 +51,8 @@
 #define CONFIRMATION_WITHOUT_ENTRY 10
 #define CLAIM_ON_UNCONFIRMED_MAJORITY 11
 #define SKIP_WITHOUT_CLAIM_ON_ALL 12
+#define HIGHEST_ENTRY_UNLISTED 13
+#define PARTIAL_PACK_IGNORED 14
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -77,6 +85,7 @@ short candidates;
 byte delivered;
 short sent = BIT(1);
 short ancestors[3];
+byte packed; /* The last entry of the partial pack. Every listing of packs has it. */
 /* For each process, the replicas that have not restarted since it listed them, and since its round began. */
 byte same_boot[4];
 byte older_boot[4];
@@ -139,9 +148,25 @@ inline deliver_one_of(set) {
     delivered = 0; candidates = 0
 }
 
+/* GarbageCollector._collect_entries and _LogTail.remove_names. Only the deletion of a replica's highest entry
+ * is observable. */
+inline delete_entries() {
+    if
+    :: skip
+    :: DELETION && HAS(committed, 5) && HIGHEST_ENTRY(intact[replica]) < 5 && (intact[replica] & ~ALL_CLAIMS) != 0 ->
+        protected = protected & (ALL_CLAIMS | ~(BIT(5) - 1));
+        intact[replica] = intact[replica] & ALL_CLAIMS;
+        listed[replica] = listed[replica] &
+            (ALL_CLAIMS | (MUTATION == HIGHEST_ENTRY_UNLISTED -> 0 : BIT(HIGHEST_ENTRY(listed[replica]))))
+    fi
+}
+
 inline choose_listed_replica(set) {
     choose_replica(set);
     deliver_one_of(ALL_CLAIMS);
+#if DELETION
+    delete_entries();
+#endif
     deliver_one_of(~ALL_CLAIMS)
 }
 
@@ -271,6 +296,8 @@ active [EPOCHS] proctype leader() provided (!is_pruned) {
         }
         fi;
         atomic {
+            /* tail.find_packed_tail */
+            tail = (MUTATION != PARTIAL_PACK_IGNORED && packed > tail -> packed : tail);
             stop_unless(EPOCH(tail) < _pid);
             /* Durability: the new leader has every entry that a lower epoch has committed. */
             assert(tail != 0 && (committed & (BIT(object) - 1) & ~CHAIN(tail)) == 0);
@@ -404,5 +431,17 @@ active proctype environment() provided (!is_pruned) {
         fi;
         replica = 0; object = 0
     }
+#if PARTIAL_PACKS
+    :: d_step {
+        packed == 0 && (protected & ~ALL_CLAIMS & ~CHAIN(HIGHEST_ENTRY(committed))) == 0 ->
+        packed = HIGHEST_ENTRY(committed);
+        for (replica : 0 .. 3) {
+            /* The first entry remains, so that a claimant finds a shorter log. */
+            intact[replica] = intact[replica] & (ALL_CLAIMS | BIT(1)); listed[replica] = intact[replica];
+            confirming[replica] = 0; same_boot[replica] = 0; older_boot[replica] = 0
+        }
+        confirmed = 0; protected = protected & (ALL_CLAIMS | BIT(1)); replica = 0
+    }
+#endif
     od
 }

@@ -80,7 +80,7 @@ class Disk:
     def list_highest_names(self, prefix, count):
         return self.list_names(prefix, "", None)[-count:]
 
-    def delete_objects(self, names):
+    def delete_objects(self, names, required_name=""):
         for name in names:
             self.files.pop(name, None)
 
@@ -138,9 +138,9 @@ class Replica:
         # A single store stands for a bucket.
         return Listing(listing.names) if len(self.network.replicas) == 1 else listing
 
-    def delete_objects(self, names):
+    def delete_objects(self, names, required_name=""):
         self.network.on_deletion(names)
-        run_inline(self.member.delete_objects(names))
+        run_inline(self.member.delete_objects(names, required_name))
 
     def confirm_boot(self, prefix, boot_id):
         run_inline(self.member.confirm_boot(prefix, boot_id))
@@ -200,8 +200,8 @@ class Link:
         self.listed_name_count += len(listing.names)
         return listing
 
-    async def delete_objects(self, names):
-        await self._send_request("delete_objects", names)
+    async def delete_objects(self, names, required_name=""):
+        await self._send_request("delete_objects", names, required_name)
 
     async def confirm_boot(self, prefix, boot_id):
         await self._send_request("confirm_boot", prefix, boot_id)
@@ -240,6 +240,9 @@ class Network:
     def list_names(self, prefix=""):
         names = {name for replica in self.replicas for name in replica.disk.files}
         return sorted(name for name in names if name.startswith(PREFIX + prefix))
+
+    def list_full_packs(self):
+        return [name for name in self.list_names("packs/") if not name.endswith(".partial")]
 
 
 def get_links(stores):

@@ -1,6 +1,7 @@
 """A seeded simulation of the real log and the real replica logic, with wrong failure detectors.
 
-Disk faults keep one intact copy of each entry, claim and blob that has reached a majority.
+Disk faults keep one intact copy of each entry, claim, pack and blob that has reached a majority. A last
+phase destroys every copy of some objects under a running leader.
 A longer campaign: python -m tests.commitlog.simulation REPLICA_COUNT FIRST_SEED SEED_COUNT [MUTATION]
 """
 
@@ -10,26 +11,30 @@ import contextlib
 import logging
 import random
 import sys
+from unittest import mock
 
 import msgspec
 
-from splittune.commitlog import LogFollower, StoreSet, copy_log, create_log, read_blob, write_blob
-from splittune.commitlog.format import format_entry_name
+from splittune.commitlog import LogFollower, StoreSet, copy_log, create_log, packs, read_blob, write_blob
+from splittune.commitlog.format import format_entry_name, parse_epoch, parse_position
 from splittune.errors import (
     LedgerRollbackError,
     LogNotFoundError,
     NotLeaderError,
+    ObjectLostError,
     StaleBlobError,
     StoreUnavailableError,
 )
-from splittune.objects.memory import MemoryStore
 from tests.commitlog.mutations import apply_mutation
 from tests.commitlog.network import PREFIX, Network, get_links, run_on_virtual_clock
-from tests.commitlog.state import RecordList, claim_log
+from tests.commitlog.state import RecordList, claim_log, retry_claim
+from tests.objects.memory_store import MemoryStore
 
 SERVER_COUNT = 3
 FAULT_COUNT = 100
 COLLECTION_INTERVAL_SECONDS = 0.2
+PACK_ENTRY_COUNTS = (3, 8, 20)
+SCRUB_TIMEOUT_SECONDS = 20
 FAULT_WEIGHTS = {
     "disk": 3,
     "repair": 1,
@@ -213,7 +218,8 @@ class Simulation:
             raise AssertionError(f"lost object: {error}") from None
         self.publish(state.records, follower.position, min_record_count)
         assert list(indices) == state.records, "the snapshot differs from the entries"
-        assert follower.chain.live_blobs == get_live_blobs(state.records), "incorrect live blobs"
+        blob_names = {name for name in follower.chain.live_blobs if name.startswith("blobs/")}
+        assert blob_names == get_live_blobs(state.records), "incorrect live blobs"
         return indices
 
     def inject_disk_fault(self, replica):
@@ -306,18 +312,41 @@ class Simulation:
                 server.cancel()
             await asyncio.wait(servers)
 
+    async def elect_stable_leader(self, stores):
+        """A failed claim that only a minority has deposes a leader once that lists it."""
+        for _ in range(3):
+            try:
+                leader = await claim_log(stores, collection_interval_seconds=3600)
+            except StoreUnavailableError as error:
+                raise AssertionError(f"no recovery: {error}") from None
+            self.leaders.append(leader)
+            await asyncio.sleep(3)
+            with contextlib.suppress(NotLeaderError):
+                await leader.commit()
+                return leader
+        raise AssertionError("no recovery: each leader was deposed")
+
+    def check_remaining_entries(self, chain, packed_count):
+        """Only unpacked entries remain, the last packed one, and one abandoned entry of each epoch since."""
+        first_name = chain.get_entry_name(packed_count - 1) if packed_count else ""
+        names = [name.removeprefix(PREFIX) for name in self.network.list_names("log/")]
+        assert not any(name < first_name for name in names if name.endswith(".entry")), "garbage"
+        positions = [parse_position(name) for name in names if name.endswith(".entry")]
+        abandoned_epochs = [position.epoch for position in positions if not chain.contains_position(position)]
+        assert len(abandoned_epochs) == len(set(abandoned_epochs)), "garbage"
+
     async def check_recovery(self):
         for replica in self.network.replicas:
             replica.is_up, replica.disk.is_full = True, False
         await asyncio.sleep(10)
         stores = self.network.connect()
-        try:
-            leader = await claim_log(stores, collection_interval_seconds=3600)
-        except StoreUnavailableError as error:
-            raise AssertionError(f"no recovery: {error}") from None
-        self.leaders.append(leader)
+        leader = await self.elect_stable_leader(stores)
+        assert len(leader.chain.unpacked_entries) < packs.MAX_PACK_ENTRY_COUNT, "garbage"
+        # The collection's own entry can fill another pack.
+        packed_count = leader.chain.packed_count
         assert await leader.collect_garbage(immediately=True)
         await leader.close()
+        self.check_remaining_entries(leader.chain, packed_count)
         indices = await self.check_store(stores, len(self.published_records))
         for record, index in indices.items():
             for name in msgspec.msgpack.decode(record, type=Record).removed_blobs:
@@ -328,7 +357,170 @@ class Simulation:
         assert sum(name.endswith(".manifest") for name in self.network.list_names("snapshots/")) <= 2, (
             "garbage"
         )
-        self.counts.update(entries=leader.position.index, deletions=len(self.deletion_indices))
+        assert len(self.network.list_names("packs/")) <= len(self.network.list_full_packs()) + 1, "garbage"
+        self.counts.update(
+            entries=leader.position.index,
+            deletions=len(self.deletion_indices),
+            packs=len(self.network.list_full_packs()),
+        )
+
+    def destroy_objects(self):
+        """Destroy every copy of random objects, and return an intact copy of each."""
+        generator, replicas, copies = self.generator, self.network.replicas, {}
+        # A leader that misses the names of its last entries stops, as after a rollback.
+        listed_names = self.network.list_names("log/")[-3:]
+        for prefix in generator.sample(["log/", "snapshots/", "blobs/", "packs/"], generator.randint(1, 4)):
+            probability = generator.choice([0.2, 1])
+            for name in self.network.list_names(prefix):
+                if generator.random() >= probability:
+                    continue
+                is_deleted = generator.random() < 0.5 and name not in listed_names
+                for replica in replicas:
+                    if replica.disk.has_intact_object(name):
+                        copies[name.removeprefix(PREFIX)] = replica.disk.files[name]
+                    if is_deleted:
+                        replica.disk.files.pop(name, None)
+                    elif name in replica.disk.files:
+                        replica.damage_object(name)
+        return copies
+
+    async def wait_for_scrub(self, leader, state, expected_names):
+        """Wait until the leader reports exactly `expected_names`, and a cold start finds a snapshot."""
+        for _ in range(SCRUB_TIMEOUT_SECONDS):
+            await asyncio.sleep(1)
+            if leader.is_snapshot_due:
+                await leader.write_snapshot(state.encode_parts())
+            loaded = RecordList()
+            follower = LogFollower(self.network.connect(), loaded)
+            with contextlib.suppress(ObjectLostError):
+                is_loaded = await follower.catch_up() and loaded.restored_part_count
+                if is_loaded and follower.lost_names == leader.lost_names == expected_names:
+                    assert loaded.records == self.published_records, "fork"
+                    return
+        raise AssertionError("unnoticed loss")
+
+    async def check_total_loss(self):
+        """A leader replaces what it has in memory, and reports the rest for as long as it is lost."""
+        state = RecordList()
+        leader = await claim_log(
+            self.network.connect(), state, collection_interval_seconds=COLLECTION_INTERVAL_SECONDS
+        )
+        self.leaders.append(leader)
+        await leader.write_snapshot(state.encode_parts())
+        await asyncio.sleep(2)
+        copies = self.destroy_objects()
+        lost_names = copies.keys() & leader.chain.live_blobs
+        await self.wait_for_scrub(leader, state, lost_names)
+        await leader.close()
+        state = RecordList()
+        leader = await claim_log(
+            self.network.connect(), state, collection_interval_seconds=COLLECTION_INTERVAL_SECONDS
+        )
+        assert leader.lost_names == lost_names, "a successor has forgotten a loss"
+        for name in sorted(lost_names):
+            self.generator.choice(self.network.replicas).put_object(PREFIX + name, copies[name])
+        await self.wait_for_scrub(leader, state, set())
+        await leader.close()
+        await self.check_store(self.network.connect(), len(self.published_records))
+        self.counts["reported losses"] += len(lost_names)
+
+    async def check_lost_entries(self):
+        """Entries that are older than a few seconds survive the loss of all their own objects."""
+        leader = await claim_log(
+            self.network.connect(), collection_interval_seconds=COLLECTION_INTERVAL_SECONDS
+        )
+        self.leaders.append(leader)
+        await leader.raise_blob_floor(0)
+        await asyncio.sleep(2)
+        await leader.close()
+        await asyncio.sleep(1)
+        for replica in self.network.replicas:
+            for name in replica.disk.list_names(PREFIX + "log/", "", None):
+                if name.endswith(".entry"):
+                    replica.damage_object(name)
+        await self.check_store(self.network.connect(), len(self.published_records))
+
+    def select_last_objects(self):
+        names = self.network.list_names("log/")
+        names = names[-self.generator.choice([1, 2, self.generator.randint(1, len(names))]) :]
+        return [name for name in names if name.endswith(".entry")] if self.generator.random() < 0.5 else names
+
+    def delete_objects(self, names):
+        """Delete `names` everywhere, and the partial packs on all replicas but one."""
+        replicas = self.network.replicas
+        intact_replica = self.generator.choice(replicas)
+        partial_names = [name for name in self.network.list_names("packs/") if name.endswith(".partial")]
+        for replica in replicas:
+            for name in names + ([] if replica is intact_replica else partial_names):
+                replica.disk.files.pop(name, None)
+            replica.restart()
+
+    async def check_deleted_tail(self):
+        """The last entries survive their deletion while no leader runs, also without a watermark."""
+        lagging_state, state = RecordList(), RecordList()
+        lagging_follower = LogFollower(self.network.connect(), lagging_state)
+        await lagging_follower.catch_up()
+        leader = await claim_log(
+            self.network.connect(), state, collection_interval_seconds=COLLECTION_INTERVAL_SECONDS
+        )
+        self.leaders.append(leader)
+        for number in range(self.generator.randint(1, 4)):
+            leader.submit(record := msgspec.msgpack.encode(Record(-1 - number, [], [])))
+            state.apply_record(record)
+            self.publish(state.records, await leader.commit())
+        await asyncio.sleep(1)
+        await leader.close()
+        await asyncio.sleep(1)
+        await self.check_deletion(self.select_last_objects(), lagging_follower, lagging_state)
+
+    async def check_deleted_epochs(self):
+        """Epochs with a marker or a blob survive the deletion of their claims beside an abandoned entry."""
+        generator, stores = self.generator, self.network.connect()
+        deposed = await claim_log(stores, collection_interval_seconds=None)
+        blob_counts = generator.choice([[0], [0, 0], [1], [4], [1, 0], [0, 1], [2, 2]])
+        for blob_count in blob_counts:
+            leader = await claim_log(
+                stores, state := RecordList(), collection_interval_seconds=COLLECTION_INTERVAL_SECONDS
+            )
+            self.leaders.append(leader)
+            deposed.submit(b"abandoned")
+            for number in range(blob_count + 1):
+                names = [await write_blob(stores, b"blob", leader.position.index)] if number else []
+                record = msgspec.msgpack.encode(Record(-10 - leader.position.index, names, []))
+                leader.submit(record, names)
+                state.apply_record(record)
+                self.publish(state.records, await leader.commit())
+            await asyncio.sleep(1)
+            # The collector's own entries need their second copy too.
+            while PREFIX + leader.chain.encode_partial_pack()[0] not in self.network.list_names("packs/"):
+                await asyncio.sleep(0.1)
+            await leader.close()
+        await asyncio.sleep(1)
+        names = [
+            name
+            for name in self.network.list_names("log/")
+            if parse_epoch(name[len(PREFIX) :]) > deposed.position.epoch
+        ]
+        retained_names = generator.sample(names, generator.randint(0, 2))
+        names = [name for name in names if name.endswith(".claim") or name not in retained_names]
+        if any(blob_counts) and generator.random() < 0.8:
+            names += self.network.list_names("markers/")
+        # A lagging follower applies the abandoned entry, so its claim raises, and its server loads again.
+        await self.check_deletion(names, LogFollower(stores, state := RecordList()), state)
+
+    async def check_deletion(self, names, follower, state):
+        """After the deletion of `names`, a backup and the claimant `follower` have every record."""
+        self.delete_objects(names)
+        record_count, backup = len(self.published_records), StoreSet([MemoryStore()])
+        try:
+            await copy_log(self.network.connect(), backup)
+            leader = await retry_claim(follower)
+        except StoreUnavailableError as error:
+            raise AssertionError(f"no recovery: {error}") from None
+        await self.check_store(backup, record_count)
+        self.publish(state.records, await leader.commit(), record_count)
+        await leader.close()
+        await self.check_store(self.network.connect(), record_count)
 
     async def run(self):
         async with create_log(self.network.connect()) as leader:
@@ -340,6 +532,10 @@ class Simulation:
             await run_until_first_exit(self.inject_faults(), self.run_reader(), self.run_backups())
             self.has_faults, self.network.long_delay_probability = False, 0
             await self.check_recovery()
+            await self.check_total_loss()
+            await self.check_lost_entries()
+            await self.check_deleted_tail()
+            await self.check_deleted_epochs()
         except (LedgerRollbackError, LogNotFoundError, msgspec.DecodeError) as error:
             raise AssertionError(f"false halt: {error}") from None
         return self.counts
@@ -364,7 +560,9 @@ def simulate(replica_count, seed):
     async def run_simulation():
         return await Simulation(replica_count, random.Random(seed)).run()
 
-    return run_on_virtual_clock(run_simulation(), seed)
+    entry_count = PACK_ENTRY_COUNTS[seed % len(PACK_ENTRY_COUNTS)]
+    with mock.patch("splittune.commitlog.packs.MAX_PACK_ENTRY_COUNT", entry_count):
+        return run_on_virtual_clock(run_simulation(), seed)
 
 
 def run_campaign(replica_count, seeds):

@@ -11,13 +11,15 @@ from splittune.errors import NotLeaderError
 class RecordList:
     def __init__(self):
         self.records = []
+        self.restored_part_count = 0
 
     def apply_record(self, record):
         self.records.append(record)
 
     async def restore_snapshot(self, parts):
-        self.records = []
+        self.records, self.restored_part_count = [], 0
         async for part in parts:
+            self.restored_part_count += 1
             self.records += msgspec.msgpack.decode(part)
 
     def encode_parts(self):
@@ -26,8 +28,11 @@ class RecordList:
 
 
 async def claim_log(stores, state=None, **options):
-    """Retry a claim that lost to a failed one, which the first listing had not shown."""
-    follower = LogFollower(stores, state)
+    return await retry_claim(LogFollower(stores, state), **options)
+
+
+async def retry_claim(follower, **options):
+    """Retry a claim that lost to an epoch which the first listing had not shown."""
     for _ in range(9):
         with contextlib.suppress(NotLeaderError):
             return await follower.claim(**options)

@@ -5,12 +5,13 @@ Each passes with the real code, and must fail without the rule that it is about.
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
 from splittune.commitlog import LogFollower, create_log, write_blob
 from splittune.errors import ObjectLostError, StoreUnavailableError
-from tests.commitlog.mutations import apply_mutation
+from tests.commitlog.mutations import apply_mutation, disable_partial_packs
 from tests.commitlog.network import PREFIX, Network, get_links, run_on_virtual_clock
 from tests.commitlog.state import RecordList, claim_log
 
@@ -182,6 +183,28 @@ async def forget_the_whole_epoch(scenario):
     await write_gate.open()
 
 
+async def delete_a_replicas_only_entry_of_an_epoch(scenario):
+    scenario.links[B].is_cut = True
+    scenario.links[A].before_request = write_gate = Gate("put_object")
+    await scenario.submit(b"x")
+    scenario.rival_links[C].is_cut = True
+    successor = await scenario.rival.claim()
+    scenario.roll_back(A, 2)
+    scenario.rival_links[C].is_cut = False
+    await asyncio.sleep(5)
+    assert scenario.replicas[A].is_confirmed
+    scenario.rival_links[A].before_request = fail_writes
+    with mock.patch("splittune.commitlog.packs.MAX_PACK_ENTRY_COUNT", 2):
+        for _ in range(4):
+            successor.submit(b"y")
+            await successor.commit()
+        await asyncio.sleep(3)
+    await successor.collect_garbage(immediately=True)
+    # The lagging replica refuses the leader's DELETE, and then repair repeats that of its peers.
+    scenario.replicas[A].delete_objects(list(scenario.replicas[B].member.tombstones))
+    await write_gate.open()
+
+
 async def commit_on_two_replicas(scenario):
     scenario.links[C].is_cut = True
     await scenario.submit(b"x")
@@ -298,6 +321,7 @@ async def remove_blob_without_commit(scenario):
 
 
 SEQUENCES = {
+    "highest entry unlisted by its deletion": delete_a_replicas_only_entry_of_an_epoch,
     "uncommitted removal deletes a blob": remove_blob_without_commit,
     "fence checked before the write": write_after_takeover,
     "claim listed once": forget_claim_before_second_replica_has_it,
@@ -327,5 +351,7 @@ async def run_sequence(sequence):
 def test_sequence_loses_nothing_and_needs_its_rule(mutation):
     run_on_virtual_clock(run_sequence(SEQUENCES[mutation]))
     expected_error = ObjectLostError if mutation in HALTING_MUTATIONS else AssertionError
-    with apply_mutation(mutation), pytest.raises(expected_error):
+    with disable_partial_packs():
         run_on_virtual_clock(run_sequence(SEQUENCES[mutation]))
+        with apply_mutation(mutation), pytest.raises(expected_error):
+            run_on_virtual_clock(run_sequence(SEQUENCES[mutation]))

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from splittune.commitlog import LogFollower, StoreSet, copy_log, create_log, read_blob, read_tip, write_blob
+from splittune.commitlog.store_set import MAX_STRAGGLER_COUNT
 from splittune.errors import (
     ConfigurationError,
     LedgerRollbackError,
@@ -18,9 +19,9 @@ from splittune.errors import (
     StoreUnavailableError,
 )
 from splittune.objects.interface import get_content, seal_object
-from splittune.objects.memory import MemoryStore
 from tests.commitlog.network import PREFIX, Network, get_links, on_virtual_clock
-from tests.commitlog.state import RecordList
+from tests.commitlog.state import RecordList, claim_log
+from tests.objects.memory_store import MemoryStore
 
 with_replica_counts = pytest.mark.parametrize("replica_count", [1, 3, 4, 5])
 
@@ -394,7 +395,7 @@ async def test_backup_finishes_although_the_leader_deletes_its_first_blobs():
 
 
 @on_virtual_clock
-async def test_interrupted_copy_cannot_be_opened_and_can_be_completed():
+async def test_interrupted_copy_has_all_records_or_no_log_and_can_be_completed():
     network, state = Network(3), RecordList()
     leader = await start_leader(network)
     await commit_records(leader, 3, state)
@@ -405,8 +406,7 @@ async def test_interrupted_copy_cannot_be_opened_and_can_be_completed():
 
     complete = Network(1).connect()
     await copy_log(network.connect(), complete)
-    # The last write is the manifest, which the copy does not need.
-    for write_count in range(count_requests(complete, "put_object") - 1):
+    for write_count in range(count_requests(complete, "put_object")):
         target = Network(1)
         destination = target.connect()
 
@@ -418,8 +418,12 @@ async def test_interrupted_copy_cannot_be_opened_and_can_be_completed():
         with pytest.raises(StoreUnavailableError):
             await copy_log(network.connect(), destination)
         await asyncio.sleep(1)
-        with pytest.raises((LogNotFoundError, ObjectLostError)):
-            await LogFollower(target.connect()).claim()
+        if target.list_names("packs/"):
+            assert await read_records(target.connect(), [watermark]) == [*state.records, b"blob"]
+            assert await read_blob(target.connect(), blob) == b"v"
+        else:
+            with pytest.raises(LogNotFoundError):
+                await LogFollower(target.connect()).claim()
         assert await copy_log(network.connect(), target.connect()) == watermark
         assert await read_records(target.connect(), [watermark]) == [*state.records, b"blob"]
         assert await read_blob(target.connect(), blob) == b"v"
@@ -434,7 +438,7 @@ async def test_copy_extends_an_earlier_copy_and_refuses_a_diverged_one():
     write_count = count_requests(backup, "put_object")
     position = await commit_records(leader, 2)
     assert await copy_log(network.connect(), backup) == position
-    assert count_requests(backup, "put_object") == write_count + 2
+    assert count_requests(backup, "put_object") == write_count + 3, "two entries and a partial pack"
     assert await copy_log(network.connect(), network.connect()) == position
     await LogFollower(backup).claim()
     with pytest.raises(LogExistsError):
@@ -472,3 +476,25 @@ async def test_round_trips_of_a_commit_a_read_and_a_takeover(replica_count):
     follower = LogFollower(network.connect())
     await follower.catch_up()
     assert await count_round_trips(follower.claim()) <= 10
+
+
+@on_virtual_clock
+async def test_abandoned_blob_writes_do_not_stop_commits():
+    network = Network(3)
+    async with create_log(network.connect()):
+        pass
+    leader = await claim_log(network.connect())
+
+    async def block_blob_writes(operation, name):
+        if operation == "put_object" and "blobs/" in name:
+            await asyncio.sleep(600)
+
+    for link in get_links(leader.stores):
+        link.before_request = block_blob_writes
+    writes = (write_blob(leader.stores, b"blob", 0) for _ in range(MAX_STRAGGLER_COUNT))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(asyncio.gather(*writes), 1)
+    with pytest.raises(StoreUnavailableError):
+        await write_blob(leader.stores, b"blob", 0)
+    leader.submit(b"record")
+    await asyncio.wait_for(leader.commit(), 1)

@@ -1,8 +1,6 @@
 """Two shards behind one address, with the configurations of deploy/proxy/ in real proxies."""
 
 import contextlib
-import os
-import shutil
 import socket
 import subprocess
 from pathlib import Path
@@ -21,6 +19,7 @@ from tests.end_to_end.manual_phone import ManualPhone
 from tests.pausing import pause_process
 from tests.phone.harness_phone import HarnessPhone, assert_run_verifies
 from tests.polling import wait_until
+from tests.programs import find_program
 
 CONFIGURATION_DIRECTORY = Path(__file__).parents[2] / "deploy" / "proxy"
 HOST = "train.example.com"
@@ -34,13 +33,6 @@ def resolve_to_loopback(monkeypatch):
         socket, "getaddrinfo", lambda host, *rest, **keys: resolve_host("127.0.0.1", *rest, **keys)
     )
     monkeypatch.setenv("no_proxy", "*")
-
-
-def find_program(name):
-    path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
-    if path is None and not os.environ.get("CI"):
-        pytest.skip(f"{name} is missing; install it with `.ci/install-packages {name}`")
-    return path
 
 
 def read_configuration(name, shard_ports, replacements):

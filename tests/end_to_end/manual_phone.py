@@ -14,6 +14,7 @@ from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.client.transport import Connection, Link
 from splittune.protocol import messages
 from splittune.protocol.replies import decode_reply
+from splittune.protocol.runs import build_request_path
 from tests.polling import wait_until
 
 ROW_COUNTS = [5, 3]
@@ -74,9 +75,9 @@ class ManualPhone:
     def __exit__(self, *exception):
         self.connection.close()
 
-    def send_request(self, path, message, reply_type=messages.StepReply, prefix=messages.PATH_PREFIX):
+    def send_request(self, path, message, reply_type=messages.StepReply, prefix=None):
         status, reply = self.connection.post(
-            f"{prefix}/{path}",
+            f"{prefix}/{path}" if prefix else build_request_path(self.harness.run.bundle.run_id, path),
             messages.encode_message(message),
             authorization=f"Bearer {self.token}",
             timeout_seconds=60,

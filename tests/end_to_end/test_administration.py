@@ -6,7 +6,13 @@ from splittune.errors import RefusalError
 from splittune.ledger.records import RunState
 from splittune.phone.history import GrantEvent, JoinEvent, RefusalEvent
 from splittune.simulation.local_cluster import reserve_shard_urls
-from tests.cluster_harness import create_messages, list_files, read_events, run_command, start_harness
+from tests.cluster_harness import (
+    create_messages,
+    list_reference_files,
+    read_events,
+    run_command,
+    start_harness,
+)
 from tests.polling import wait_until
 
 MESSAGES = create_messages(30)
@@ -16,10 +22,6 @@ NEXT_RUN_URL = "https://example.invalid/enrolment.json"
 def run_admin(harness, *arguments):
     result = run_command("admin", harness.run.path, *arguments)
     assert result.returncode == 0, result.stderr
-
-
-def list_reference_files(harness, shard_index):
-    return list_files(harness.get_shard_directory(shard_index) / "references")
 
 
 def test_pause_resume_and_finish(tmp_path):
@@ -103,9 +105,9 @@ def test_references_are_deleted_and_a_revoked_phone_is_refused(tmp_path):
         harness.train_phone(0, MESSAGES, max_epochs=1)
         phone_id = read_events(tmp_path, JoinEvent)[0].phone_id
         for action in ("delete-references", "revoke-phone"):
-            assert list_reference_files(harness, 0)
+            assert list_reference_files(harness.run)
             run_admin(harness, action, phone_id)
-            wait_until(lambda: not list_reference_files(harness, 0))
+            wait_until(lambda: not list_reference_files(harness.run))
             if action == "delete-references":
                 harness.train_phone(0, MESSAGES, max_epochs=1)
 

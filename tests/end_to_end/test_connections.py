@@ -11,7 +11,8 @@ import pytest
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.processes import raise_open_file_limit
-from splittune.protocol.messages import MAX_SMALL_MESSAGE_BYTES, PATH_PREFIX
+from splittune.protocol.messages import MAX_SMALL_MESSAGE_BYTES
+from splittune.protocol.runs import build_request_path
 from splittune.protocol.shard_url import parse_shard_url
 from splittune.shard.api.request_reader import MESSAGE_BUDGET_BYTES
 from tests.cluster_harness import create_messages, run_command, start_harness
@@ -88,7 +89,8 @@ def test_stalled_uploads_of_one_phone_block_neither_others_nor_the_operator(harn
             connection = harness.runtime.ssl_context.wrap_socket(
                 socket.create_connection(address), server_hostname=address[0]
             )
-            head = f"POST {PATH_PREFIX}/evaluation/forward HTTP/1.1\r\nHost: a\r\nContent-Length: {size}\r\n"
+            path = build_request_path(harness.ledger.run_id, "evaluation/forward")
+            head = f"POST {path} HTTP/1.1\r\nHost: a\r\nContent-Length: {size}\r\n"
             stack.enter_context(connection).sendall(
                 f"{head}Authorization: Bearer {phone.token}\r\n\r\n".encode()
             )

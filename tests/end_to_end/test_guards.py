@@ -52,7 +52,7 @@ def test_each_endpoint_needs_its_own_credential(phone, harness):
         assert_refused(RefusalCode.UNAUTHORIZED, phone.leave, messages.LeaveReason.FINISHED)
     assert_refused(RefusalCode.MALFORMED, phone.join)
     phone.token = "wrong secret"
-    withdrawal = messages.WithdrawRequest(phone.enrolment_key, harness.run.bundle.run_id)
+    withdrawal = messages.WithdrawRequest(phone.enrolment_key)
     assert_refused(RefusalCode.UNAUTHORIZED, phone.send_request, "withdraw", withdrawal)
     assert_refused(RefusalCode.UNAUTHORIZED, phone.join, enrolment_key=bytes(32))
 

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import shutil
 import threading
 import time
 from collections import Counter
@@ -18,7 +19,7 @@ from splittune.phone.history import CommitEvent, GrantEvent, JoinEvent, RefusalE
 from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import AdmitReply, StepReply
 from splittune.simulation.link import create_link
-from tests.cluster_harness import create_messages, read_events, start_harness
+from tests.cluster_harness import create_messages, get_reference_directory, read_events, start_harness
 from tests.end_to_end.manual_phone import ManualPhone, build_offer
 from tests.polling import wait_until
 
@@ -113,14 +114,11 @@ def test_steps_are_refused_while_no_round_is_committed(tmp_path):
         assert_all_finished([future.result()])
 
 
-def test_recomputed_passes_and_a_zero_reference_budget_still_train(tmp_path):
-    with start_harness(
-        tmp_path, {"shard.graph_budget_bytes": 0, "shard.reference_budget_bytes": 0}
-    ) as harness:
+def test_zero_reference_budget_still_trains(tmp_path):
+    with start_harness(tmp_path, {"shard.reference_budget_bytes": 0}) as harness:
         results = harness.train_phones([create_messages(30)])
 
     assert_all_finished(results)
-    assert harness.read_metrics(0)[-1]["recomputed_passes_total"] == results[0].planned_step_count
     assert {event.shard_reference_version for event in read_events(tmp_path, GrantEvent)} == {0}
 
 
@@ -136,7 +134,7 @@ def test_a_budget_of_40_percent_serves_30_percent_of_later_steps(tmp_path):
         sizes = []
         for _ in range(3):
             harness.train_phones(message_lists, max_epochs=1)
-            sizes.append(measure_disk_bytes(harness.get_shard_directory(0) / "references"))
+            sizes.append(measure_disk_bytes(get_reference_directory(harness.run)))
         return max(sizes)
 
     with start_harness(tmp_path / "unlimited", {"training.epochs": 4}) as harness:
@@ -169,7 +167,7 @@ def test_error_does_not_grow_over_20_epochs_and_refreshes_are_spread(tmp_path):
     assert metrics["audit_violations_total"] == 0
 
 
-def test_keyframes_stay_within_the_budget_after_a_shard_is_lost(tmp_path):
+def test_keyframes_stay_within_the_budget_after_a_shard_and_its_references_are_lost(tmp_path):
     bytes_per_second = 40_000
     values = {"codec.name": "svd", "training.epochs": 2, "shard.keyframe_bytes_per_second": bytes_per_second}
     values["training.in_flight_token_count"] = 10**6
@@ -181,7 +179,12 @@ def test_keyframes_stay_within_the_budget_after_a_shard_is_lost(tmp_path):
         harness.train_phones(message_lists, max_epochs=1)
         # Routing is random. The first steps of the busier shard's phones exceed a window of the whole budget.
         grant_counts = Counter(event.shard_id for event in read_events(tmp_path, GrantEvent))
-        harness.cluster.processes[max(grant_counts, key=grant_counts.get)].kill()
+        lost_shard_id = max(grant_counts, key=grant_counts.get)
+        harness.cluster.processes[lost_shard_id].kill()
+        for directory in harness.phones_directory.iterdir():
+            if read_events(directory, GrantEvent)[-1].shard_id == lost_shard_id:
+                phone_id = bytes.fromhex(read_events(directory, JoinEvent)[0].phone_id)
+                shutil.rmtree(get_reference_directory(harness.run, phone_id))
         kill_time = time.time()
         future = executor.submit(harness.train_phones, message_lists, hooks=hooks)
         try:

@@ -14,19 +14,20 @@ import sys
 import time
 
 from splittune.cli.main import main
-from splittune.shard.step.computation import ShardComputation
+from splittune.shard.step.model_passes import PassKind
+from splittune.shard.step.pass_processes import PassProcesses
 
 marker_path = sys.argv.pop(1)
-run_gradient_pass = ShardComputation.run_gradient_pass
+run_pass = PassProcesses.run_pass
 
 
-def run_slow_pass(*arguments):
-    if not os.path.exists(marker_path):
-        time.sleep(1)
-    return run_gradient_pass(*arguments)
+def run_slow_pass(processes, model, kind, steps, *arguments):
+    if kind is PassKind.GRADIENT and not os.path.exists(marker_path):
+        time.sleep(len(steps))
+    return run_pass(processes, model, kind, steps, *arguments)
 
 
-ShardComputation.run_gradient_pass = run_slow_pass
+PassProcesses.run_pass = run_slow_pass
 main()
 """
 

@@ -1,12 +1,19 @@
 """Requests after which shards delete a phone's references."""
 
-import shutil
+import contextlib
 
 import pytest
 
 from splittune.errors import RefusalCode
 from splittune.protocol.messages import LeaveReason, Message, WithdrawRequest
-from tests.cluster_harness import list_files, start_harness
+from splittune.run.reference_sweep import CURSOR_NAME
+from tests.cluster_harness import (
+    get_reference_directory,
+    list_files,
+    list_reference_files,
+    start_harness,
+    write_reference_file,
+)
 from tests.end_to_end.manual_phone import TOKEN_COUNT, ManualPhone, assert_refused
 from tests.polling import wait_until
 
@@ -22,58 +29,37 @@ def harness(tmp_path_factory):
 
 @pytest.fixture
 def phone(harness):
-    """A phone on shard 0, for which both shards have a file of each batch."""
+    """A phone on shard 0, with a file of each batch."""
     with ManualPhone(harness) as phone:
-        for shard_index in range(2):
-            directory = get_reference_directory(phone, shard_index)
-            directory.mkdir()
-            for batch_id in BATCH_IDS:
-                (directory / f"{batch_id.hex()}.ref").write_bytes(b"reference")
+        write_references(phone, BATCH_IDS)
         yield phone
 
 
-def get_reference_directory(phone, shard_index):
-    return phone.harness.get_shard_directory(shard_index) / "references" / phone.phone_id.hex()
+def write_references(phone, batch_ids):
+    for batch_id in batch_ids:
+        write_reference_file(phone.harness.run, phone.phone_id, phone.harness.ledger.run_id, batch_id)
 
 
-def list_batch_ids(phone, shard_index):
-    return [bytes.fromhex(path.stem) for path in list_files(get_reference_directory(phone, shard_index))]
+def list_batch_ids(phone):
+    return [bytes.fromhex(path.stem)[16:] for path in list_reference_files(phone.harness.run, phone.phone_id)]
 
 
 def test_dropped_batches_are_deleted(phone):
     phone.admit(dropped_batch_ids=(BATCH_IDS[0],))
-    assert list_batch_ids(phone, 0) == BATCH_IDS[1:]
+    assert list_batch_ids(phone) == BATCH_IDS[1:]
     phone.leave(LeaveReason.SESSION_ENDED, dropped_batch_ids=(BATCH_IDS[1],))
-    assert list_batch_ids(phone, 0) == BATCH_IDS[2:]
+    assert list_batch_ids(phone) == BATCH_IDS[2:]
 
 
 def test_finished_phone_is_deleted(phone):
     phone.leave(LeaveReason.FINISHED)
-    assert list_batch_ids(phone, 0) == []
+    assert list_batch_ids(phone) == []
 
 
-def test_finished_phone_is_deleted_on_a_shard_that_it_does_not_name(phone):
+def test_finished_phone_is_deleted_again_after_a_late_upload_or_an_old_disk(phone):
     phone.leave(LeaveReason.FINISHED)
-    wait_until(lambda: not list_batch_ids(phone, 1))
-
-
-def test_finished_phone_is_deleted_from_a_restored_disk(phone, harness, tmp_path):
-    directory = harness.get_shard_directory(1)
-    harness.stop_shard(1)
-    shutil.copytree(directory, tmp_path / "backup")
-    harness.start_shard(1)
-    harness.wait_for_shards(2)
-    with ManualPhone(harness, harness.shard_urls[1]) as moved_phone:
-        moved_phone.token = phone.token
-        moved_phone.leave(LeaveReason.FINISHED)
-    harness.stop_shard(1)
-    shutil.rmtree(directory)
-    shutil.copytree(tmp_path / "backup", directory)
-    assert list_batch_ids(phone, 1) == BATCH_IDS
-
-    harness.start_shard(1)
-    harness.wait_for_shards(2)
-    wait_until(lambda: not list_batch_ids(phone, 1))
+    write_references(phone, BATCH_IDS)
+    wait_until(lambda: not list_batch_ids(phone))
 
 
 @pytest.mark.parametrize("is_plan_cancelled", [False, True])
@@ -86,59 +72,45 @@ def test_finished_phone_is_deleted_without_its_leave_request(phone, harness, is_
         phone.join(planned_token_count=TOKEN_COUNT)
     else:
         assert phone.send_update(phone.build_update(*range(epoch_count))).receipt
-    wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))
+    wait_until(lambda: not list_batch_ids(phone))
 
 
-def test_only_the_former_shard_deletes_a_phone_that_has_moved(phone):
-    phone.leave(LeaveReason.SESSION_ENDED, former_shard_ids=("shard-1",))
-
-    wait_until(lambda: not list_batch_ids(phone, 1))
-    phone.join()
-    assert list_batch_ids(phone, 0) == BATCH_IDS
-
-
-def test_every_shard_deletes_and_refuses_a_phone_that_withdraws(phone, harness):
+def test_phone_that_withdraws_is_deleted_and_refused(phone, harness):
     credential = phone.token
     phone.token = harness.run.bundle.enrolment_secret
-    phone.send_request("withdraw", WithdrawRequest(phone.enrolment_key, harness.run.bundle.run_id), Message)
+    phone.send_request("withdraw", WithdrawRequest(phone.enrolment_key), Message)
     phone.token = credential
 
-    wait_until(lambda: not list_batch_ids(phone, 0) and not list_batch_ids(phone, 1))
+    wait_until(lambda: not list_batch_ids(phone))
     assert_refused(RefusalCode.UNAUTHORIZED, phone.admit)
     phone.token = harness.run.bundle.enrolment_secret
     assert_refused(RefusalCode.UNAUTHORIZED, phone.join, enrolment_key=phone.enrolment_key)
 
 
-def test_former_shards_add_no_revocation(phone, harness):
-    start_index = len(harness.ledger.list_revocations())
-    shard_ids = tuple(f"shard-{index}" for index in range(1, 100))
-    phone.leave(LeaveReason.SESSION_ENDED, former_shard_ids=shard_ids)
-    assert not harness.ledger.list_revocations(start_index)
-
-
-def test_restart_applies_only_the_orders_that_the_shard_has_missed(phone, harness):
-    with ManualPhone(harness) as other_phone:
-        harness.ledger.delete_phone_references(phone.phone_id)
-        wait_until(lambda: not list_batch_ids(phone, 1))
-        harness.stop_shard(1)
+def test_leader_deletes_without_any_shard_and_repeats_no_order(tmp_path):
+    with start_harness(tmp_path, {"codec.name": "none"}, has_aggregator=False) as harness:
+        with ManualPhone(harness) as phone, ManualPhone(harness) as other_phone:
+            harness.stop_shard(0)
         for owner in (phone, other_phone):
-            get_reference_directory(owner, 1).mkdir()
-            (get_reference_directory(owner, 1) / f"{BATCH_IDS[0].hex()}.ref").write_bytes(b"reference")
-        harness.ledger.delete_phone_references(other_phone.phone_id)
+            write_references(owner, BATCH_IDS)
+        harness.ledger.delete_phone_references(phone.phone_id)
+        wait_until((get_reference_directory(harness.run) / CURSOR_NAME).exists)
+        assert not list_batch_ids(phone)
 
-        harness.start_shard(1)
-        wait_until(lambda: not list_batch_ids(other_phone, 1))
-        harness.stop_shard(1)
-        harness.start_shard(1)
-        harness.wait_for_shards(2)
-        assert list_batch_ids(phone, 1) == BATCH_IDS[:1]
+        harness.stop_aggregator()
+        write_references(phone, BATCH_IDS)
+        with contextlib.closing(harness.run.open_ledger()) as ledger:
+            ledger.delete_phone_references(other_phone.phone_id)
+        harness.start_aggregator(commits_rounds=False)
+        wait_until(lambda: not list_batch_ids(other_phone))
+        assert list_batch_ids(phone) == BATCH_IDS
 
 
-def test_shard_deletes_the_references_of_another_run(tmp_path):
+def test_shard_deletes_the_references_of_its_state_directory_that_no_sweep_reaches(tmp_path):
     with start_harness(tmp_path / "first", {"codec.name": "none"}, has_aggregator=False) as first:
         first.stop_shard(0)
     path = first.get_shard_directory(0) / "references" / bytes(16).hex() / f"{BATCH_IDS[0].hex()}.ref"
-    path.parent.mkdir()
+    path.parent.mkdir(parents=True)
     path.write_bytes(b"reference")
     with start_harness(tmp_path / "second", {"codec.name": "none"}, has_aggregator=False) as second:
         second.stop_shard(0)

@@ -15,7 +15,7 @@ def block_forever(*arguments):
     print("computing", flush=True)
     threading.Event().wait()
 
-ShardModel.forward = ShardModel.compute_output = block_forever
+ShardModel.compute_output = block_forever
 main()
 """
 

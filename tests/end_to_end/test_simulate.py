@@ -209,3 +209,24 @@ def test_bad_input_gives_one_message_before_anything_starts(
     assert len(result.stderr.splitlines()) == 1, result.stderr
     assert expected in result.stderr
     assert not (tmp_path / "run").exists()
+
+
+def test_each_locale_gets_its_own_run_on_the_same_servers(build_arguments, tmp_path):
+    arguments = build_arguments("--codec", "none", "--shards", 1, settings={"fleet.arrivals": "nightly"})
+    refusal = run_command(*arguments, "--run-per-locale")
+    assert refusal.returncode == 2 and "needs a locale in every row" in refusal.stderr
+    for path in (tmp_path / "train.jsonl", tmp_path / "held_out.jsonl"):
+        rows = [json.loads(line) | {"locale": "en"} for line in path.read_text().splitlines()]
+        for row in rows[:30]:
+            row["locale"] = "pt_BR"
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+
+    result = run_command(*arguments, "--run-per-locale")
+    assert result.returncode in (0, 1) and "All locales" in result.stdout, result.stderr
+    for locale, message_count, phone_count in (("en", sum(MESSAGE_COUNTS) - 30, 5), ("pt-br", 30, 1)):
+        run, summary = RunDirectory(tmp_path / "run" / locale), read_summary(tmp_path / "run" / locale)
+        assert run.bundle.manifest.audience.locales == (locale,) and (run.path / "adapter").is_dir()
+        assert summary["acknowledged_sample_count"] == EPOCH_COUNT * message_count
+        assert summary["phone_count"] == summary["recorded_phone_count"] == phone_count
+    refusal = run_command(*arguments)
+    assert refusal.returncode == 2 and "with --run-per-locale" in refusal.stderr

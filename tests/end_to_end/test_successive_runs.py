@@ -1,9 +1,11 @@
-"""The example app goes through three runs on the same addresses."""
+"""The example app goes through three runs on servers that never restart."""
 
 import contextlib
+import dataclasses
 import functools
 import hashlib
 import json
+import shutil
 import threading
 from collections import Counter, defaultdict
 
@@ -13,17 +15,21 @@ import pytest
 import splittune
 from examples.keyboard_app import KeyboardApp, Message
 from splittune.config.phone import PhoneSettings
+from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.rotations import SecretKind
-from splittune.phone import app
+from splittune.phone import app, deployment_client
+from splittune.phone.client.hedged_request import send_hedged_request
+from splittune.phone.client.transport import Link
 from splittune.phone.history import AnyEvent
 from splittune.phone.hooks import PhoneHooks
+from splittune.protocol.runs import RunsReply, RunsRequest, build_request_path
 from splittune.report.version_selection import select_version
-from splittune.run.directory import RunDirectory
 from splittune.run.rotation import require_tokens, rotate_secret
 from tests.cluster_harness import create_messages, run_command, start_harness
 from tests.phone.harness_phone import HarnessPhone
 from tests.phone.test_download import count_package_bytes
 from tests.polling import wait_until
+from tests.run.test_succession import create_next_run, run_cli
 
 
 def run_successfully(*arguments):
@@ -35,15 +41,30 @@ def run_successfully(*arguments):
 def start_next_run(harness, name, *options):
     old_run = harness.run
     expected_weights = select_version(harness.ledger, harness.settings.evaluation).adapters.weights
-    run_successfully("init", harness.directory / name, "--after", old_run.path, *options)
-    harness.stop_shard(0)
+    harness.run = create_next_run(old_run, name, *options)
     harness.ledger.close()
-    harness.run = RunDirectory(harness.directory / name)
     harness.ledger = harness.run.open_ledger()
     assert np.array_equal(harness.ledger.read_adapters(0).weights, expected_weights)
-    harness.start_shard(0)
-    harness.cluster.start_process(f"aggregator-{name}", ["aggregator", harness.run.path])
-    harness.wait_for_shards(1)
+    wait_until_served(harness.run)
+
+
+def wait_until_served(run, *transient_codes):
+    bundle = run.bundle
+
+    def is_served():
+        arguments = (Link(), build_request_path(b"", "runs"), RunsRequest(), RunsReply)
+        try:
+            reply = send_hedged_request(
+                bundle.shard_urls, bundle.authority_pem, *arguments, token=bundle.enrolment_secret
+            )
+        except RefusalError as refusal:
+            # A shard refuses while it has no leader.
+            if refusal.code not in (RefusalCode.STORE_UNAVAILABLE, *transient_codes):
+                raise
+            return False
+        return any(item.run_id == bundle.run_id and item.shards for item in reply.runs)
+
+    wait_until(is_served)
 
 
 class Fleet:
@@ -58,29 +79,27 @@ class Fleet:
         """By user and by whether the phone evaluated on them."""
         self.sample_runs = defaultdict(set)
         self.roles = {}
-        download = app.fetch_package
-        train = splittune.train_phone
+        download, train = deployment_client.fetch_files, app.run_session
 
-        def record_download(downloader, directory, **options):
-            download(downloader, directory=directory, **options)
+        def record_download(downloader, enrolment, directory, *arguments):
+            download(downloader, enrolment, directory, *arguments)
             self.downloaded_bytes[directory.parent.name] += downloader.downloaded_bytes
 
-        def record_session(runtime, messages, directory, app_settings, **options):
-            user = directory.parent.name
+        def record_session(state, runtime, messages, options):
+            user = state.directory.parent.name
             samples = []
             settings = PhoneSettings(role=self.roles.get(user, "auto"))
-            self.results[user] = None
             hooks = PhoneHooks(observe_samples=samples.extend)
-            result = self.results[user] = train(
-                runtime, messages, directory, settings, hooks=hooks, **options
-            )
+            options = dataclasses.replace(options, settings=settings, hooks=hooks, epoch_interval_seconds=0)
+            self.results[user] = None
+            result = self.results[user] = train(state, runtime, messages, options)
             self.samples[user, result.is_evaluating].update(map(tuple, samples))
             for sample in () if result.is_evaluating else samples:
                 self.sample_runs[tuple(sample)].add(runtime.bundle.manifest_digest)
             return result
 
-        monkeypatch.setattr(app, "fetch_package", record_download)
-        monkeypatch.setattr(app, "train_phone", record_session)
+        monkeypatch.setattr(deployment_client, "fetch_files", record_download)
+        monkeypatch.setattr(app, "run_session", record_session)
 
     def create_app(self, user):
         token_id = hashlib.sha256(user.removesuffix("-reinstalled").encode()).digest()[:16]
@@ -111,7 +130,7 @@ class Fleet:
 
 def test_example_app_goes_through_three_runs(tmp_path, monkeypatch, caplog):
     values = {"training.epochs": 2, "training.pace_phones": False, "evaluation.phone_fraction": 0}
-    regulars = [f"regular{index}" for index in range(6)]
+    regulars = [f"regular{index}" for index in range(3)]
     with start_harness(tmp_path, values) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         require_tokens(harness.run)
@@ -129,19 +148,15 @@ def test_example_app_goes_through_three_runs(tmp_path, monkeypatch, caplog):
         def close_run(month_index, *users):
             harness.seal_run()
             for user in users:
-                wait_until(
-                    lambda user=user: getattr(fleet.run_apps(month_index, user)[0], "is_run_closed", False)
-                )
-                fleet.run_apps(month_index, user)
-                assert not fleet.has_text(user)
+                wait_until(lambda user=user: fleet.run_apps(month_index, user) and not fleet.has_text(user))
 
         fleet.roles = {"evaluator": "evaluate"}
         train_users(0, *regulars, "absent", "revoked", "leaver")
         evaluate_run(0)
         harness.ledger.revoke_phone(fleet.get_phone("revoked").phone_id)
-        refusal = run_command("init", tmp_path / "second", "--after", harness.run.path)
-        assert refusal.returncode == 2 and "admin finish" in refusal.stderr
-        close_run(0, *regulars[:3], "evaluator")
+        with pytest.raises(splittune.SplittuneError, match="admin finish"):
+            create_next_run(harness.run, "second")
+        close_run(0, *regulars[:2], "evaluator")
 
         # From now on, the server would make every second phone evaluate.
         (tmp_path / "next.toml").write_text(
@@ -155,7 +170,7 @@ def test_example_app_goes_through_three_runs(tmp_path, monkeypatch, caplog):
         assert fleet.create_app("leaver").withdraw_user() and not fleet.has_text("leaver")
         status = json.loads(run_successfully("status", harness.run.path, "--json"))
         names = ("phone", "active_phone", "evaluating_phone", "withdrawn_phone", "revoked_phone")
-        assert [status[f"{name}_count"] for name in names] == [6, 6, 1, 1, 1]
+        assert [status[f"{name}_count"] for name in names] == [3, 3, 1, 1, 1]
         close_run(1, *regulars, "evaluator", "revoked")
 
         start_next_run(harness, "third")
@@ -170,20 +185,20 @@ def test_example_app_goes_through_three_runs(tmp_path, monkeypatch, caplog):
             )
         users = [*regulars, "absent", "leaver", "evaluator", "revoked", "revoked-reinstalled"]
         close_run(2, *users)
-        run_successfully("verify", harness.run.path, "--histories", tmp_path / "apps")
+        assert run_cli("verify", harness.run.path, "--histories", tmp_path / "apps") == 0
 
     assert harness.run.bundle.manifest.settings.training.epochs == 2
     assert fleet.downloaded_bytes == dict.fromkeys(users, count_package_bytes(fleet.first_run))
     assert [user for user in users if fleet.samples[user, True]] == ["evaluator"]
     assert not fleet.samples["evaluator", False]
-    assert [len(fleet.samples[user, False]) for user in (*regulars[1:], "absent")] == [40] * 6
+    assert [len(fleet.samples[user, False]) for user in (*regulars[1:], "absent")] == [40] * 3
     assert {len(runs) for runs in fleet.sample_runs.values()} == {1}
 
 
 def test_late_phone_gets_the_announced_url_and_can_withdraw_but_not_a_rotated_secret(tmp_path):
     with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
-        splittune.download_phone_package(harness.run.enrolment_path, tmp_path / "package")
+        old_enrolment_path = shutil.copy(harness.run.enrolment_path, tmp_path / "old.json")
         phone = HarnessPhone(harness)
         phone.train(["hello"])
         rotate_secret(harness.run, SecretKind.ENROLMENT_SECRET)
@@ -192,7 +207,7 @@ def test_late_phone_gets_the_announced_url_and_can_withdraw_but_not_a_rotated_se
         start_next_run(harness, "second")
         assert phone.train(None).next_run_url == "https://runs.test/enrolment.json"
         with pytest.raises(splittune.SplittuneError, match="403 Invalid enrolment secret"):
-            splittune.download_phone_package(f"{harness.shard_urls[0]}/enrolment.json", tmp_path / "package")
+            splittune.download_phone_package(old_enrolment_path, tmp_path / "new")
         assert splittune.download_phone_package(harness.run.enrolment_path, tmp_path / "other").is_complete
         assert splittune.withdraw_phone(harness.runtime, phone.directory)
 

@@ -15,7 +15,7 @@ from splittune.config.phone import PhoneSettings
 from splittune.errors import RefusalCode, RefusalError
 from splittune.evaluation.coding import encode_activation
 from splittune.evaluation.results import read_federated_results
-from splittune.evaluation.sums import EvaluationSums
+from splittune.evaluation.sums import PhoneReport
 from splittune.model.export import load_adapter
 from splittune.phone.client.transport import Connection, Link
 from splittune.phone.runtime import load_phone_runtime
@@ -29,8 +29,9 @@ from splittune.protocol.evaluation import (
     EvaluationRequest,
     EvaluationResult,
 )
-from splittune.protocol.messages import PATH_PREFIX, Message, encode_message
+from splittune.protocol.messages import Message, encode_message
 from splittune.protocol.replies import decode_reply
+from splittune.protocol.runs import build_request_path
 from splittune.report.version_selection import select_version
 from splittune.run.directory import RunDirectory
 from splittune.shard.evaluation.service import MAX_GRANT_COUNT
@@ -271,7 +272,7 @@ def send_request(harness, index, name, message, reply_type=Message):
     connection = Connection(harness.shard_urls[0], harness.runtime.ssl_context, Link(), 60)
     try:
         status, body = connection.post(
-            f"{PATH_PREFIX}/evaluation/{name}",
+            build_request_path(harness.ledger.run_id, f"evaluation/{name}"),
             encode_message(message),
             authorization=f"Bearer {credential}",
             timeout_seconds=60,
@@ -304,6 +305,6 @@ def test_invalid_and_excess_requests_are_refused(harness):
     assert all(reply.adapter_frame for reply in replies)
     assert send_request(harness, 1, "forward", EvaluationFrame(b"short")) is RefusalCode.MALFORMED
     assert send_request(harness, 2, "forward", activation, EvaluationOutput).frame
-    impossible = EvaluationResult(EvaluationSums(token_count=4, word_count=1, top3_word_count=2))
+    impossible = EvaluationResult(PhoneReport(token_count=4, word_count=1, top3_word_count=2))
     assert send_request(harness, 2, "report", impossible) is RefusalCode.MALFORMED
     assert harness.ledger.count_evaluation_reports() == report_count

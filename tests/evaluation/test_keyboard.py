@@ -91,7 +91,7 @@ def test_batch_rows_are_scored_in_the_order_of_their_samples(keyboard, tokenizer
     )
     # Every row predicts its label. The shared first row predicts that of the second sample.
     logits = 20.0 * torch.nn.functional.one_hot(
-        torch.cat([batch.first_labels[1:2], batch.labels]), len(PIECES)
+        torch.tensor([batch.first_labels[1], *batch.labels]), len(PIECES)
     )
 
     sums = score_batch(head, keyboard, logits, batch)

@@ -5,7 +5,7 @@ import pytest
 from splittune.config.evaluation import EvaluationSettings
 from splittune.evaluation.results import combine_reports
 from splittune.evaluation.schedule import select_candidate
-from splittune.evaluation.sums import MAX_MEAN_LOSS, EvaluationSums
+from splittune.evaluation.sums import MAX_MEAN_LOSS, EvaluationSums, PhoneReport
 from splittune.ledger.records import Candidate, EvaluationReport
 
 
@@ -39,6 +39,36 @@ def combine_losses(losses_by_candidate):
 def test_small_groups_are_not_shown():
     results = combine_losses([[4.0] * 5, [3.0] * 4 + [np.nan]])
     assert [result.candidate.candidate_index for result in results.results] == [0]
+
+
+def test_small_locale_is_shown_only_together_with_another():
+    locales = ["en"] * 12 + ["de"] * 5 + ["pt"] * 2
+    reports = [
+        EvaluationReport(
+            phone_id=bytes([phone_index]),
+            candidate_index=index,
+            batch_id=b"batch",
+            sums=msgspec.msgpack.encode(
+                PhoneReport(100, 400.0 - 50 * index, size_class=8 + phone_index % 2, locale=locale)
+            ),
+        )
+        for phone_index, locale in enumerate(locales)
+        for index in (0, 1)
+    ]
+    results = combine_reports(
+        [item.candidate for item in combine_losses([[1.0] * 5] * 2).results], reports, 5
+    )
+
+    groups = results.compare_groups(results.latest)
+
+    assert {group.name: group.user_count for group in groups} == {
+        "All users": 19,
+        "Locale en": 12,
+        "Other locales": 7,
+        "Light users": 6,
+        "Heavy users": 6,
+    }
+    assert groups[1].perplexity_change.value == pytest.approx(np.expm1(-0.5))
 
 
 def test_candidate_is_compared_with_the_start_on_the_same_phones():

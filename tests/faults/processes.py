@@ -147,6 +147,9 @@ class _Breakpoint:
 
 def _run_child(pipe, log_path, recording_directory, function, arguments):
     exit_with_parent()
+    # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped. A session
+    # leader's group is orphaned from the start, so it never becomes so.
+    os.setsid()
     os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND), sys.stderr.fileno())
     faulthandler.enable()
     logging.basicConfig(format="%(asctime)s %(message)s")
@@ -210,7 +213,7 @@ def serve_aggregator(observe_stage, run, state_directory, port, public_url, comm
     if commits_rounds:
         run_aggregator(run, **options)
     else:
-        serve_run(run, lambda ledger, **keywords: [], **options)
+        serve_run(run, lambda header: lambda ledger, **keywords: [], **options)
 
 
 def run_phone(observe_stage, run, messages, directory, settings, max_epochs, link_name):

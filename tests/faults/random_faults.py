@@ -4,6 +4,8 @@ import functools
 import random
 import shutil
 
+from tests.cluster_harness import get_reference_directory
+
 MAX_GAP_SECONDS = 1.0
 MAX_ACTIVE_FAULT_COUNT = 2
 
@@ -33,6 +35,8 @@ def kill_shard(cluster, index):
 def wipe_shard(cluster, index):
     restart_shard = kill_shard(cluster, index)
     shutil.rmtree(cluster.run.path / "shards" / f"shard-{index}", ignore_errors=True)
+    if not cluster.store:
+        shutil.rmtree(get_reference_directory(cluster.run), ignore_errors=True)
     return restart_shard
 
 

@@ -8,6 +8,7 @@ aggregator, it may continue with the momentum and covariances of an earlier comm
 """
 
 import dataclasses
+import functools
 import hashlib
 import secrets
 import zlib
@@ -16,12 +17,15 @@ from collections import defaultdict
 import numpy as np
 
 from splittune.aggregator.open_round import OpenRound
+from splittune.codec.calibrated.codec import CalibratedCodec
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import TensorKind
+from splittune.codec.stored_products import StoredProducts
+from splittune.codec.svd.codec import SvdCodec
+from splittune.codec.uncompressed import UncompressedCodec
 from splittune.ledger.records import Stream
 from splittune.ledger.vectors import LARGE_STREAM_VALUE_COUNT
 from splittune.phone.history import JoinEvent, PhoneReceiptEvent, PhoneUpdateEvent, ReceiptEvent, read_history
-from splittune.protocol.manifest import PhoneBundle
 from splittune.shard.step import group_commit
 from splittune.training.stream_optimizer import RoundSum
 
@@ -31,15 +35,14 @@ BFLOAT16_ERROR = 2**-8
 
 def install_recorders(directory):
     """Patch the codec and the commits of this process to save their tensors under `directory`."""
-    create_codec = PhoneBundle.create_codec
     plan_submissions = group_commit.plan_submissions
     build_proposal = OpenRound.build_proposal
 
-    def create_recorded_codec(bundle, *arguments):
-        codec = create_codec(bundle, *arguments)
-        open_step = codec.open_step
-        codec.open_step = lambda context: _open_recorded_step(open_step, context, directory)
-        return codec
+    def record_steps(codec_type):
+        open_step = codec_type.open_step
+        codec_type.open_step = lambda codec, context: _open_recorded_step(
+            functools.partial(open_step, codec), context, directory
+        )
 
     def plan_recorded_submissions(run, shard_id, updates):
         for update in updates:
@@ -57,7 +60,13 @@ def install_recorders(directory):
         )
         return proposal
 
-    PhoneBundle.create_codec = create_recorded_codec
+    # A phone's float16 bases would hide a small difference between the two sides' coefficients.
+    bind_matrix = StoredProducts.bind_matrix
+    StoredProducts.bind_matrix = lambda products, *arguments: bind_matrix(
+        products.require_float32(), *arguments
+    )
+    for codec_type in (CalibratedCodec, SvdCodec, UncompressedCodec):
+        record_steps(codec_type)
     group_commit.plan_submissions = plan_recorded_submissions
     OpenRound.build_proposal = build_recorded_proposal
 

@@ -7,7 +7,7 @@ import threading
 import urllib.request
 
 from splittune.monitoring import METRICS_FILE_NAME
-from splittune.references.directory import CacheDirectory
+from splittune.objects.cache_directory import DirectoryCache
 from tests.cluster_harness import create_messages, start_harness
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import serve_shard
@@ -16,8 +16,8 @@ from tests.polling import wait_until
 
 
 def serve_shard_with_a_hung_disk(*arguments):
-    for name in ("read_file", "write_file", "delete_file", "move_to_trash"):
-        setattr(CacheDirectory, name, lambda *_: threading.Event().wait())
+    run_in_thread = DirectoryCache._run_in_thread
+    DirectoryCache._run_in_thread = lambda cache, *_: run_in_thread(cache, threading.Event().wait)
     serve_shard(*arguments)
 
 
@@ -47,7 +47,7 @@ def test_shard_with_a_hung_metrics_file_serves_current_metrics_and_drains(tmp_pa
                 contextlib.suppress(OSError),
                 urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as reply,
             ):
-                return re.search(rb"\nsplittune_shard_acknowledged_steps_total [1-9]", reply.read())
+                return re.search(rb"\nsplittune_shard_acknowledged_steps_total\{\S+\} [1-9]", reply.read())
 
         wait_until(reports_steps, timeout_seconds=30)
         harness.drain_shard("shard-0")

@@ -5,7 +5,7 @@ import pytest
 from tests.faults.cluster import FaultCluster
 from tests.faults.random_faults import PROCESS_FAULTS, run_random_faults
 from tests.faults.test_commit_faults import LARGE_ADAPTERS, MODEL_SIZES
-from tests.shard.test_forked_passes import FORKING_SETTINGS, requires_cores
+from tests.shard.test_pass_processes import FORKING_SETTINGS, requires_cores
 
 
 @pytest.mark.parametrize(("seed", "values"), [(1, {}), (2, {"codec.name": "svd"})], ids=["default", "svd"])

@@ -7,6 +7,7 @@ import pytest
 from splittune.codec.interface import Reference
 from splittune.phone.history import CommitEvent, JoinEvent
 from splittune.shard.step import references as step_references
+from tests.cluster_harness import get_reference_directory
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import serve_shard
 
@@ -18,7 +19,7 @@ def find_reference_directory(cluster, side, phone_index):
         (directory,) = (cluster.get_phone_directory(phone_index) / "references").iterdir()
         return directory
     phone_id = cluster.read_events(phone_index, JoinEvent)[0].phone_id
-    return cluster.run.path / "shards" / "shard-0" / "references" / phone_id
+    return get_reference_directory(cluster.run, bytes.fromhex(phone_id))
 
 
 def read_files(directory):

@@ -12,7 +12,7 @@ from splittune.phone.history import (
     RefusalEvent,
 )
 from splittune.protocol.messages import StepStage
-from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
+from splittune.shard.deployment_tracker import MAX_VIEW_AGE_SECONDS
 from tests.faults.cluster import TIMEOUT_SECONDS, FaultCluster
 from tests.faults.processes import RoundStage
 

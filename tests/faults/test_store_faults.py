@@ -1,11 +1,15 @@
 """Faults of the replicated store, and of the servers' links to it, while phones train."""
 
+import asyncio
 import time
 
 import pytest
 
 from splittune.phone.history import FailureEvent, GrantEvent, ReceiptEvent, RefusalEvent
+from splittune.protocol import aggregation
 from splittune.protocol.messages import StepStage
+from splittune.rpc.watermark import Watermark
+from splittune.shard.deployment_tracker import MAX_VIEW_AGE_SECONDS
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import RoundStage
 from tests.faults.random_faults import PROCESS_FAULTS, run_random_faults
@@ -135,6 +139,34 @@ def measure_reroute_seconds(tmp_path, store, stage):
 @pytest.mark.parametrize("stage", PARTITION_STAGES)
 def test_phones_of_a_shard_without_the_store_are_acknowledged_by_another(tmp_path, store, stage):
     assert measure_reroute_seconds(tmp_path, store, stage) <= MAX_REROUTE_SECONDS
+
+
+async def count_listed_aggregators(cluster):
+    client = cluster.run.ledger_access.create_leader_client(Watermark(), is_shard=False)
+    try:
+        return len((await client.call_method(aggregation.RENEW_SHARD, None)).membership.aggregators)
+    finally:
+        await client.close()
+
+
+def test_leader_that_no_shard_reaches_is_replaced(tmp_path, store):
+    with FaultCluster(tmp_path, store=store) as cluster:
+        cluster.running_phone_count = 3
+        for _ in range(2):
+            # Shards learn of the follower from the leader, and grant steps only with a recent view.
+            cluster.wait_until(lambda: asyncio.run(count_listed_aggregators(cluster)) == 2)
+            cluster.wait_for_duration(MAX_VIEW_AGE_SECONDS)
+            cluster.wait_for_progress()
+            index = cluster.wait_for_leader()
+            proxies = [cluster.get_route_proxies(shard.name)[index] for shard in cluster.shards.values()]
+            for proxy in proxies:
+                proxy.start_partition()
+            cluster.wait_until(lambda index=index: cluster.find_leader() != index)
+            cluster.wait_for_progress()
+            cluster.wait_for_rounds(3)
+            for proxy in proxies:
+                proxy.heal_partition()
+        cluster.finish_and_check()
 
 
 def test_aggregator_paused_in_its_transaction_blocks_no_other(tmp_path, store):

@@ -9,11 +9,13 @@ from splittune.config.store_url import get_store_directory
 from splittune.errors import ObjectLostError
 from splittune.ledger.records import RunState
 from splittune.ledger.rotations import Rotation, SecretKind
+from splittune.objects.cache import CACHE_DIRECTORY_NAME
 from splittune.phone.history import ReceiptEvent, RefusalEvent
 from splittune.rpc.watermark import WATERMARK_FILE_NAME, read_watermark
 from tests.cluster_harness import run_command
 from tests.faults.cluster import FaultCluster
 from tests.faults.processes import ROLLBACK_EXIT_CODE
+from tests.ledger.fixtures import delete_partial_packs
 
 EXIT_CODES = (None, 0, ROLLBACK_EXIT_CODE)
 
@@ -25,7 +27,8 @@ def get_store_path(cluster):
 def back_up_store(cluster, backup_path):
     for aggregator in cluster.aggregators.values():
         aggregator.pause()
-    shutil.copytree(get_store_path(cluster), backup_path)
+    # Shards still write references.
+    shutil.copytree(get_store_path(cluster), backup_path, ignore=shutil.ignore_patterns(CACHE_DIRECTORY_NAME))
     for aggregator in cluster.aggregators.values():
         aggregator.resume()
 
@@ -98,16 +101,20 @@ def test_running_servers_stop_a_run_whose_store_is_replaced(tmp_path, aggregator
         replace_store(cluster, tmp_path / "backup")
 
         def has_stopped():
-            """A leader may append an entry before it notices. The log then has a gap, and does not load."""
+            """A leader may append an entry before it notices. The log then has a gap, and does not load.
+
+            The leader or its successor may fill the gap from its memory, and finds the latest version lost.
+            """
             try:
-                return cluster.ledger.read_status().state is RunState.HALTED
+                status = cluster.ledger.read_status()
+                return status.state is RunState.HALTED or status.lost_object_count > 0
             except ObjectLostError:
                 return True
 
         cluster.wait_until(has_stopped)
         assert_phone_is_refused(cluster, 1)
         result = run_command("verify", cluster.run.path)
-        if "missing or damaged" in result.stderr:
+        if "missing or damaged" in result.stdout + result.stderr:
             assert result.returncode, result
         else:
             assert (result.returncode, "FAILED  every acknowledged step" in result.stdout) == (1, True), (
@@ -190,6 +197,7 @@ def test_damaged_entry_stops_a_run_that_has_only_new_shards(tmp_path, damage, en
         for path in paths[last_index + 1 :]:
             path.unlink()
         path = paths[: last_index + 1][entry_index]
+        delete_partial_packs(get_store_path(cluster))
         size_bytes = path.stat().st_size
         if damage == "deleted":
             path.unlink()
@@ -229,13 +237,17 @@ def test_phone_with_a_receipt_of_a_retired_key_does_not_train_on_an_old_store(tm
         cluster.wait_for_phones()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record contradicts the old store")
-def test_no_phone_trains_on_an_old_store_after_every_watermark_is_lost(tmp_path):
+def test_old_store_without_any_watermark_serves_phones_until_one_contradicts_it(tmp_path):
+    """No server can distinguish this store from one that was stopped at the backup."""
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
         train_past_backup(cluster, tmp_path / "backup")
         stop_servers(cluster)
         replace_store(cluster, tmp_path / "backup")
         cluster.start_servers()
-        phone = cluster.start_phone(1, max_epochs=1)
-        cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=EXIT_CODES)
-        assert phone.exit_code == ROLLBACK_EXIT_CODE
+        cluster.start_phone(1, max_epochs=1)
+        cluster.wait_for_phones()
+        assert cluster.read_events(1, ReceiptEvent)
+        assert Check.ACKNOWLEDGED_SAVED in cluster.verify_run().violation_counts
+        for index in (0, 1):
+            assert_phone_is_refused(cluster, index)
+        assert cluster.ledger.read_status().state is RunState.HALTED

@@ -7,7 +7,6 @@ import sys
 
 import numpy as np
 import pytest
-from llvmlite import binding
 
 from splittune import kernels
 from splittune.kernels.compilation import export_kernel
@@ -63,8 +62,9 @@ def build_library(directory, source):
     shutil.copytree(kernels.__path__[0], package / "kernels")
     (package / "__init__.py").touch()
     (package / "example_kernels.py").write_text(source)
-    arguments = [package / "kernels/compiled", binding.get_process_triple(), "cc", "-Wl,-z,defs"]
-    return run_python(directory, "-m", "splittune.kernels.library_builder", *arguments)
+    return run_python(
+        directory, "-m", "splittune.kernels.library_builder", f"native_cc={package}/kernels/compiled"
+    )
 
 
 def run_python(directory, *arguments):

@@ -12,12 +12,12 @@ from splittune.aggregator.service import Aggregator
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import get_store_directory
 from splittune.config.training import TrainingSettings
-from splittune.ledger import node, paging, phone_state
+from splittune.ledger import node, paging
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import StandaloneConnection
-from splittune.ledger.creation import create_run
+from splittune.ledger.creation import add_run, create_run
 from splittune.ledger.opening import open_ledger, open_node
-from splittune.ledger.records import PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
+from splittune.ledger.records import PhoneUpdate, RunState, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
 from splittune.ledger.submissions import UpdateGroup
 from splittune.training.stream_optimizer import StreamOptimizer
 
@@ -41,17 +41,33 @@ def quantize(weights, previous):
     return weights.astype(np.float16).tobytes()
 
 
+SMALL_RUN = {
+    "epoch_count": TRAINING.epochs,
+    "phone_weights": np.zeros(PHONE_VALUE_COUNT, np.float32),
+    "shard_weights": np.zeros(VALUE_COUNT, np.float32),
+    "phone_canonical": b"canonical",
+}
+
+
 def create_small_run(settings, run_id=RUN_ID, manifest=b"manifest", **options):
-    create_run(
-        settings,
-        run_id,
-        manifest,
-        epoch_count=TRAINING.epochs,
-        phone_weights=np.zeros(PHONE_VALUE_COUNT, np.float32),
-        shard_weights=np.zeros(VALUE_COUNT, np.float32),
-        phone_canonical=b"canonical",
-        **options,
-    )
+    create_run(settings, run_id, manifest, **SMALL_RUN | options)
+
+
+def add_small_run(ledger, run_id, phone_ids=PHONE_IDS, **options):
+    """Return the client of a new run in the deployment of `ledger`, with which it shares its connection."""
+    added = Ledger(ledger.connection, run_id)
+    add_run(added, b"manifest of " + run_id, **SMALL_RUN | options)
+    for phone_id in phone_ids:
+        added.enrol_phone(phone_id, False, PLANNED_TOKEN_COUNT)
+    return added
+
+
+def seal_small_run(ledger):
+    ledger.set_run_state(RunState.DRAINING)
+    for stream in Stream:
+        if ledger.peek_backlog().groups[stream]:
+            assert ledger.commit_round(propose_round(ledger, stream=stream))
+    assert ledger.seal_run() is RunState.SEALED
 
 
 def open_new_run(settings, privacy=None, **options):
@@ -69,6 +85,12 @@ def create_aggregator(ledger, *clock, **options):
 def treat_streams_as_large(monkeypatch, value_count=VALUE_COUNT):
     for module in ("ledger.submissions", "ledger.client", "aggregator.state_saver"):
         monkeypatch.setattr(f"splittune.{module}.LARGE_STREAM_VALUE_COUNT", value_count)
+
+
+def delete_partial_packs(directory):
+    """Leave each unpacked entry only its own object."""
+    for path in directory.rglob("packs/*.partial"):
+        path.unlink()
 
 
 def copy_store(source_directory, target_directory):
@@ -90,17 +112,21 @@ def enable_eager_paging(monkeypatch):
     monkeypatch.setattr(paging, "MAX_TAIL_BYTES", 0)
     monkeypatch.setattr(paging, "SEGMENT_BYTES", 1000)
     monkeypatch.setattr(paging, "PAGE_ROUND_COUNT", 7)
-    monkeypatch.setattr(phone_state, "MAX_CACHE_BYTES", 0)
+    monkeypatch.setattr(paging, "MAX_CACHE_BYTES", 0)
     monkeypatch.setattr(node, "MAINTENANCE_INTERVAL_SECONDS", 0.002)
+
+
+def count_tail_bytes(state):
+    return sum(item.run.phones.tail_bytes for item in state.live_runs.values())
 
 
 class EncodingConnection(StandaloneConnection):
     """Encodes each call as for a remote leader, and then waits until all histories are archived."""
 
-    async def call_operation(self, operation, args):
-        args = operation.decode_arguments(operation.encode_arguments(args))
-        result = await super().call_operation(operation, args)
-        while self.node.is_leader and self.node.state.run.phones.tail_bytes > paging.MAX_TAIL_BYTES:
+    async def call_operation(self, operation, run_id, args):
+        run_id, args = operation.decode_arguments(operation.encode_arguments(run_id, args))
+        result = await super().call_operation(operation, run_id, args)
+        while self.node.is_leader and count_tail_bytes(self.node.state) > paging.MAX_TAIL_BYTES:
             await asyncio.sleep(0.002)
         return operation.decode_result(operation.encode_result(result))
 
@@ -108,7 +134,7 @@ class EncodingConnection(StandaloneConnection):
 def dump_state(state):
     """Return the whole state as comparable values."""
     parts = [msgspec.msgpack.decode(part) for part in state.cut_snapshot()]
-    for stream in parts[0][2]["streams"].values():
+    for stream in (stream for run in parts[0][2] for stream in run["streams"].values()):
         stream["unclaimed_phone_ids"].sort()
     return parts
 
@@ -240,7 +266,10 @@ class LocalStoreClient:
     """The `call_ledger` of a shard's `StoreClient`, without an aggregator."""
 
     def __init__(self, ledger):
-        self._connection = ledger.connection
+        self._ledger = ledger
+
+    def select_run(self, run_id):
+        return self
 
     async def call_ledger(self, operation, *arguments):
-        return self._connection.call(operation, *arguments)
+        return self._ledger.call(operation, *arguments)

@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import random
 
-import numpy as np
 import pytest
 
 from splittune.commitlog import StoreSet
@@ -19,18 +18,14 @@ from splittune.errors import (
 from splittune.ledger import events, paging
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import StandaloneConnection
-from splittune.ledger.creation import build_initial_contents
+from splittune.ledger.creation import begin_log
 from splittune.ledger.encoding import encode_value
-from splittune.ledger.importing import write_log
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.records import RunState, SavedStep, Stream
-from splittune.objects.memory import MemoryStore
 from tests.ledger.fixtures import (
     PHONE_IDS,
-    PHONE_VALUE_COUNT,
     RUN_ID,
-    TRAINING,
-    VALUE_COUNT,
+    add_small_run,
     assert_applied_exactly_once,
     build_phone_update,
     build_receipt,
@@ -39,6 +34,7 @@ from tests.ledger.fixtures import (
     enable_eager_paging,
     propose_round,
 )
+from tests.objects.memory_store import MemoryStore
 from tests.polling import wait_until
 
 
@@ -73,12 +69,14 @@ class Objects(dict):
 
 @pytest.fixture
 def objects():
-    value_counts = {Stream.SHARD: VALUE_COUNT, Stream.PHONE: PHONE_VALUE_COUNT}
-    weights = [np.zeros(count, np.float32) for count in value_counts.values()]
-    header = events.RunHeader(b"manifest", TRAINING.epochs, value_counts)
+    async def create_log():
+        async with begin_log(StoreSet([FaultyStore(objects)])):
+            pass
+
     objects = Objects()
-    contents = build_initial_contents(RUN_ID, header, *weights, b"canonical")
-    asyncio.run(write_log(StoreSet([FaultyStore(objects)]), RUN_ID, contents))
+    asyncio.run(create_log())
+    with Ledger(StandaloneConnection(create_node(objects)), RUN_ID) as ledger:
+        add_small_run(ledger, RUN_ID, ())
     return objects
 
 
@@ -109,7 +107,7 @@ def test_no_result_read_or_refusal_leaves_a_leader_that_was_replaced(objects):
         await old.claim_leadership()
         get_store(old).is_reachable = False
         calls = [
-            asyncio.create_task(old.call(*arguments))
+            asyncio.create_task(old.call(*arguments, run_id=RUN_ID))
             for arguments in (
                 (Ledger.enrol_phone, b"first", False, 0, b"token"),
                 (Ledger.read_phone, b"first"),
@@ -117,7 +115,7 @@ def test_no_result_read_or_refusal_leaves_a_leader_that_was_replaced(objects):
             )
         ]
         await new.claim_leadership()
-        await new.call(Ledger.enrol_phone, b"second", False, 0, b"token")
+        await new.call(Ledger.enrol_phone, b"second", False, 0, b"token", run_id=RUN_ID)
         assert not any(call.done() for call in calls)
 
         get_store(old).is_reachable = True
@@ -126,9 +124,9 @@ def test_no_result_read_or_refusal_leaves_a_leader_that_was_replaced(objects):
         ] * 3
         with pytest.raises(NotLeaderError):
             await old.run_leader()
-        assert await old.read_locally(Ledger.read_phone, b"first") is None
+        assert await old.read_locally(Ledger.read_phone, b"first", run_id=RUN_ID) is None
         with pytest.raises(RefusalError):
-            await new.call(Ledger.enrol_phone, b"first", False, 0, b"token")
+            await new.call(Ledger.enrol_phone, b"first", False, 0, b"token", run_id=RUN_ID)
         await new.close()
 
     asyncio.run(run_scenario())
@@ -140,9 +138,9 @@ def test_call_times_out_during_an_outage_and_its_retry_sees_its_effect(objects):
         await node.claim_leadership()
         get_store(node).is_reachable = False
         with pytest.raises(StoreUnavailableError, match="timeout_seconds"):
-            await node.call(Ledger.enrol_phone, b"phone", True)
+            await node.call(Ledger.enrol_phone, b"phone", True, run_id=RUN_ID)
         get_store(node).is_reachable = True
-        assert (await node.call(Ledger.enrol_phone, b"phone", False)).is_evaluating
+        assert (await node.call(Ledger.enrol_phone, b"phone", False, run_id=RUN_ID)).is_evaluating
         await node.close()
 
     asyncio.run(run_scenario())
@@ -157,12 +155,12 @@ def test_operation_that_fails_halfway_ends_the_leadership_and_leaves_nothing(obj
         node = create_node(objects)
         await node.claim_leadership()
         with pytest.raises(ZeroDivisionError):
-            await node.call(enrol_and_fail)
-        for call in (node.call(Ledger.read_phone, b"phone"), node.run_leader()):
+            await node.call(enrol_and_fail, run_id=RUN_ID)
+        for call in (node.call(Ledger.read_phone, b"phone", run_id=RUN_ID), node.run_leader()):
             with pytest.raises(NotLeaderError):
                 await call
         await node.claim_leadership()
-        assert await node.call(Ledger.read_phone, b"phone") is None
+        assert await node.call(Ledger.read_phone, b"phone", run_id=RUN_ID) is None
         await node.close()
 
     asyncio.run(run_scenario())
@@ -182,7 +180,7 @@ def test_reads_write_nothing_and_do_not_disturb_the_leader(objects, open_client)
 
 @pytest.mark.parametrize(
     "record",
-    [encode_value([[99]]), encode_value([events.RunCreated(6, RUN_ID, events.RunHeader(b"", 1, {}))])],
+    [encode_value([[99]]), encode_value([events.DeploymentCreated(6)])],
 )
 def test_record_of_a_newer_release_is_refused(open_client, record):
     writer = open_client()
@@ -202,7 +200,7 @@ def test_only_needed_blobs_remain_and_the_archive_does_not_grow_with_rewrites(
     phone_ids = [bytes([index]) for index in range(60)]
     for phone_id in phone_ids:
         ledger.enrol_phone(phone_id)
-    state = ledger.connection.node.state
+    state = ledger.connection.node.state.runs[RUN_ID]
     for step_index in range(len(phone_ids)):
         # Each segment loses all its phones but one.
         ledger.commit_group(
@@ -266,7 +264,7 @@ def test_competing_leaders_with_snapshots_and_paging_save_each_step_once(
     assert stored == {key: receipt.attempt_id for key, receipt in receipts.items()}
     assert_applied_exactly_once(from_snapshot)
     snapshot_names = [name for name in objects if name.startswith("snapshots/")]
-    assert snapshot_names and from_snapshot.connection.node.state.run.phones.segments
+    assert snapshot_names and from_snapshot.connection.node.state.runs[RUN_ID].run.phones.segments
     for name in snapshot_names:
         del objects[name]
     from_entries = open_client()

@@ -18,9 +18,7 @@ from tests.ledger.fixtures import (
     RUN_ID,
     TOKEN_COUNT,
     TRAINING,
-    build_settings,
     build_update,
-    create_small_run,
     ledger,  # noqa: F401
     store_settings,  # noqa: F401
 )
@@ -64,16 +62,16 @@ def test_revocations_are_listed_in_order(ledger):
     ledger.delete_phone_references(PHONE_IDS[1])
     assert ledger.list_revocations(0, 1) == [Revocation(phone_id=PHONE_IDS[0], is_revoked=False)]
     assert ledger.list_revocations(1) == [Revocation(phone_id=PHONE_IDS[1], is_revoked=True)] * 2
-    assert ledger.read_view().revocation_count == 3
+    assert ledger.read_deployment_view().revocation_count == 3
     assert [ledger.read_phone(phone_id).is_revoked for phone_id in PHONE_IDS[:2]] == [False, True]
     with pytest.raises(ConfigurationError, match="no such phone"):
         ledger.revoke_phone(b"unknown")
 
 
 def test_view_names_the_announced_next_run(ledger):
-    assert ledger.read_view().next_run_url == ""
+    assert ledger.read_deployment_view().next_run_url == ""
     ledger.announce_next_run("https://next.example/enrolment.json")
-    assert ledger.read_view().next_run_url == "https://next.example/enrolment.json"
+    assert ledger.read_deployment_view().next_run_url == "https://next.example/enrolment.json"
 
 
 def test_concurrent_enrolments_with_one_token_enrol_one_phone(ledger):
@@ -110,65 +108,26 @@ def test_traffic_omits_phones_that_were_only_refused_or_withdrawn(ledger):
     assert [phone.uplink_bytes for phone in ledger.read_traffic()] == [100]
 
 
-def test_next_run_inherits_a_revocation_before_or_after_a_withdrawal(ledger):
+def test_revocation_counts_before_or_after_a_withdrawal(ledger):
     ledger.revoke_phone(PHONE_IDS[0])
     for phone_id in PHONE_IDS[:3]:
         ledger.withdraw_phone(phone_id)
     ledger.revoke_phone(PHONE_IDS[1])
-    assert {phone.phone_id for phone in ledger.read_enrolment_policy().revoked_phones} == set(PHONE_IDS[:2])
+    assert ledger.select_unrevoked_phones(PHONE_IDS) == PHONE_IDS[2:]
     activity = ledger.read_activity()
     assert (activity.phone_count, activity.revoked_phone_count, activity.withdrawn_phone_count) == (3, 2, 1)
-
-
-def test_former_shards_stay_in_the_phones_record_until_they_save_a_step(ledger):
-    def list_former_shards():
-        return [item.former_shard_ids for item in ledger.peek_completions(PHONE_IDS) if not item.has_finished]
-
-    for shard_id in "ababab":
-        ledger.record_former_shards(PHONE_IDS[0], [shard_id])
-    assert (list_former_shards(), ledger.read_view().revocation_count) == ([("a", "b")], 0)
-    ledger.commit_group("a", [build_update()])
-    assert list_former_shards() == [("b",)]
-    ledger.record_former_shards(PHONE_IDS[0], [str(index) for index in range(256)])
-    assert len(list_former_shards()[0]) == 8
 
 
 def test_batch_is_active_until_its_last_epoch_or_the_phones_completion(ledger):
     last_visit = build_update(0, 2, batch_id=b"batch-0", epoch_index=TRAINING.epochs - 1)
     ledger.commit_group("s", [build_update(0, 0), build_update(0, 1), last_visit])
     assert ledger.peek_active_batches(PHONE_IDS) == {(PHONE_IDS[0], b"batch-1")}
-    assert ledger.peek_completions(PHONE_IDS) == []
+    assert ledger.peek_finished_phones(PHONE_IDS) == set()
     ledger.record_completion(PHONE_IDS[0])
     assert ledger.peek_active_batches(PHONE_IDS) == set()
     ledger.commit_group("s", [build_update(0, 3)])
     assert ledger.peek_active_batches(PHONE_IDS) == {(PHONE_IDS[0], b"batch-3")}
-    (completion,) = ledger.peek_completions(PHONE_IDS)
-    assert (completion.step_count, completion.finished_step_index, completion.has_finished) == (4, 2, True)
-
-
-def test_next_run_inherits_the_policy_and_can_revoke_a_former_phone(ledger, tmp_path):
-    for name in (b"revoked", b"former", b"replaced"):
-        ledger.enrol_phone(name, token_id=b"token " + name)
-    ledger.revoke_phone(b"revoked")
-    rotations = [Rotation(kind, b"value") for kind in (SecretKind.SIGNING_KEY, SecretKind.TOKEN_KEY)]
-    for rotation in rotations:
-        ledger.append_rotation(rotation)
-    settings = build_settings(tmp_path / "next")
-    create_small_run(settings, policy=ledger.read_enrolment_policy())
-
-    with open_ledger(settings, RUN_ID) as successor:
-        assert successor.list_rotations() == (rotations[1],)
-        assert successor.list_revocations() == [Revocation(phone_id=b"revoked", is_revoked=True)]
-        assert successor.enrol_phone(b"revoked").is_revoked
-        assert (successor.read_phone(b"former"), successor.read_status().phone_count) == (None, 0)
-        successor.enrol_phone(b"new", token_id=b"token replaced")
-        successor.withdraw_phone(b"former")
-        for name in (b"former", b"replaced"):
-            successor.revoke_phone(name)
-        owners = {item.token_id: item.phone_id for item in successor.list_used_tokens()}
-        assert owners == {b"token former": b"former", b"token replaced": b"new", b"token revoked": b"revoked"}
-        with pytest.raises(RefusalError, match="already enrolled"):
-            successor.enrol_phone(b"other", token_id=b"token former")
+    assert ledger.peek_finished_phones(PHONE_IDS) == {PHONE_IDS[0]}
 
 
 def test_retirement_keeps_the_newest_value_at_the_time_of_its_commit(ledger, store_settings):

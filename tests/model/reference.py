@@ -1,10 +1,49 @@
 """Stock transformers and PEFT as the reference, and one split step to compare with it."""
 
+from types import SimpleNamespace
+
 import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
 from splittune.model.batch import build_token_batch
+from splittune.model.checkpoint_files import list_weight_files
+from splittune.model.parts import PhonePass
+from splittune.model.phone.matrices import MatrixOptions
+from splittune.model.phone.model import NumpyPhoneModel
+from splittune.model.tensor_files import TensorFiles
+
+
+def adapt_to_tensors(model):
+    """Give a phone's NumPy model the interface of the torch `PhoneModel`."""
+
+    def forward(batch, adapters):
+        phone_pass = model.forward(batch, adapters.numpy())
+        return PhonePass(
+            torch.from_numpy(phone_pass.output),
+            lambda rows: torch.from_numpy(phone_pass.backward(rows.numpy())),
+        )
+
+    def compute_loss_gradient(hidden, batch):
+        loss, gradient = model.head.compute_loss_gradient(hidden.numpy(), batch)
+        return loss, torch.from_numpy(gradient)
+
+    return SimpleNamespace(
+        spec=model.spec,
+        forward=forward,
+        compute_output=lambda batch, adapters: torch.from_numpy(
+            model.compute_output(batch, adapters.numpy())
+        ),
+        head=SimpleNamespace(
+            compute_loss_gradient=compute_loss_gradient,
+            compute_logits=lambda hidden: torch.from_numpy(model.head.compute_logits(hidden.numpy())),
+        ),
+    )
+
+
+def load_numpy_model(spec, **options):
+    weights = TensorFiles(list_weight_files(spec.directory), spec.architecture)
+    return NumpyPhoneModel(spec, weights, MatrixOptions(**options))
 
 
 def create_random_adapters(spec, seed=0):

@@ -117,7 +117,7 @@ def test_head_is_that_of_transformers_and_a_copy_is_shipped_once(tmp_path, is_ti
         compute_stock_loss(stock_model, SAMPLES).item(), rel=1e-5
     )
     hidden = torch.eye(spec.hidden_size)
-    logits = load_phone_runtime(run.phone_path).model.head.compute_logits(hidden)
+    logits = torch.from_numpy(load_phone_runtime(run.phone_path).model.head.compute_logits(hidden.numpy()))
     torch.testing.assert_close(
         logits.log_softmax(1), stock_model.lm_head(hidden).log_softmax(1), atol=0.01, rtol=0
     )

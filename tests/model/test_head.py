@@ -7,7 +7,7 @@ from safetensors.torch import load_file, save_file
 
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.model import head as head_module
-from splittune.model import parts, weights
+from splittune.model import weights
 from splittune.model.backend import use_threads
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel
@@ -54,11 +54,10 @@ def test_tiled_head_matches_autograd_when_logits_share_a_large_offset(
 @pytest.mark.parametrize("hidden_scale", [1, 100])
 @pytest.mark.parametrize("precision", ["float32", "bfloat16"])
 @pytest.mark.parametrize("stored_dtype", [torch.float32, torch.float16, torch.bfloat16])
-def test_streamed_head_and_sectioned_lookups_give_identical_results(
+def test_sectioned_lookups_give_identical_results(
     tmp_path, monkeypatch, stored_dtype, precision, hidden_scale
 ):
     monkeypatch.setitem(head_module._TILE_TOKEN_COUNT, "cpu", 64)
-    monkeypatch.setattr(parts, "_MAX_PACKED_PHONE_WEIGHT_BYTES", 0)
     path = create_tiny_model("llama", tmp_path) / "model.safetensors"
     save_file({name: tensor.to(stored_dtype, copy=True) for name, tensor in load_file(path).items()}, path)
     spec = inspect_model(ModelSettings(name=str(tmp_path)))
@@ -72,9 +71,8 @@ def test_streamed_head_and_sectioned_lookups_give_identical_results(
 
     expected = compute_results(PhoneModel(spec, compute))
     monkeypatch.setattr(weights, "_MAX_MAPPED_BYTES", 1000)
-    streaming_phone = PhoneModel(spec, compute, streams_large_head=True)
-    for _ in range(2):
-        torch.testing.assert_close(compute_results(streaming_phone), expected, rtol=0, atol=0)
+    sectioned_phone = PhoneModel(spec, compute)
+    torch.testing.assert_close(compute_results(sectioned_phone), expected, rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("largest_logit", [10, 85, 300])

@@ -8,6 +8,7 @@ import torch
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.model.backend import has_native_int8, select_backend, select_shard_precision
 from splittune.model.batch import build_token_batch
+from splittune.model.gelu_kernel import backpropagate_gelu
 from splittune.model.linear import create_block_linear
 from splittune.model.parts import ShardModel
 from splittune.model.spec import inspect_model
@@ -117,3 +118,15 @@ def test_default_shard_uses_int8_for_its_blocks(tmp_path, family):
     head_gradient = torch.randn_like(expected.output)
     for gradients in zip(actual.backward(head_gradient), expected.backward(head_gradient), strict=True):
         assert 0 < compute_relative_error(*gradients) < 0.05
+
+
+def test_gelu_kernel_matches_torch_within_the_rounding_of_bfloat16():
+    values = torch.cat([torch.linspace(-8, 8, 4094), torch.tensor([-1e30, 1e30])]).bfloat16().view(64, 64)
+    gradient = torch.randn(64, 64).bfloat16()
+    gradient[0, :3] = torch.tensor([torch.nan, torch.inf, -torch.nan])
+    derivatives = torch.ops.aten.gelu_backward(torch.ones(64, 64), values.float().clamp(-100, 100))
+
+    actual = backpropagate_gelu(gradient.clone(), values).float() / gradient
+
+    assert actual[0, :3].isnan().all()
+    torch.testing.assert_close(actual.view(-1)[3:], derivatives.view(-1)[3:], rtol=2**-8, atol=6e-4)

@@ -18,9 +18,11 @@ from splittune.model.export import export_adapter
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import inspect_model
 from tests.model.reference import (
+    adapt_to_tensors,
     compute_relative_error,
     compute_stock_gradient,
     create_random_adapters,
+    load_numpy_model,
     load_stock_model,
     run_split_step,
 )
@@ -83,17 +85,15 @@ def test_split_step_matches_unsplit_peft(tmp_path, family, config_overrides, pre
     layout = phone.spec.full_layout
     export_adapter(phone.spec, weights, tmp_path / "adapter")
     stock_model = load_stock_model(phone.spec.directory, tmp_path / "adapter")
-    for row_counts in ROW_COUNTS:
-        samples = create_random_samples(row_counts)
-        loss, gradient = run_split_step(phone, shard, weights, samples)
+    phones = [phone, adapt_to_tensors(load_numpy_model(phone.spec))] if precision == "float32" else [phone]
+    for samples in map(create_random_samples, ROW_COUNTS):
         expected_loss, expected_gradient = compute_stock_gradient(stock_model, samples)
-        assert loss == pytest.approx(expected_loss, rel=tolerance / 10)
-        assert compute_relative_error(gradient, expected_gradient) < tolerance
-        if precision == "float32":
-            matrices = zip(
-                layout.split_matrices(gradient), layout.split_matrices(expected_gradient), strict=True
-            )
-            assert max(compute_relative_error(actual, expected) for actual, expected in matrices) < tolerance
+        for loss, gradient in (run_split_step(model, shard, weights, samples) for model in phones):
+            assert loss == pytest.approx(expected_loss, rel=tolerance / 10)
+            assert compute_relative_error(gradient, expected_gradient) < tolerance
+            if precision == "float32":
+                matrices = map(layout.split_matrices, (gradient, expected_gradient))
+                assert max(map(compute_relative_error, *matrices)) < tolerance
 
 
 @pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("bfloat16", 0.04)])
@@ -175,18 +175,6 @@ def test_pass_holds_at_most_its_estimate(tmp_path, family, precision):
         del phone_pass
 
 
-def test_streamed_head_holds_no_tiles_after_use(tmp_path, monkeypatch):
-    monkeypatch.setattr(parts, "_MAX_PACKED_PHONE_WEIGHT_BYTES", 0)
-    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt_neox", tmp_path))))
-    live_bytes = {}
-    for is_streamed in (False, True):
-        phone = PhoneModel(spec, FLOAT32, streams_large_head=is_streamed)
-        phone.head.compute_expected_rows(torch.ones(2, spec.hidden_size))
-        gc.collect()
-        live_bytes[is_streamed] = measure_live_tensor_bytes()
-    assert live_bytes[False] - live_bytes[True] >= 4 * spec.vocabulary_size * spec.hidden_size
-
-
 @pytest.mark.parametrize("family", [*FAMILIES, "gemma3_text", "olmo2"])
 def test_concurrent_steps_match_sequential_steps(tmp_path, family):
     phone, shard, weights = build_parts(family, tmp_path, ComputeSettings())
@@ -231,7 +219,6 @@ from splittune.model.spec import inspect_model
 
 spec = inspect_model(ModelSettings(name=sys.argv[1]))
 phone = PhoneModel(spec, ComputeSettings())
-phone.compile_kernels(256)
 adapters = initialize_adapters(spec, 0)[: spec.phone_layout.value_count]
 assert not {"transformers", "peft", "huggingface_hub"} & sys.modules.keys()
 if os.fork() == 0:

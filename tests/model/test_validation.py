@@ -2,9 +2,8 @@ import json
 
 import pytest
 
-from splittune.config.model import ComputeSettings, ModelSettings
+from splittune.config.model import ModelSettings
 from splittune.errors import ModelError
-from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from tests.model.reference import load_stock_model
 from tests.tiny_models import create_tiny_model
@@ -55,16 +54,3 @@ def test_gpt2_aliases_override_their_fields_as_in_transformers(tmp_path):
     blocks = load_stock_model(tmp_path).transformer.h
     assert architecture.head_count == blocks[0].attn.num_heads == 2
     assert architecture.block_count == len(blocks) == 3
-
-
-def test_precompiled_rows_do_not_grow_with_a_large_batch_limit(tmp_path, monkeypatch):
-    spec = inspect_model(ModelSettings(name=str(create_tiny_model("llama", tmp_path))))
-    model = PhoneModel(spec, ComputeSettings())
-    run_forward = model.forward
-
-    def check_forward(batch, adapters):
-        assert batch.layout.row_count < 2048
-        return run_forward(batch, adapters)
-
-    monkeypatch.setattr(model, "forward", check_forward)
-    model.compile_kernels(32768)

@@ -36,8 +36,8 @@ class StoreClient(contextlib.ExitStack):
     def list_names(self, prefix="", start_after=""):
         return self.get_listing(prefix, start_after).names
 
-    def delete_objects(self, names):
-        self.run(self.store.delete_objects(names))
+    def delete_objects(self, names, required_name=""):
+        self.run(self.store.delete_objects(names, required_name))
 
 
 def format_entry_names(indices, epoch=1, prefix="log/"):

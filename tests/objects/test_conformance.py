@@ -34,7 +34,9 @@ def test_objects_are_written_read_and_deleted(client, object_store_url):
     with StoreClient(object_store_url, create=False) as other:
         assert {name: other.get_content(name) for name in contents} == contents
         other.delete_objects([])
-        other.delete_objects(["blobs/absent", "blobs/large", "blobs/small"])
+        other.delete_objects(["blobs/absent", "blobs/large"])
+        other.delete_objects(["blobs/empty"], "blobs/large")
+        other.delete_objects(["blobs/small"], "blobs/empty")
     assert (client.list_names("blobs/"), client.get_content("blobs/large")) == (["blobs/empty"], None)
     assert find_local_address(StoreSettings(url=object_store_url)) == "127.0.0.1"
 

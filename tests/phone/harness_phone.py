@@ -4,10 +4,12 @@ import contextlib
 import dataclasses
 import math
 import secrets
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 
+from splittune.config.run import RunSettings
 from splittune.phone.data.batches import build_samples
 from splittune.phone.data.dataset import join_copy_counts
 from splittune.phone.data.repetition import build_marked_batch
@@ -15,7 +17,9 @@ from splittune.phone.history import JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.phone_state import open_database_state
-from tests.cluster_harness import list_files, read_events, run_command
+from splittune.protocol.manifest import RunManifest
+from splittune.references.pages import list_page_ids
+from tests.cluster_harness import list_files, list_reference_files, read_events, run_command
 
 EPOCH_COUNT = 3
 
@@ -39,6 +43,16 @@ def create_crash_hooks(stage, count=1, **hooks):
 def assert_run_verifies(harness):
     result = run_command("verify", harness.run.path)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def start_offline_run(state, samples):
+    """Close the state's run, if any, and start one that no server has."""
+    if state.run:
+        state.close_run(state.run)
+    settings = RunSettings(samples=samples)
+    manifest = RunManifest(run_id="00", model_digest="", profile_digest="", settings=settings)
+    state.start_run(secrets.token_bytes(16), SimpleNamespace(manifest=manifest))
+    state.database.commit()
 
 
 def read_batch_texts(directory):
@@ -116,10 +130,13 @@ class HarnessPhone:
     def list_own_references(self):
         return {path.stem for path in list_files(self.directory) if path.suffix == ".ref"}
 
-    def list_shard_references(self, shard_index=0, phone_id=None):
-        name = (phone_id or self.phone_id).hex()
-        paths = list_files(self.harness.get_shard_directory(shard_index))
-        return {path.stem for path in paths if path.parent.name == name}
+    def list_shard_references(self, phone_id=None):
+        paths = list_reference_files(self.harness.run, phone_id or self.phone_id)
+        return {path.stem[len(self.harness.run.bundle.manifest.run_id) :] for path in paths}
+
+    def select_batches(self, names):
+        """Return those of the references' `names` that are not pages."""
+        return names - set(map(bytes.hex, list_page_ids(self.harness.run.bundle.run_id)))
 
     def encode_text(self, text):
         return self.harness.runtime.tokenizer.encode(text, add_special_tokens=False).ids

@@ -13,7 +13,7 @@ import splittune
 def run_session():
     threading.main_thread().join()
     result = splittune.run_phone_session(sys.argv[1], [splittune.Message(1, "hello")], sys.argv[2])
-    print(result.training.is_finished)
+    print(result.training.acknowledged_step_count)
 
 threading.Thread(target=run_session).start()
 """
@@ -39,4 +39,4 @@ def test_session_runs_after_the_main_thread_has_returned(harness, tmp_path):
     result = subprocess.run(
         command, capture_output=True, text=True, check=False, env=os.environ | {"OMP_NUM_THREADS": "2"}
     )
-    assert result.stdout == "True\n", result.stderr
+    assert result.stdout == "1\n", result.stderr

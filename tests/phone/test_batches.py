@@ -1,6 +1,7 @@
 import itertools
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -14,6 +15,7 @@ from splittune.phone.data.batches import (
     tokenize_messages,
     unpack_samples,
 )
+from splittune.phone.data.repetition import RepetitionCounter
 
 BOS, EOS, A, B = range(4)
 SPEC = SimpleNamespace(bos_token_id=BOS, eos_token_id=EOS, max_position_count=128)
@@ -98,3 +100,22 @@ def test_unpacked_samples_equal_those_without_pack(max_sample_tokens):
     plain, packed = (SampleSettings(pack=pack, max_sample_tokens=max_sample_tokens) for pack in (False, True))
     samples = unpack_samples(tokenize_messages(texts, TOKENIZER, SPEC, packed), SPEC, packed)
     assert list(samples) == tokenize_messages(texts, TOKENIZER, SPEC, plain)
+
+
+@pytest.mark.parametrize(
+    "is_packed",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a packed sample starts inside a message"
+            ),
+        ),
+    ],
+)
+def test_bos_row_is_trained_only_on_first_tokens_of_messages(is_packed):
+    """A keyboard predicts the first word of a message from that row."""
+    samples = tokenize_messages(["abbbbb"] * 200, TOKENIZER, SPEC, SampleSettings(pack=is_packed))
+    batch = RepetitionCounter(TOKENIZER, 0, eos_token_id=EOS).mark_batch(samples)
+    assert set(np.delete(batch.first_labels, batch.omitted_label_indices)) == {A}

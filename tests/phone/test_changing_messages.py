@@ -33,7 +33,7 @@ def count_saved_samples(phone):
 def test_deleted_message_is_erased_and_only_its_batch_loses_its_references(phone):
     messages = create_messages(60)
     phone.train([*messages[:30], SECRET, *messages[30:]], max_epochs=1)
-    references = phone.list_own_references()
+    references = phone.select_batches(phone.list_own_references())
     assert phone.has_text_on_disk(SECRET)
 
     assert phone.train(messages, max_bytes=0).uplink_bytes == 0

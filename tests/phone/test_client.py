@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import threading
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
@@ -13,10 +12,9 @@ from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, Link, create_client_context
-from splittune.phone.session.membership import MembershipClient
-from splittune.phone.state.records import Progress
+from splittune.phone.session.shard_selection import ShardSelector
 from splittune.phone.workers import Workers
-from splittune.protocol.messages import Enrolment, JoinReply, Message, ShardAddress, encode_message
+from splittune.protocol.messages import JoinReply, Message, ShardAddress, encode_message
 from tests.phone.test_dialing import resolve_to
 from tests.phone.test_transport import AUTHORITY, start_server
 
@@ -37,26 +35,22 @@ def test_join_waits_for_the_hints_once_several_shards_refuse(monkeypatch, refusa
     async def record_wait(seconds):
         waits.append(seconds)
 
-    progress = Progress(shards=SHARDS, enrolment=Enrolment(bytes(16), "credential"), is_membership_ended=True)
-    context = mock.Mock(
-        run=mock.Mock(progress=progress),
-        runtime=SimpleNamespace(bundle=SimpleNamespace(shard_urls=(), manifest_digest=bytes(32))),
-        client=mock.Mock(send_request=answer_join),
-    )
     monkeypatch.setattr(asyncio, "sleep", record_wait)
-    asyncio.run(MembershipClient(context).join_run())
-    assert context.run.record_join_reply.call_args.args[0].shards == [SHARDS[refusal_count]]
+    assert asyncio.run(ShardSelector((), None).ask_shards(SHARDS, answer_join)).shards == [
+        SHARDS[refusal_count]
+    ]
     assert waits == [HINT_SECONDS] * expected_wait_count
 
 
-def run_with_client(send_requests, max_bytes=None, ssl_context=None):
+def run_with_client(send_requests, max_bytes=None, ssl_context=None, run_id=bytes(16)):
     runtime = SimpleNamespace(
+        bundle=SimpleNamespace(run_id=run_id),
         ssl_context=ssl_context or create_client_context(AUTHORITY[0]),
         settings=SimpleNamespace(samples=SampleSettings()),
         spec=SimpleNamespace(hidden_size=8, phone_layout=SimpleNamespace(value_count=8)),
     )
     history = SimpleNamespace(record_event=lambda event: None)
-    with contextlib.closing(Workers(1, contextlib.nullcontext)) as workers:
+    with contextlib.closing(Workers(contextlib.nullcontext)) as workers:
         client = shard_client.ShardClient(runtime, Link(), ByteBudget(max_bytes), history, workers)
         return asyncio.run(send_requests(client))
 

@@ -14,7 +14,7 @@ from splittune.config.data import DataFileSettings
 from splittune.errors import ConfigurationError, DataError
 from splittune.example import HELD_OUT_PATH, TRAIN_PATH
 from splittune.phone.data import reader as data_file
-from splittune.phone.data.reader import clean_message, hold_out_users, read_messages
+from splittune.phone.data.reader import clean_message, hold_out_users, iterate_rows, read_messages
 
 EXPECTED = {"7": ["hi, you", "ça va 😀"], "b": ["你好"]}
 JSON_LINES = '{"user":7,"text":"hi, you"}\n{"user":"b","text":"你好"}\n{"user":"7","text":"ça va 😀"}\n'
@@ -294,3 +294,34 @@ def test_bundled_example_has_disjoint_users():
 def test_stray_quotes_that_enclose_only_rows_of_new_users_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.csv", 'user,text\na,"hi\nb,see you\nc,it is 5"\n')
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "column"),
+    [
+        ("a.jsonl", '{"user":"a","text":"x","locale":"pt_BR"}\n{"user":"a","text":"a locale"}', "locale"),
+        (
+            "a.jsonl",
+            '{"user":"a","text":"x","Locale":" PT-br"}\n{"user":"a","text":"y","locale":null}',
+            "locale",
+        ),
+        ("a.jsonl", '{"user":"a","text":"x","lang":"pt-BR"}\n{"user":"a","text":"y","lang":""}', "lang"),
+        (
+            "a.jsonl",
+            '{"user":"a","text":"x","LOCALE\\t" : "pt_BR"}\n{"user":"a","text":"\\"locale\\": \\"de\\""}',
+            "locale",
+        ),
+        ("a.csv", "user;text; Locale\r\na;x;pt_BR\r\na;y\r\n", "locale"),
+        ("a.csv", "lang,user,text\npt-BR,a,x\nuser,text,lang\na,y,\n", "lang"),
+    ],
+)
+def test_locale_column_is_normalized(tmp_path, name, content, column):
+    (tmp_path / name).write_text(content)
+    rows = iterate_rows(tmp_path / name, DataFileSettings(locale_column=column))
+    assert [row.locale for row in rows] == ["pt-br", ""]
+
+
+@pytest.mark.parametrize(("name", "content"), [("a.jsonl", JSON_LINES), ("a.csv", CSV)])
+def test_named_locale_column_is_required(read_content, name, content):
+    with pytest.raises(DataError, match=r"no column 'lang'.*locale_column"):
+        read_content(name, content, locale_column="lang")

@@ -16,7 +16,7 @@ from splittune.errors import DataError
 from splittune.phone.data.batches import build_samples, group_samples, tokenize_messages
 from splittune.phone.data.dataset import create_batches, parse_messages
 from splittune.phone.state.phone_state import open_database_state
-from splittune.phone.state.records import RunRecord
+from tests.phone.harness_phone import start_offline_run
 
 BOS, EOS = range(2)
 SPEC = SimpleNamespace(bos_token_id=BOS, eos_token_id=EOS, max_position_count=64)
@@ -33,15 +33,15 @@ message_lists = st.lists(st.integers(1, 20).map(lambda length: chr(64 + length) 
 @contextlib.contextmanager
 def open_new_state(settings):
     with tempfile.TemporaryDirectory() as directory, open_database_state(Path(directory)) as state:
-        state.start_run(b"run", RunRecord(samples=settings, epoch_count=1, tokenizer_id=""))
-        state.database.commit()
+        start_offline_run(state, settings)
         yield state
 
 
 def apply_messages(state, messages):
     """Return the numbers of deleted and of added messages, and the text of each batch."""
     listed = state.messages.list_messages(parse_messages(messages))
-    counts = state.erase_unlisted(listed), state.add_messages(listed, RUNTIME)
+    state.erase_unlisted(listed)
+    counts = state.deleted_message_count, state.add_messages(state.run, listed, RUNTIME)
     return *counts, {
         key: state.run.read_text(key) for key, item in state.run.batches.items() if item.has_text
     }
@@ -94,7 +94,7 @@ def test_order_of_messages_and_new_ids_for_the_same_strings_change_no_batch(
     with open_new_state(settings) as state:
         expected = summarize_texts(apply_messages(state, messages)[-1])
         random_source.shuffle(messages)
-        for listed in (messages, list(map(Message._make, enumerate(messages))), messages):
+        for listed in (messages, [Message(*item) for item in enumerate(messages)], messages):
             deleted_count, added_count, texts = apply_messages(state, listed)
             assert (deleted_count, added_count, summarize_texts(texts)) == (0, 0, expected)
         assert apply_messages(state, []) == (len(messages), 0, {})

@@ -163,7 +163,7 @@ def test_wait_for_the_proxy_ends_with_a_download_or_withdrawal(monkeypatch, list
     monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{listener.getsockname()[1]}")
     monkeypatch.setattr("splittune.phone.client.dialing.LOCAL_HOSTS", ())
     monkeypatch.setattr("splittune.phone.client.dialing._open_tunnel", expire_tunnel)
-    monkeypatch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr("splittune.phone.client.hedged_request.TIMEOUT_SECONDS", 0.5)
     assert not withdraw_phone(phone.harness.runtime, phone.directory)
     assert max(timeouts) <= 0.5
     timeouts.clear()

@@ -152,13 +152,23 @@ def test_killed_download_resumes_and_leaves_no_extra_file(tmp_path, server, run)
     with subprocess.Popen([sys.executable, "-c", script, run.enrolment_path, directory]) as process:
         try:
             wait_until(lambda: partial_path.exists() and partial_path.stat().st_size > 30_000)
-            with pytest.raises(ConfigurationError, match="another download"):
-                download_phone_package(run.enrolment_path, directory)
         finally:
             process.kill()
     stored_bytes = sum(len(data) for path, data in read_tree(directory).items() if path.suffix != ".json")
     result = download_phone_package(run.enrolment_path, directory)
     assert result.downloaded_bytes == count_package_bytes(run) - stored_bytes
+    assert read_tree(directory) == read_tree(run.phone_path)
+
+
+def test_download_inside_another_one_leaves_an_intact_package(tmp_path, run):
+    directory, results = tmp_path / "phone", []
+
+    def download_again(stored_bytes, total_bytes):
+        if not results and list(directory.glob("files/*.partial")):
+            results.append(download_phone_package(run.enrolment_path, directory, max_bytes=20_000))
+
+    download_phone_package(run.enrolment_path, directory, on_progress=download_again, max_bytes=10_000)
+    assert results and download_phone_package(run.enrolment_path, directory).is_complete
     assert read_tree(directory) == read_tree(run.phone_path)
 
 

@@ -1,6 +1,7 @@
 """Text is erased, and no unrecorded step is sent, although the file system has no free block or inode."""
 
 import contextlib
+import mmap
 import os
 import resource
 import shutil
@@ -10,6 +11,7 @@ import pytest
 
 from splittune import Message, download_phone_package, withdraw_phone
 from splittune.errors import ConfigurationError, DataError, PhoneStorageError
+from splittune.phone.data.dataset import parse_messages
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.state.files import DATABASE_FILE_NAME
 from splittune.protocol.messages import StepStage
@@ -42,6 +44,19 @@ def check_deletion_of_sent_messages(phone, fill):
         with fill():
             assert phone.train(messages[index + 1 :], max_bytes=0).deleted_message_count == 1
     assert not phone.has_text_on_disk(DELETED)
+
+
+def check_new_directory(phone, fill):
+    """With one free block, SQLite writes its journal, and then fails to write the database."""
+    for block_count in range(4):
+        phone.directory.mkdir(exist_ok=True)
+        for name in (DATABASE_FILE_NAME, f"{DATABASE_FILE_NAME}-journal"):
+            (phone.directory / name).write_bytes(b"")
+        (spare_path := phone.directory.parent / "spare").write_bytes(bytes(block_count * mmap.PAGESIZE))
+        with fill(), pytest.raises(PhoneStorageError, match=r"disk is full|No space left"):
+            spare_path.unlink()
+            phone.train([KEPT], max_bytes=0)
+    assert phone.list_trained_texts([KEPT]) == {KEPT}
 
 
 def check_deletion_beside_an_addition(phone, fill):
@@ -112,6 +127,7 @@ def run_checks(directory, uses_all_inodes):
         for check in (
             check_deletion,
             check_deletion_of_sent_messages,
+            check_new_directory,
             check_deletion_beside_an_addition,
             check_unrecorded_step_is_not_sent,
             check_sent_batch_continues,
@@ -168,7 +184,7 @@ def kill_erasure(phone, messages, byte_count):
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
         with limit_writes(byte_count), phone.edit_state() as state:
-            state.erase_unlisted(state.messages.list_messages((None, text) for text in messages))
+            state.erase_unlisted(state.messages.list_messages(parse_messages(messages)))
     finally:
         os._exit(0)
 

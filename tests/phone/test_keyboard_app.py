@@ -7,6 +7,7 @@ import json
 import shutil
 import sqlite3
 import threading
+import unittest.mock
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ import pytest
 import splittune
 from examples import keyboard_app
 from examples.keyboard_app import RETRY_DELAY_SECONDS, KeyboardApp, Message
-from splittune.errors import ShardUnreachableError
+from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.files import get_partial_path
 from splittune.ledger.records import RunState
 from splittune.phone.client.byte_budget import ByteBudget
@@ -27,6 +28,7 @@ from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone, SimulatedCrashError, create_crash_hooks
 
 FIRST, SECOND, THIRD = MESSAGES = [Message(1, "the first"), Message(2, "the second"), Message(3, "the third")]
+ALL_EPOCHS = splittune.build_settings({"phone.epoch_interval_seconds": 0})
 
 
 class AppPhone(HarnessPhone):
@@ -34,7 +36,9 @@ class AppPhone(HarnessPhone):
 
     def __init__(self, harness, directory):
         super().__init__(harness)
-        self.app = KeyboardApp(directory=directory, first_enrolment_path=harness.run.enrolment_path)
+        self.app = KeyboardApp(
+            directory=directory, first_enrolment_path=harness.run.enrolment_path, settings=ALL_EPOCHS
+        )
         self.directory = directory / "state"
         self.package_directory = directory / "package"
 
@@ -44,7 +48,7 @@ class AppPhone(HarnessPhone):
         hooks = dataclasses.replace(hooks or PhoneHooks(), observe_samples=samples.extend)
         with pytest.MonkeyPatch.context() as patch, contextlib.suppress(SimulatedCrashError):
             patch.setattr(
-                "splittune.phone.app.train_phone", functools.partial(splittune.train_phone, hooks=hooks)
+                "splittune.run_phone_session", functools.partial(splittune.run_phone_session, hooks=hooks)
             )
             app = dataclasses.replace(self.app, **app_fields)
             self.delay_seconds = app.train_when_idle(messages, stop_event or threading.Event())
@@ -62,9 +66,9 @@ class AppPhone(HarnessPhone):
         path.write_text(json.dumps(json.loads(self.harness.run.enrolment_path.read_text()) | fields))
         self.app = dataclasses.replace(self.app, first_enrolment_path=path)
 
-    def ship_unserved_run(self, previous_run_id):
+    def ship_unserved_run(self):
         manifest = json.loads(self.harness.run.bundle.manifest_json)
-        manifest |= {"run_id": manifest["run_id"][::-1], "previous_runs": {previous_run_id: "0" * 64}}
+        manifest |= {"run_id": manifest["run_id"][::-1]}
         manifest["files"]["model.json"]["digest"] = "0" * 64
         self.ship_enrolment(manifest=json.dumps(manifest))
 
@@ -98,6 +102,13 @@ def test_example_has_at_most_80_lines():
     assert len(Path(keyboard_app.__file__).read_text().splitlines()) <= 80
 
 
+def test_long_hint_for_the_list_of_runs_ends_the_call_and_delays_the_next(phone, monkeypatch):
+    post = unittest.mock.Mock(side_effect=RefusalError(RefusalCode.OVERLOADED, retry_after_seconds=45))
+    monkeypatch.setattr(Connection, "post", post)
+    assert not phone.run_app(MESSAGES)
+    assert (post.call_count, phone.delay_seconds) == (1, 45)
+
+
 def test_plain_string_is_refused(harness, tmp_path):
     with pytest.raises(splittune.SplittuneError, match="pass Message"):
         splittune.run_phone_session(harness.run.enrolment_path, ["hello"], tmp_path)
@@ -114,7 +125,9 @@ def test_state_directory_of_train_phone_is_refused(phone):
 
 
 def test_calls_within_max_bytes_complete_the_download_and_then_train(harness, tmp_path):
-    call = functools.partial(splittune.run_phone_session, harness.run.enrolment_path, MESSAGES, tmp_path)
+    call = functools.partial(
+        splittune.run_phone_session, harness.run.enrolment_path, MESSAGES, tmp_path, ALL_EPOCHS
+    )
     results = [call(max_bytes=60_000)]
     while len(results) < 50 and not (results[-1].training and results[-1].training.is_finished):
         results.append(call(max_bytes=60_000))
@@ -128,12 +141,10 @@ def test_user_who_opts_in_again_is_not_trained_on_twice(phone):
     assert phone.run_app(MESSAGES) == get_texts(SECOND, THIRD)
 
 
-@pytest.mark.parametrize(
-    "name", ["authority.pem", "enrolment.secret", "shards.txt", "manifest.json", "files/*"]
-)
+@pytest.mark.parametrize("name", ["*.run", "files/*"])
 @pytest.mark.parametrize("is_truncated", [False, True])
 def test_damaged_file_of_the_package_is_restored(phone, name, is_truncated):
-    phone.run_app([])
+    phone.run_app([SECOND])
     path = max(phone.package_directory.glob(name), key=lambda path: path.stat().st_size)
     content = path.read_bytes()
     path.write_bytes(content[: len(content) // 2] if is_truncated else bytes(len(content)))
@@ -141,22 +152,11 @@ def test_damaged_file_of_the_package_is_restored(phone, name, is_truncated):
     assert path.read_bytes() == content
 
 
-def test_package_whose_run_files_are_all_damaged_is_restored(phone):
-    phone.run_app([])
-    for path in phone.package_directory.glob("*.*"):
-        path.write_bytes(b"")
+def test_changed_shipped_file_replaces_the_current_one(phone):
+    phone.ship_enrolment(authority_pem=create_authority()[0])
+    assert not phone.run_app([FIRST])
+    phone.ship_enrolment()
     assert phone.run_app([FIRST]) == get_texts(FIRST)
-
-
-def test_shipped_authority_is_installed_and_restored(phone):
-    phone.run_app([])
-    phone.ship_enrolment(
-        authority_pem=(expected := phone.harness.run.bundle.authority_pem + create_authority()[0])
-    )
-    for _ in range(2):
-        phone.run_app([])
-        assert (phone.package_directory / "authority.pem").read_text() == expected
-        (phone.package_directory / "authority.pem").unlink()
 
 
 def test_withdrawal_before_the_first_session_is_complete(phone):
@@ -179,17 +179,16 @@ def test_withdrawal_needs_no_package(phone):
     assert phone.app.withdraw_user()
 
 
-def test_withdrawal_during_the_first_download_is_not_confirmed(phone, monkeypatch):
+def test_withdrawal_during_the_first_download_ends_that_call(phone, monkeypatch):
     results = []
 
     def withdraw_and_get_path(path):
-        if path.name == "manifest.json":
+        if path.suffix == ".run":
             results.append(phone.app.withdraw_user())
         return get_partial_path(path)
 
     monkeypatch.setattr("splittune.files.get_partial_path", withdraw_and_get_path)
-    phone.run_app([FIRST])
-    assert [*results, phone.app.withdraw_user()] == [False, True]
+    assert not phone.run_app([FIRST]) and results == [True]
     assert not phone.has_text_on_disk(FIRST.text)
 
 
@@ -220,7 +219,7 @@ def test_unreachable_token_service_stops_no_session(phone):
 
 
 def test_shipped_file_replaces_a_damaged_copy(phone):
-    phone.run_app([])
+    phone.run_app([SECOND])
     shutil.rmtree(phone.package_directory)
     (phone.app.directory / "current-enrolment.json").write_bytes(b"")
     assert phone.run_app([FIRST]) == get_texts(FIRST)
@@ -241,7 +240,7 @@ def test_deleted_message_is_erased_before_any_download(phone, cause):
     if cause == "lost package":
         shutil.rmtree(phone.package_directory)
     else:
-        phone.ship_unserved_run(phone.harness.run.bundle.manifest.run_id)
+        phone.ship_unserved_run()
     if cause == "unwritable enrolment":
         (phone.app.directory / "current-enrolment.json.partial").mkdir()
     phone.run_app([FIRST], max_bytes=0)
@@ -364,7 +363,7 @@ def test_next_run_gets_exactly_the_messages_that_were_not_sent(tmp_path):
 
 def test_app_reaches_the_current_run_whatever_it_has_lost_or_ships(tmp_path, monkeypatch):
     def crash_at_manifest(path):
-        if path.name == "manifest.json":
+        if path.suffix == ".run":
             raise SimulatedCrashError
         return get_partial_path(path)
 
@@ -381,7 +380,7 @@ def test_app_reaches_the_current_run_whatever_it_has_lost_or_ships(tmp_path, mon
         shutil.move(tmp_path / "backup", tmp_path / "restored")
         harness.seal_run()
         start_next_run(harness, "second")
-        phones["unserved"].ship_unserved_run(first_run.bundle.manifest.run_id)
+        phones["unserved"].ship_unserved_run()
         phones["killed"].ship_enrolment()
         with monkeypatch.context() as patch:
             patch.setattr("splittune.files.get_partial_path", crash_at_manifest)
@@ -396,9 +395,7 @@ def test_app_reaches_the_current_run_whatever_it_has_lost_or_ships(tmp_path, mon
             assert phone.run_app(MESSAGES, first_enrolment_path=first_run.enrolment_path) == get_texts(
                 THIRD
             ), name
-            assert (
-                phone.package_directory / "manifest.json"
-            ).read_bytes() == harness.run.bundle.manifest_json
+            assert splittune.read_phone_run_id(phone.directory) == harness.run.bundle.manifest.run_id
 
 
 def test_next_run_repeats_no_id_after_an_edit_an_empty_list_or_a_restore(tmp_path):

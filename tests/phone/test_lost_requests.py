@@ -56,7 +56,7 @@ def test_dropped_flow_fails_although_probes_succeed(harness, monkeypatch):
         contextlib.closing(FlowDroppingProxy(parse_shard_url(harness.shard_urls[0]).port)) as proxy,
         pytest.raises(ShardUnreachableError, match="was lost") as error,
     ):
-        run_with_client(check_twice, ssl_context=harness.runtime.ssl_context)
+        run_with_client(check_twice, ssl_context=harness.runtime.ssl_context, run_id=harness.ledger.run_id)
     assert not error.value.is_timeout, "the phone would leave a healthy shard"
 
 
@@ -69,7 +69,9 @@ def test_request_that_the_shard_holds_is_not_given_up(harness, monkeypatch):
     with ManualPhone(harness) as holder, ManualPhone(harness) as waiter:
         retry_refused(holder.admit, RefusalCode.OVERLOADED)
         with pytest.raises(RefusalError, match="overloaded"):
-            run_with_client(wait_in_queue, ssl_context=harness.runtime.ssl_context)
+            run_with_client(
+                wait_in_queue, ssl_context=harness.runtime.ssl_context, run_id=harness.ledger.run_id
+            )
 
 
 class SlowUploadHandler(Handler):
@@ -97,17 +99,17 @@ def test_upload_that_the_kernel_still_transmits_is_not_silence(tmp_path):
 
 
 def test_handshake_that_fails_behind_an_upload_is_repeated(monkeypatch):
-    paths = []
+    paths, admit_path = [], f"/v4/{bytes(16).hex()}/admit"
 
     class CongestedConnection(Connection):
         idle_seconds = 0.0
 
         def post(self, path, body, **options):
             paths.append(path)
-            if path == "/v4/admit" and paths.count(path) == 1:
+            if path == admit_path and paths.count(path) == 1:
                 raise HandshakeError("timed out")
             deadline = time.monotonic() + 10
-            while paths.count("/v4/admit") < 2 and time.monotonic() < deadline:
+            while paths.count(admit_path) < 2 and time.monotonic() < deadline:
                 time.sleep(0.01)
             return 200, encode_message(Message())
 

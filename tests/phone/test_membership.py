@@ -1,15 +1,12 @@
 """The order in which a phone asks shards after a failure or a rebalancing."""
 
 import asyncio
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError, SplittuneError
-from splittune.phone.session.membership import MembershipClient
-from splittune.phone.state.records import Progress
-from splittune.protocol.messages import Enrolment, JoinReply, ShardAddress
+from splittune.phone.session.shard_selection import MAX_SEED_URL_COUNT, ShardSelector
+from splittune.protocol.messages import JoinReply, ShardAddress
 from splittune.protocol.replies import decode_reply
 
 URLS = {name: f"https://{name[0]}.test:{name[1]}" for name in ("a1", "a2", "b1", "b2", "c1")}
@@ -21,32 +18,24 @@ def create_unreachable_error(is_timeout):
     return error
 
 
-def list_joins(error, silent_names):
+def list_joins(error, silent_names, lost_names=()):
     """Return the asked and the preferred shard of each `join` that follows `error` on shard a1."""
     joins = []
 
-    async def answer_join(url, path, request, *arguments, **options):
+    async def answer_join(url, preferred_shard_id, unusable_urls):
         name = next(name for name in URLS if URLS[name] == url)
-        joins.append((name, request.preferred_shard_id))
+        joins.append((name, preferred_shard_id))
         if name in silent_names:
             raise create_unreachable_error(is_timeout=True)
         return JoinReply([ShardAddress(name, url)], None)
 
-    progress = Progress(
-        shards=[ShardAddress(*item) for item in URLS.items()],
-        enrolment=Enrolment(bytes(16), "credential"),
-        is_membership_ended=True,
-    )
-    context = mock.Mock(
-        run=mock.Mock(progress=progress, first_listed_index=0),
-        plan=SimpleNamespace(planned_token_count=1),
-        runtime=SimpleNamespace(bundle=SimpleNamespace(shard_urls=(), manifest_digest=bytes(32))),
-        client=mock.Mock(send_request=answer_join),
-    )
-    membership = MembershipClient(context)
-    membership.is_joined = True
-    membership.record_failure(error)
-    asyncio.run(membership.join_run())
+    async def answer_ping(url):
+        if url in map(URLS.get, lost_names):
+            await asyncio.Future()
+
+    selector = ShardSelector((), answer_ping)
+    selector.record_failure(URLS["a1"], error)
+    asyncio.run(selector.ask_shards([ShardAddress(*item) for item in URLS.items()], answer_join))
     return joins
 
 
@@ -62,6 +51,25 @@ def list_joins(error, silent_names):
 def test_silent_shard_and_its_machine_are_asked_last(is_timeout, silent_names, expected_names):
     joins = list_joins(create_unreachable_error(is_timeout), silent_names)
     assert [name for name, _ in joins] == expected_names
+
+
+def test_listed_shards_are_asked_after_the_phones_own_and_before_the_enrolment_files():
+    asked_urls = []
+
+    async def fail_join(url, *_):
+        asked_urls.append(url)
+        raise create_unreachable_error(is_timeout=False)
+
+    seed_urls = [f"https://{index}.test" for index in range(100)]
+    selector = ShardSelector(seed_urls, None, [URLS["b1"], URLS["a1"]])
+    with pytest.raises(ShardUnreachableError):
+        asyncio.run(selector.ask_shards([ShardAddress("a1", URLS["a1"])], fail_join))
+    assert asked_urls[:2] == [URLS["a1"], URLS["b1"]]
+    assert set(asked_urls[2:]) < set(seed_urls) and len(asked_urls) == 2 + MAX_SEED_URL_COUNT
+
+
+def test_fallbacks_in_a_lost_zone_cost_no_timeout():
+    assert list_joins(create_unreachable_error(True), [], lost_names=["b1", "b2"]) == [("c1", "a1")]
 
 
 @pytest.mark.parametrize(

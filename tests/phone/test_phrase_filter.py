@@ -32,6 +32,12 @@ from tests.polling import wait_until
 KEY = b"k" * 16
 
 
+@pytest.fixture(autouse=True)
+def keep_old_messages(monkeypatch):
+    """Phones send the old messages that they would leave out, as they do in a batch that is mostly new."""
+    monkeypatch.setattr("splittune.phone.step.marking.select_useful_parts", lambda *_: [True])
+
+
 def create_counter(phrase_filter, has_earlier_runs=True):
     return RepetitionCounter(TOKENIZER, 4, phrase_filter=phrase_filter, has_earlier_runs=has_earlier_runs)
 

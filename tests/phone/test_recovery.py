@@ -21,6 +21,7 @@ from splittune.phone.history import (
 )
 from splittune.phone.session.trainer import train_phone
 from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
+from splittune.phone.step.plan import StepPlan
 from splittune.protocol.messages import StepReply, StepStage
 from splittune.report.records import find_record_files
 from splittune.run.certificates import create_authority
@@ -49,7 +50,7 @@ def test_tiny_phone_uses_one_connection_and_one_phone_update(only_phone, monkeyp
     requests = []
 
     def record_request(connection, path, body, **options):
-        requests.append((connection, path.split("/")[2]))
+        requests.append((connection, path.split("/")[3]))
         return post(connection, path, body, **options)
 
     monkeypatch.setattr(Connection, "post", record_request)
@@ -137,6 +138,25 @@ def test_step_that_join_did_not_list_is_found_after_its_conflict(phone):
             batch.sent_step_index = 1
     assert phone.train(None).acknowledged_step_count == len(phone.list_saved_steps()) == EPOCH_COUNT
     assert "step_conflict" in {event.code for event in phone.read_events(RefusalEvent)}
+
+
+def test_join_lists_a_late_commit_below_the_index_of_the_batchs_first_request(phone, monkeypatch):
+    """A closed run's list is final, so a batch that it omits would be trained again in the next run."""
+    take_steps = StepPlan.take_steps
+    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
+        # As if step 0 of another batch were in flight.
+        patch.setattr(
+            StepPlan,
+            "take_steps",
+            lambda *arguments: [step._replace(step_index=1) for step in take_steps(*arguments)],
+        )
+        phone.train(["hello"], hooks=create_crash_hooks(StepStage.BEFORE_COMMIT))
+    with pytest.raises(SimulatedCrashError):
+        phone.train(None, hooks=create_crash_hooks(StepStage.COMMITTED))
+    # As if the shard had committed step 0 only after a `join` that listed the other batch's step 1.
+    with phone.edit_state() as state:
+        state.run.progress.next_step_index = state.run.progress.first_unconfirmed_index = 2
+    assert phone.train(None, max_epochs=0).acknowledged_step_count == 1
 
 
 @pytest.mark.parametrize("has_valid_checksum", [False, True])

@@ -24,7 +24,9 @@ def encode_samples(texts):
 
 
 def find_repeated_rows(samples, max_repetition_count=1):
-    return tuple(dict(RepetitionCounter(TOKENIZER, max_repetition_count).find_repetitions(samples)))
+    return tuple(
+        dict(RepetitionCounter(TOKENIZER, max_repetition_count).mark_batch(samples).layout.repetitions)
+    )
 
 
 @pytest.mark.parametrize("kind", SECRET_GENERATORS)
@@ -38,7 +40,7 @@ def test_end_of_a_secret_is_trained_a_bounded_number_of_times_in_any_surrounding
     for _ in range(500):
         [sample] = encode_samples([" ".join([*random.sample(other_words, 3), secret])])
         last_token_row = len(sample) - 3
-        trained_count += last_token_row not in dict(counter.find_repetitions([sample]))
+        trained_count += last_token_row not in dict(counter.mark_batch([sample]).layout.repetitions)
     assert trained_count == 1
 
 
@@ -52,7 +54,11 @@ def test_rows_index_the_labels_of_the_batch():
 
 def test_stored_counts_recognize_a_phrase_only_under_their_key():
     def find_repetitions(counts):
-        return RepetitionCounter(TOKENIZER, 4, counts).find_repetitions(encode_samples(["purple rocket"]))
+        return (
+            RepetitionCounter(TOKENIZER, 4, counts)
+            .mark_batch(encode_samples(["purple rocket"]))
+            .layout.repetitions
+        )
 
     counts = PhraseCounts(b"a" * 16)
     assert find_repetitions(counts) == ()

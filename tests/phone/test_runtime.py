@@ -9,20 +9,22 @@ import unittest.mock
 import pytest
 import torch
 
-from splittune import build_settings, load_phone_runtime
+from splittune import Message, build_settings, load_phone_runtime
 from splittune.codec.weights import builder, calibration, calibration_text, packed_matrix
-from splittune.codec.weights.package import PackageWeights
 from splittune.codec.weights.package_files import MATRIX_PREFIX
 from splittune.codec.weights.shard_model import load_shard_model
+from splittune.codec.weights.torch_package import PackageWeights
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.errors import ConfigurationError
-from splittune.model import linear, parts
 from splittune.model.batch import build_token_batch
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
+from splittune.phone.client.downloader import Downloader
 from splittune.run.initialization import initialize_run
-from tests.model.reference import compute_relative_error, create_random_adapters
+from tests.cluster_harness import start_harness
+from tests.model.reference import adapt_to_tensors, compute_relative_error, create_random_adapters
+from tests.phone.test_keyboard_app import AppPhone
 from tests.tiny_models import FAMILIES, create_random_samples, create_tiny_model
 
 FLOAT32 = ComputeSettings(precision="float32")
@@ -58,6 +60,7 @@ def create_run(directory, model_directory, **package):
 
 def compute_step(model):
     """Return the cut activation, a head gradient and an adapter gradient."""
+    model = model if isinstance(model, PhoneModel) else adapt_to_tensors(model)
     adapters = create_random_adapters(model.spec)[: model.spec.phone_layout.value_count]
     phone_pass = model.forward(BATCH, adapters)
     _, head_gradient = model.head.compute_loss_gradient(phone_pass.output, BATCH)
@@ -82,18 +85,11 @@ def test_error_and_size_follow_the_settings(tmp_path, model_directory):
     assert sizes[0] < sizes[1] < sizes[2]
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("bfloat16", 0.02)])
-def test_compact_weights_in_tiles_and_parts_match_expanded_ones(
-    tmp_path, monkeypatch, model_directory, precision, tolerance
-):
-    monkeypatch.setattr(linear, "_TILE_VALUE_COUNT", 1024)
-    monkeypatch.setattr(parts, "_MAX_COMPACT_PASS_BYTES", 200_000)
-    directory = create_run(tmp_path, model_directory).phone_path
-    compute = ComputeSettings(precision=precision)
-    compact = load_phone_runtime(directory, compute).model
-    expanded = load_phone_runtime(directory, compute, expands_weights=True).model
-    assert compact.estimate_pass_bytes(BATCH.layout) > 200_000
-    assert compute_largest_error(compact, expanded) < tolerance
+def test_phone_computes_what_torch_does_with_the_package(tmp_path, model_directory):
+    bundle = create_run(tmp_path, model_directory).bundle
+    spec = bundle.inspect_model()
+    expected = PhoneModel(spec, FLOAT32, PackageWeights(bundle.files, spec.architecture))
+    assert compute_largest_error(load_phone_runtime(bundle.directory).model, expected) < 1e-5
 
 
 def test_files_are_equal_with_an_intact_a_corrupt_and_no_cache(tmp_path, monkeypatch, model_directory):
@@ -133,12 +129,27 @@ def test_package_is_decoded_again_only_where_the_decoded_copy_is_damaged(tmp_pat
     content[20] ^= 1
     flipped.write_bytes(content)
     emptied.write_bytes(b"")
-    obsolete = emptied.with_name(f"{'0' * 64}.decoded")
+    obsolete = emptied.with_suffix(".decoded")
     obsolete.touch()
     for _ in range(2):
         assert all(map(torch.equal, compute_step(load_phone_runtime(run.phone_path).model), expected))
         assert decode_matrix.call_count == 3
     assert not obsolete.exists()
+
+
+def test_app_stores_each_matrix_once_and_downloads_only_the_one_with_a_damaged_copy(tmp_path):
+    with start_harness(tmp_path / "run", {"codec.name": "none", "package.quantize": True}) as harness:
+        phone, files = AppPhone(harness, tmp_path / "app"), harness.run.bundle.manifest.files
+        matrices = [entry for name, entry in files.items() if name.startswith(MATRIX_PREFIX)]
+        assert matrices and phone.run_app([Message(0, "first")]) == {"first"}
+        assert not any((phone.package_directory / "files" / item.digest).read_bytes() for item in matrices)
+        (phone.package_directory / "decoded" / f"{matrices[0].digest}.rows").write_bytes(b"damaged")
+        with unittest.mock.patch.object(
+            Downloader, "fetch_file", autospec=True, side_effect=Downloader.fetch_file
+        ) as fetch_file:
+            assert phone.run_app([Message(1, "second")]) == {"second"}
+            assert phone.run_app([Message(2, "third")]) == {"third"}
+        assert [call.args[3] for call in fetch_file.call_args_list] == matrices[:1]
 
 
 def test_shard_and_simulated_phones_reuse_what_initialization_decoded(tmp_path, monkeypatch):
@@ -160,7 +171,7 @@ def test_unwritable_decoded_directory_is_not_an_error(tmp_path):
 def test_only_stale_decoded_matrices_are_deleted_from_decoded_directory(tmp_path):
     run = create_run(tmp_path / "run", create_tiny_model("llama", tmp_path / "model"))
     app_paths = [tmp_path / ("a" * 64 + suffix) for suffix in ("", ".partial", ".png")]
-    stale_path = tmp_path / ("b" * 64 + ".decoded")
+    stale_path = tmp_path / ("b" * 64 + ".rows")
     for path in [*app_paths, stale_path]:
         path.write_bytes(b"content")
     load_phone_runtime(run.phone_path, decoded_directory=tmp_path)
@@ -179,7 +190,7 @@ def test_runtime_needs_no_checkpoint_cache_or_server_library(tmp_path):
     )
     modules = set(output.split())
     assert "splittune.codec.weights.packed_matrix" in modules
-    assert not modules & {"transformers", "peft", "huggingface_hub", "sqlalchemy", "psycopg", "aiohttp"}
+    assert not modules & {"torch", "transformers", "peft", "huggingface_hub", "psycopg", "aiohttp"}
     assert not list((tmp_path / "empty").iterdir())
 
 
@@ -198,7 +209,8 @@ def test_shard_combines_exact_probabilities_with_the_rows_of_the_phones_head(tmp
         2, BATCH.layout.row_count, spec.hidden_size, generator=torch.Generator().manual_seed(0)
     )
 
-    _, gradient = load_phone_runtime(run.phone_path, FLOAT32).model.head.compute_loss_gradient(sent, BATCH)
+    phone = adapt_to_tensors(load_phone_runtime(run.phone_path).model)
+    _, gradient = phone.head.compute_loss_gradient(sent, BATCH)
     gradient += shard.head.compute_expected_rows(current) - phone_head.compute_expected_rows(sent)
 
     expected = (current[1:] @ exact.T).softmax(1) @ quantized - quantized[BATCH.labels]

@@ -86,6 +86,26 @@ def test_stopped_session_sends_its_summed_gradient(phone, monkeypatch):
     assert phone.list_covered_step_indexes() == [0]
 
 
+def test_phone_is_not_finished_until_its_last_update_is_acknowledged(phone, monkeypatch):
+    stop_event = threading.Event()
+    send_request = ShardClient.send_request
+
+    async def stop_without_reply(client, url, path, *arguments, **options):
+        if path == "leave" and not phone.read_events(ExitEvent):
+            stop_event.set()
+            await asyncio.Event().wait()
+        return await send_request(client, url, path, *arguments, **options)
+
+    monkeypatch.setattr(ShardClient, "send_request", stop_without_reply)
+    result = phone.train(["hello"], stop_event=stop_event)
+    step_indexes = list(range(result.planned_step_count))
+    assert result.acknowledged_step_count == result.planned_step_count and not result.is_finished
+    assert phone.list_covered_step_indexes() != step_indexes
+    result = phone.train(["hello"], max_bytes=100)
+    assert result.is_byte_limit_too_low and not result.is_finished
+    assert phone.train(["hello"]).is_finished and phone.list_covered_step_indexes() == step_indexes
+
+
 def test_step_that_the_shard_saves_during_a_stop_gets_its_phone_update(phone, monkeypatch):
     monkeypatch.setattr("splittune.phone.session.training.STOP_TIMEOUT_SECONDS", 120)
     monkeypatch.setattr("splittune.phone.step.stop_timing.MIN_GRACE_SECONDS", 60)

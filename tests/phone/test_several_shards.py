@@ -4,14 +4,14 @@ import signal
 
 import pytest
 
-from splittune import withdraw_phone
+from splittune import Message, run_phone_session, withdraw_phone
 from splittune.errors import RefusalCode, RefusalError
 from splittune.phone.context import SessionContext
-from splittune.phone.history import FailureEvent, GrantEvent, JoinEvent
+from splittune.phone.history import CommitEvent, FailureEvent, GrantEvent, JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session import training
 from splittune.protocol.messages import StepStage
-from tests.cluster_harness import list_files, start_harness
+from tests.cluster_harness import list_files, read_events, start_harness
 from tests.pausing import pause_process
 from tests.phone.harness_phone import EPOCH_COUNT
 from tests.polling import wait_until
@@ -28,10 +28,10 @@ def get_shard_index(phone):
     return int(phone.read_events(GrantEvent)[-1].shard_id.removeprefix("shard-"))
 
 
-def test_phone_leaves_a_paused_shard_which_later_deletes_its_references(phone):
+def test_phone_leaves_a_paused_shard_and_keeps_its_references(phone):
     phone.train(["hello"], max_epochs=1)
     first_index = get_shard_index(phone)
-    wait_until(lambda: phone.list_shard_references(first_index))
+    wait_until(phone.list_shard_references)
     process = phone.harness.cluster.processes[f"shard-{first_index}"]
 
     def pause_shard(stage):
@@ -43,8 +43,8 @@ def test_phone_leaves_a_paused_shard_which_later_deletes_its_references(phone):
     finally:
         process.send_signal(signal.SIGCONT)
     assert result.acknowledged_step_count == 2
-    wait_until(lambda: not phone.list_shard_references(first_index))
-    assert phone.list_shard_references(1 - first_index)
+    assert get_shard_index(phone) != first_index
+    assert all(event.reference_version for event in phone.read_events(CommitEvent) if event.epoch_index)
 
 
 @pytest.mark.parametrize("event", ["shard_failure", "end_of_run"])
@@ -69,6 +69,34 @@ def test_phone_that_sleeps_on_a_long_hint_wakes_early(tmp_path, monkeypatch, eve
         result = harness.train_phone(0, ["hello"])
     assert result.is_finished
     assert result.acknowledged_step_count == (0 if event == "end_of_run" else result.planned_step_count)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_app_call_falls_back_to_a_shard_that_was_down_at_its_start(tmp_path, fault):
+    def replace_shard(stage):
+        if stage is StepStage.ADMITTED and harness.cluster.processes["shard-1"] is stopped_process:
+            harness.start_shard(1)
+            harness.wait_for_shards(2)
+            process.kill() if fault == "kill" else pause_process(process.pid)
+
+    values = {"training.epochs": 2, "phone.epoch_interval_seconds": 0, "phone.pipeline_depth": 1}
+    with start_harness(tmp_path, values, shard_count=2) as harness:
+        process, stopped_process = (harness.cluster.processes[f"shard-{index}"] for index in range(2))
+        harness.stop_shard(1)
+        harness.wait_for_shards(1)
+        try:
+            result = run_phone_session(
+                harness.run.enrolment_path,
+                [Message(1, "hello")],
+                tmp_path / "app",
+                harness.settings,
+                hooks=PhoneHooks(observe_stage=replace_shard),
+            )
+        finally:
+            process.kill()
+    assert result.training.is_finished and result.training.acknowledged_step_count == 2
+    shard_ids = [event.shard_id for event in read_events(tmp_path / "app", GrantEvent)]
+    assert (shard_ids[0], shard_ids[-1]) == ("shard-0", "shard-1")
 
 
 def test_phone_joins_again_if_check_is_unauthorized_during_a_step_delay(phone, monkeypatch):
@@ -114,18 +142,17 @@ def test_shard_that_was_silent_for_an_update_gets_no_further_request(phone, monk
 def test_withdrawal_erases_the_state_and_the_references(phone):
     phone.train(["hello"], max_epochs=1)
     phone_id = phone.phone_id
-    shard_index = get_shard_index(phone)
-    wait_until(lambda: phone.list_shard_references(shard_index))
+    wait_until(phone.list_shard_references)
     (phone.directory / "unrelated.txt").touch()
     assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert {path.name for path in list_files(phone.directory)} == {
         "unrelated.txt",
         "splittune-phone.db",
         "splittune-phone.db-journal",
-        "splittune-stamp",
+        "splittune-created",
         "splittune-withdrawn",
     }
-    assert not phone.list_shard_references(shard_index, phone_id)
+    assert not phone.list_shard_references(phone_id)
     assert phone.harness.ledger.read_phone(phone_id).is_revoked
     assert withdraw_phone(phone.harness.runtime, phone.directory)
     assert phone.train(["opted in again"]).is_finished

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -11,7 +12,14 @@ from splittune.phone.hooks import PhoneHooks
 from splittune.protocol.messages import Message
 from splittune.shard.step.attempts import MAX_TURN_TIMEOUT_FACTOR
 from tests.cluster_harness import create_messages, start_harness
-from tests.end_to_end.manual_phone import ManualPhone
+from tests.end_to_end.manual_phone import (
+    TOKEN_COUNT,
+    ManualPhone,
+    assert_refused,
+    build_admission,
+    build_offer,
+    retry_refused,
+)
 from tests.phone.harness_phone import HarnessPhone
 from tests.polling import wait_until
 
@@ -54,3 +62,27 @@ def test_extensions_keep_an_attempt_only_for_a_limited_time(tmp_path):
         with pytest.raises(RefusalError) as refusal:
             phone.forward()
         assert refusal.value.code is RefusalCode.ATTEMPT_EXPIRED
+
+
+def test_phone_that_extends_its_turn_loses_the_share_and_still_saves_its_step(tmp_path):
+    values = {
+        "codec.name": "none",
+        "shard.turn_timeout_seconds": TURN_TIMEOUT_SECONDS,
+        "training.in_flight_token_count": TOKEN_COUNT,
+    }
+    with (
+        start_harness(tmp_path, values, has_aggregator=False) as harness,
+        ManualPhone(harness) as slow_phone,
+        ManualPhone(harness) as other_phone,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        retry_refused(slow_phone.admit, RefusalCode.OVERLOADED)
+        other_step = executor.submit(retry_refused, other_phone.run_step, RefusalCode.OVERLOADED)
+        while not wait([other_step], TURN_TIMEOUT_SECONDS / 10).done:
+            slow_phone.send_request("extend", Message(), Message)
+        assert other_step.result().receipt is not None
+
+        next_admission = build_admission(build_offer(1))
+        assert_refused(RefusalCode.OVERLOADED, slow_phone.send_request, "admit", next_admission)
+        assert slow_phone.backward(slow_phone.forward()).receipt is not None
+        assert retry_refused(lambda: slow_phone.run_step(1), RefusalCode.OVERLOADED).receipt is not None

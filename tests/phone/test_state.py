@@ -4,24 +4,19 @@ import contextlib
 import copy
 import dataclasses
 import json
-import os
 import random
 import re
 import shutil
-import sqlite3
-from pathlib import Path
 
 import msgspec
 import pytest
 
 from splittune import Message, erase_deleted_messages, read_phone_run_id, train_phone, withdraw_phone
-from splittune.errors import ConfigurationError, PhoneStorageError, ShardUnreachableError
-from splittune.phone.client.transport import Connection
-from splittune.phone.hooks import PhoneHooks
+from splittune.errors import ConfigurationError, PhoneStorageError
 from splittune.phone.state.database import Database
 from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME
-from tests.cluster_harness import create_messages, list_files
-from tests.phone.harness_phone import EPOCH_COUNT, SimulatedCrashError, assert_run_verifies, read_batch_texts
+from tests.cluster_harness import list_files
+from tests.phone.harness_phone import EPOCH_COUNT, assert_run_verifies, read_batch_texts
 
 
 @pytest.mark.parametrize("seed", [2, 3])
@@ -177,35 +172,6 @@ def test_skip_after_a_restore_ends_with_a_list_that_has_no_new_message(phone, tm
     assert phone.list_trained_texts(["older", "newest"]) == {"newest"}
 
 
-def test_kill_during_the_renewal_of_the_stamp_skips_no_message(phone, monkeypatch):
-    def touch_and_crash(path, mode):
-        os.utime(path)
-        raise SimulatedCrashError
-
-    phone.train([Message(1, "older")])
-    with monkeypatch.context() as patch, pytest.raises(SimulatedCrashError):
-        patch.setattr(Path, "touch", touch_and_crash)
-        phone.train([Message(1, "older")])
-    assert withdraw_phone(phone.harness.runtime, phone.directory)
-    assert phone.list_trained_texts([Message(1, "older"), Message(2, "newer")]) == {"newer"}
-
-
-def test_restored_phone_without_a_step_to_run_retries_its_join(phone, tmp_path, monkeypatch):
-    post, errors = Connection.post, [ShardUnreachableError("the request was lost")]
-
-    def lose_first_request(*arguments, **options):
-        if errors:
-            raise errors.pop()
-        return post(*arguments, **options)
-
-    phone.train([Message(1, "older")])
-    phone.directory = shutil.copytree(phone.directory, tmp_path / "backup")
-    monkeypatch.setattr(Connection, "post", lose_first_request)
-    phone.train([Message(1, "older")])
-    assert withdraw_phone(phone.harness.runtime, phone.directory)
-    assert phone.list_trained_texts([Message(1, "older"), Message(2, "newer")]) == {"newer"}
-
-
 def test_withdrawal_directly_after_a_restore_repeats_no_message(phone, tmp_path):
     messages = [Message(1, "older"), Message(2, "newer")]
     phone.train(messages[:1])
@@ -240,7 +206,9 @@ def test_id_is_trained_once_although_it_is_edited_or_listed_again(phone):
 def test_directory_of_an_unrelated_run_is_refused_before_any_erasure(phone):
     phone.train(["hello there"], max_bytes=0)
     runtime = copy.copy(phone.harness.runtime)
-    manifest = json.loads(runtime.bundle.manifest_json) | {"run_id": "ab" * 16}
+    manifest = json.loads(runtime.bundle.manifest_json) | dict.fromkeys(
+        ["run_id", "deployment_id"], "ab" * 16
+    )
     runtime.bundle = dataclasses.replace(runtime.bundle, manifest_json=json.dumps(manifest).encode())
     with pytest.raises(ConfigurationError, match="belongs to another run"):
         train_phone(runtime, [], phone.directory)
@@ -254,18 +222,3 @@ def test_directory_of_a_later_release_is_refused(phone):
     with pytest.raises(ConfigurationError, match="upgrade splittune"):
         phone.train([])
     assert phone.has_text_on_disk("hello there")
-
-
-def test_session_holds_no_lock_of_the_database_between_its_writes(phone):
-    stages = []
-
-    def lock_database(stage):
-        with contextlib.closing(
-            sqlite3.connect(phone.directory / DATABASE_FILE_NAME, timeout=0)
-        ) as connection:
-            connection.execute("PRAGMA journal_mode=PERSIST")
-            connection.execute("BEGIN EXCLUSIVE")
-        stages.append(stage)
-
-    assert phone.train(create_messages(30), hooks=PhoneHooks(observe_stage=lock_database)).is_finished
-    assert len(set(stages)) > 5

@@ -23,11 +23,13 @@ import pytest
 
 import splittune
 from examples.keyboard_app import KeyboardApp, Message
+from splittune.config.audience import Audience
 from splittune.errors import ShardUnreachableError
+from splittune.ledger.records import RunState
 from splittune.phone.client.transport import Connection
 from splittune.protocol.messages import AdmitRequest, StepRequest, decode_message
 from tests.cluster_harness import list_files, start_harness
-from tests.end_to_end.test_successive_runs import start_next_run
+from tests.end_to_end.test_successive_runs import start_next_run, wait_until_served
 from tests.phone.small_storage import call_with_private_mounts, fill_storage, mount_small_storage
 
 EPOCH_COUNT = 2
@@ -63,7 +65,7 @@ def inject_fault(fault, log_descriptor):
     indexes = itertools.count()
 
     def post_with_fault(connection, path, body, **options):
-        name, _, attempt_id = path.split("/", 2)[2].partition("/")
+        name, _, attempt_id = path.split("/", 3)[-1].partition("/")
         admission = decode_message(body, AdmitRequest) if name == "admit" else None
         admission = decode_message(body, StepRequest).admission if attempt_id else admission
         lines = (
@@ -98,10 +100,13 @@ def inject_fault(fault, log_descriptor):
 class ModelPhone:
     """An app, and what the contract allows it to have done."""
 
-    def __init__(self, harness, directory, storage_directory, random_source):
+    def __init__(self, harness, portuguese_ledger, directory, storage_directory, random_source):
         self.app = KeyboardApp(
-            directory=storage_directory / "app", first_enrolment_path=harness.run.enrolment_path
+            directory=storage_directory / "app",
+            first_enrolment_path=harness.run.enrolment_path,
+            settings=splittune.build_settings({"phone.epoch_interval_seconds": 0}),
         )
+        self.harness, self.portuguese_ledger = harness, portuguese_ledger
         self.directory = directory
         self.tokenizer = harness.runtime.tokenizer
         self.random = random_source
@@ -116,6 +121,8 @@ class ModelPhone:
         self.sent_row_counts = set()
         self.exempt_row_counts = set()
         """Samples that the contract allows to miss epochs."""
+        self.forbidden_row_counts = set()
+        """Samples of edited messages, which may hold tokens that were saved at another position."""
         self.saved_steps = {}
         """The epoch of each saved attempt, of all runs."""
         self.is_withdrawing = False
@@ -124,12 +131,14 @@ class ModelPhone:
     def add_messages(self):
         for _ in range(self.random.randint(1, 4)):
             row_counts = [self.unused_row_counts.pop()]
-            if len(self.row_counts) == 5:
+            if len({message.id for message in self.row_counts}) == 5:
                 # The only message with two samples, which are in different batches.
                 row_counts.insert(0, MAX_SAMPLE_TOKENS - 1)
             length = sum(row_counts) + len(row_counts) - 1
             message = Message(
-                len(self.row_counts), "".join(self.random.choices(string.ascii_letters, k=length))
+                len(self.row_counts),
+                "".join(self.random.choices(string.ascii_letters, k=length)),
+                self.random.choice(["en", "pt"]),
             )
             self.row_counts[message] = row_counts
             self.messages.append(message)
@@ -160,6 +169,7 @@ class ModelPhone:
                 self.sent_row_counts.update(self.offers[attempt_id])
             else:
                 assert set(row_counts) <= current, f"a deleted message was offered: {self.log}"
+                assert self.forbidden_row_counts.isdisjoint(row_counts), f"an edit was offered: {self.log}"
                 self.offers[attempt_id] = row_counts
         if status:
             # The kill may have come between the record of a sent batch and its request.
@@ -180,9 +190,11 @@ class ModelPhone:
             # A backup would bring back the revoked identity, which never trains in this run.
             shutil.rmtree(self.directory / "backup", ignore_errors=True)
 
-    def exempt_sent_samples(self):
+    def exempt_sent_samples(self, locale=None):
         """A sent batch counts as trained, so its epochs end with the run or with a withdrawal."""
-        self.exempt_row_counts |= self.sent_row_counts
+        for message, row_counts in self.row_counts.items():
+            if locale in (None, message.locale):
+                self.exempt_row_counts |= self.sent_row_counts.intersection(row_counts)
 
     def copy_or_restore_backup(self):
         backup = self.directory / "backup"
@@ -194,9 +206,33 @@ class ModelPhone:
             return
         shutil.rmtree(self.app.directory)
         shutil.move(backup, self.app.directory)
-        # The phone cannot tell which of its messages the lost sessions have trained on.
-        self.train()
+        # The phone cannot tell which of the messages that the backup has not sent were trained on.
         self.exempt_row_counts.update(*self.row_counts.values())
+        # The first list lacks some messages, as while the app is still restoring them.
+        messages = self.messages
+        self.messages = [message for message in messages if self.random.random() < 0.5]
+        self.train()
+        self.messages = messages
+
+    def edit_longest_message(self):
+        """Keep its ID, its length and the tokens' count, and swap the halves of its text."""
+        old = max(self.messages, key=lambda message: len(message.text), default=None)
+        if old is not None:
+            middle_index = len(old.text) // 2
+            new = Message(
+                old.id, old.text[middle_index:] + old.text[:middle_index], self.random.choice(["en", "pt"])
+            )
+            self.row_counts[new] = self.row_counts[old]
+            self.messages[self.messages.index(old)] = new
+            if self.sent_row_counts.intersection(self.row_counts[new]):
+                self.exempt_row_counts.update(self.row_counts[new])
+            visits = {count for key in self.saved_steps for count in self.offers[key]}
+            if visits.intersection(self.row_counts[new]):
+                self.forbidden_row_counts.update(self.row_counts[new])
+
+    def change_permissions(self):
+        for path in list_files(self.app.directory):
+            path.chmod(path.stat().st_mode)
 
     def run_action(self):
         kinds = ["kill before request", "kill before reply", "lose request", "lose reply"]
@@ -208,13 +244,20 @@ class ModelPhone:
             ]
         )
         weights = {"add": 6, "edit": 2, "delete": 2, "fill storage": 2, "backup": 3, "withdraw": 1}
+        weights |= {"chmod": 2, "swap halves": 2}
         (action,) = self.random.choices(list(weights), list(weights.values()))
         self.log.append((action, fault.kind, fault.index, len(self.messages)))
         if action in ("edit", "delete", "fill storage"):
             self.delete_message()
         if action in ("add", "edit", "fill storage"):
             self.add_messages()
-        if action == "backup":
+        if action == "swap halves":
+            self.check_ledgers()
+            self.edit_longest_message()
+        if action == "chmod":
+            self.change_permissions()
+            self.withdraw(fault) if self.random.random() < 0.5 else self.train(fault)
+        elif action == "backup":
             self.copy_or_restore_backup()
         elif action == "withdraw":
             self.withdraw(fault)
@@ -233,8 +276,10 @@ class ModelPhone:
                 encodings = (b"".join(map(msgspec.msgpack.encode, token_ids)), text[:12].encode())
                 assert not any(item in content for item in encodings), f"{path} holds erased text: {self.log}"
 
-    def check_ledger(self, ledger, *, is_complete=False):
-        for step in ledger.iterate_updates():
+    def check_ledgers(self, *, is_complete=False):
+        for step in itertools.chain(
+            self.harness.ledger.iterate_updates(), self.portuguese_ledger.iterate_updates()
+        ):
             if step.attempt_id.hex() in self.offers:
                 self.saved_steps[step.attempt_id.hex()] = step.epoch_index
         visits = Counter(
@@ -254,9 +299,14 @@ class ModelPhone:
 def run_sequence(directory, seed):
     with start_harness(directory, SETTINGS) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
+        # This run stays open while those for all other locales follow each other.
+        portuguese_run = harness.add_run("pt", audience=Audience(("pt",)))
+        portuguese_ledger = stack.enter_context(portuguese_run.open_ledger())
+        wait_until_served(portuguese_run)
         phones = [
             ModelPhone(
                 harness,
+                portuguese_ledger,
                 directory / f"model-{index}",
                 mount_small_storage(directory / f"storage-{index}"),
                 random.Random(f"{seed} {index}"),
@@ -272,15 +322,16 @@ def run_sequence(directory, seed):
                 for _ in range(2):
                     phone.add_messages()
                     phone.train()
-                phone.check_ledger(harness.ledger, is_complete=True)
+                phone.check_ledgers(is_complete=True)
             harness.seal_run()
             for phone in phones:
-                phone.check_ledger(harness.ledger)
-                phone.exempt_sent_samples()
+                phone.check_ledgers()
+                phone.exempt_sent_samples(locale="en")
                 phone.log.append("next run")
             if not is_last_run:
                 phones[1].train()
                 start_next_run(harness, f"run-{run_index + 1}")
+        portuguese_ledger.set_run_state(RunState.DRAINING)
         for phone in phones:
             phone.train()
             phone.assert_erased([message.text for message in phone.row_counts])

@@ -46,7 +46,7 @@ def test_offline_withdrawal_erases_text_and_keys_and_stays_unconfirmed(phone, ph
         keys = [state.identity.secret, state.read_filter()[:64]]
     keys.append(read_batch_texts(phone.directory)[0].reference_key)
     with monkeypatch.context() as patch:
-        patch.setattr("splittune.phone.session.withdrawal.WITHDRAWAL_TIMEOUT_SECONDS", 0.2)
+        patch.setattr("splittune.phone.client.hedged_request.TIMEOUT_SECONDS", 0.2)
         raise_in_requests(patch, ShardUnreachableError(), 1000)
         assert [call_withdrawal(phone), call_withdrawal(phone)] == [False, False]
     assert not phone.has_text_on_disk("hello there")
@@ -144,6 +144,6 @@ def test_power_loss_after_a_withdrawal_cannot_restore_the_state(phone, phone_id,
     assert call_withdrawal(phone)
     assert [
         name.endswith(".pending")
-        for name in durable_entries[-1] - {"splittune-stamp"}
+        for name in durable_entries[-1] - {"splittune-created"}
         if DATABASE_FILE_NAME not in name
     ] == [True]

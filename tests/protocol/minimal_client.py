@@ -75,6 +75,7 @@ class MinimalClient:
     def __init__(self, bundle_directory):
         manifest_bytes = (bundle_directory / "manifest.json").read_bytes()
         self.manifest_digest = hashlib.sha256(manifest_bytes).digest()
+        self.run_id = json.loads(manifest_bytes)["run_id"]
         self.settings = json.loads(manifest_bytes)["settings"]
         self.enrolment_secret = (bundle_directory / "enrolment.secret").read_text().strip()
         self.tls_context = ssl.create_default_context(cafile=bundle_directory / "authority.pem")
@@ -109,7 +110,7 @@ class MinimalClient:
 
     def send_request(self, name, fields, token=None):
         headers = {"Authorization": f"Bearer {token or self.credential}"}
-        self.connection.request("POST", f"/v4/{name}", msgpack.encode(fields), headers)
+        self.connection.request("POST", f"/v4/{self.run_id}/{name}", msgpack.encode(fields), headers)
         response = self.connection.getresponse()
         reply = msgpack.decode(response.read())
         if response.status != 200:

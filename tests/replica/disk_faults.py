@@ -20,13 +20,23 @@ def get_objects(store, index):
     return ObjectDirectory(store.members[index].directory / OBJECTS_DIRECTORY_NAME, create=False)
 
 
+def copy_into_running_member(source, destination):
+    """Like `copytree`, but the member may delete an obsolete object or its directory during the copy."""
+    for path in sorted(source.rglob("*")):
+        with contextlib.suppress(FileNotFoundError):
+            copy_path = destination / path.relative_to(source)
+            copy_path.parent.mkdir(parents=True, exist_ok=True)
+            if path.is_file():
+                shutil.copy2(path, copy_path)
+
+
 def damage_disk(store, index, fault):
     """Apply `fault` to every file. "old" needs an earlier `snapshot_member`."""
     directory = store.members[index].directory
     if fault in ("old", "empty"):
         shutil.rmtree(directory, ignore_errors=True)
         if fault == "old":
-            shutil.copytree(store.directory / f"snapshot{index}", directory, dirs_exist_ok=True)
+            copy_into_running_member(store.directory / f"snapshot{index}", directory)
         return
     previous_content = b"other"
     for parent, _, names in os.walk(directory):

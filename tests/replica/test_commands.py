@@ -59,7 +59,11 @@ def test_members_export_the_metrics_of_the_alerts_and_restart_in_turn_without_a_
         members = list(map(start_member, range(3)))
         wait_until(lambda: all(map(is_healthy, metrics_addresses)) and count_copies(0) == 3)
         exported_names = {key[0] for key in scrape_samples(metrics_addresses[0])}
-        for path in (*MONITORING_DIRECTORY.glob("[ag]*"), ROOT / "docs/operating/store.md"):
+        for path in (
+            MONITORING_DIRECTORY / "alerts.yml",
+            MONITORING_DIRECTORY / "grafana-dashboard.json",
+            ROOT / "docs/operating/store.md",
+        ):
             names = set(re.findall(r"splittune_store_\w+", path.read_text()))
             assert names
             assert names <= exported_names, path

@@ -1,13 +1,12 @@
 import contextlib
 
-from splittune.commitlog import LogPosition
-from splittune.rpc.watermark import Watermark, read_watermark
+from splittune.rpc.watermark import LedgerPosition, Watermark, read_watermark
 
 RUN_ID = b"run"
 
 
-def save_position(path, index, run_id=RUN_ID):
-    position = LogPosition(index, "epoch", b"digest")
+def save_position(path, index, run_id=RUN_ID, generation=0):
+    position = LedgerPosition(index, "epoch", b"digest", generation)
     watermark = Watermark(path, run_id)
     watermark.record_position(position)
     watermark.close(timeout_seconds=60)
@@ -22,11 +21,19 @@ def test_position_outlasts_a_restart_and_never_decreases(tmp_path):
         assert watermark.position == position
 
 
+def test_position_of_a_later_generation_replaces_a_higher_index(tmp_path):
+    path = tmp_path / "watermark.json"
+    save_position(path, 7)
+    position = save_position(path, 1, generation=1)
+    save_position(path, 8)
+    assert read_watermark(path, RUN_ID) == position
+
+
 def test_process_that_shares_the_file_keeps_the_later_position(tmp_path):
     path = tmp_path / "watermark.json"
     lagging = Watermark(path, RUN_ID)
     position = save_position(path, 7)
-    lagging.record_position(LogPosition(6, "epoch", b"digest"))
+    lagging.record_position(LedgerPosition(6, "epoch", b"digest"))
     lagging.close(timeout_seconds=60)
     assert read_watermark(path, RUN_ID) == position
 

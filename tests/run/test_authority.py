@@ -173,7 +173,7 @@ def test_next_run_url_that_phones_cannot_request_is_refused(resident_ledger, url
 def test_next_run_url_may_have_an_encoded_query(resident_ledger):
     url = "https://runs.test/e?name=a%20b&mail=a@b"
     asyncio.run(apply_admin_action(LocalStoreClient(resident_ledger), AdminRequest("announce-next-run", url)))
-    assert resident_ledger.read_next_run_url() == url
+    assert resident_ledger.read_deployment_view().next_run_url == url
 
 
 def test_package_url_with_a_password_is_refused(run):

@@ -86,6 +86,21 @@ def test_profile_is_rebuilt_only_for_new_calibration_text(create_sealed_run, tmp
         assert build_profile.call_count == expected_count
 
 
+@pytest.mark.parametrize(
+    ("setting", "expected_count"),
+    [("lora_rank = 2", 0), ("lora_targets = 'all-linear'", 1), ("cut_block = 1", 1)],
+)
+def test_profile_is_shared_among_ranks(create_sealed_run, tmp_path, monkeypatch, setting, expected_count):
+    first = create_sealed_run()
+    (path := tmp_path / "run.toml").write_text(f"model.{setting}")
+    build_profile = mock.Mock(wraps=initialization.build_profile)
+    monkeypatch.setattr(initialization, "build_profile", build_profile)
+    options = ["init", tmp_path / "other", "--deployment", first.path, "--config", path]
+    arguments = build_parser().parse_args(list(map(str, options)))
+    arguments.run_command(arguments)
+    assert build_profile.call_count == expected_count
+
+
 def test_private_run_needs_its_own_planned_tokens(create_sealed_run):
     create_sealed_run("--planned-tokens", 1_000_000)
     assert create_sealed_run().bundle.manifest.settings.training.planned_token_count == 1_000_000

@@ -7,7 +7,7 @@ import subprocess
 import msgspec
 import pytest
 
-from splittune.cli.init import _read_previous_run
+from splittune.cli.init import read_previous_run
 from splittune.errors import (
     ConfigurationError,
     FrameError,
@@ -75,7 +75,7 @@ def test_next_run_keeps_a_changed_authority(run):
     run.certificate_path.write_text(certificate)
     run.certificate_key_path.write_text(certificate_key)
     seal_run(run)
-    created = initialize_next_run(run, previous=_read_previous_run(run.path))
+    created = initialize_next_run(run, previous=read_previous_run(run.path))
     assert created.certificate_path.read_text() == certificate
 
 
@@ -89,7 +89,7 @@ def test_next_run_is_refused_if_the_store_lacks_a_rotation(run):
     run.replace_enrolment_secret("rotated after the backup")
     seal_run(run)
     with pytest.raises(ConfigurationError):
-        initialize_next_run(run, previous=_read_previous_run(run.path))
+        initialize_next_run(run, previous=read_previous_run(run.path))
 
 
 def test_actions_reach_the_store_while_no_server_runs(run):

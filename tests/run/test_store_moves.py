@@ -5,22 +5,32 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
+from splittune.commitlog.format import Claim, create_epoch, format_claim_name, parse_epoch
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
+from splittune.ledger.client import Ledger
+from splittune.ledger.creation import restart_deployment
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState
 from splittune.objects.files import ObjectDirectory
+from splittune.objects.interface import seal_object
 from splittune.rpc.access import RunAccess
 from splittune.run.store_copies import back_up_run, describe_store, move_run, restore_run
+from splittune.upgrade.store.migration import open_readable_store
 from tests.ledger.fixtures import (
     RUN_ID,
     assert_applied_exactly_once,
     build_update,
+    delete_partial_packs,
     open_new_run,
     propose_round,
 )
+from tests.objects.clients import StoreClient
+from tests.polling import wait_until
+from tests.replica.disk_faults import get_objects
 from tests.store_servers import object_store_url, postgresql_server, replicas, s3_server  # noqa: F401
 
 # ruff: noqa: F811
@@ -124,6 +134,7 @@ def test_unreadable_old_store_needs_the_operators_statement(stores):
     stores.back_up("first", "copy")
     for path in (stores.directory / "first").rglob("*.entry"):
         path.write_bytes(b"damaged")
+    delete_partial_packs(stores.directory / "first")
     with pytest.raises(ConfigurationError, match="add --old-store-lost"):
         stores.move("first", "copy")
     assert "damaged" in stores.move("first", "copy", is_source_lost=True)
@@ -145,8 +156,31 @@ def test_outdated_run_directory_opens_no_second_store(stores, name):
     stores.move("second", "third")
     with pytest.raises(SplittuneError, match=r"may be open there|holds no run"):
         stores.move("first", name)
-    stores.move("first", "third")
+    stores.move("first", "third", is_source_lost=True)
     assert stores.count_steps("first", "second", "third") == [None, None, 1]
+
+
+def test_outdated_run_directory_neither_backs_up_the_closed_store_nor_moves_to_an_old_copy(stores):
+    stores.back_up("first", "copy")
+    stores.move("first", "second")
+    stores.add_step("second")
+    with pytest.raises(StoreUnavailableError, match=r"has moved to .*second"):
+        stores.back_up("first", "backup")
+    with pytest.raises(ConfigurationError, match=r"has moved to .*second.*old copy"):
+        stores.move("first", "copy")
+
+
+def test_of_two_moves_at_once_only_one_succeeds(stores, monkeypatch):
+    def close_after_other_move(ledger, description):
+        monkeypatch.undo()
+        stores.move("first", "second")
+        ledger.set_moved_to(description)
+
+    monkeypatch.setattr(Ledger, "set_moved_to", close_after_other_move)
+    with pytest.raises(ConfigurationError, match="another `admin set-store`"):
+        stores.move("first", "third")
+    stores.move("first", "second")
+    assert stores.count_steps("first", "second") == [None, 1]
 
 
 def test_copy_that_is_ahead_needs_the_statement_that_the_old_store_has_rolled_back(stores):
@@ -207,19 +241,58 @@ def test_backups_beside_rounds_and_garbage_collection_are_whole(stores):
     assert len(acknowledged_counts) > 5
 
 
-def test_only_an_incomplete_backup_is_written_again_and_only_a_complete_one_is_restored(stores, monkeypatch):
-    with monkeypatch.context() as patch, pytest.raises(RuntimeError):
-        fail_after_writes(patch, 8)
-        stores.back_up("first", "backup")
-    with pytest.raises(ConfigurationError, match="no complete backup"):
-        restore_run(stores.get_access("restored"), stores.get_settings("backup"))
-    stores.back_up("first", "backup")
-    with pytest.raises(ConfigurationError, match="choose a new location"):
-        stores.back_up("first", "backup")
+def test_only_an_unfinished_backup_is_written_again_and_only_a_complete_one_is_restored(stores, monkeypatch):
+    for write_count in itertools.count():
+        name = f"backup{write_count}"
+        with monkeypatch.context() as patch:
+            fail_after_writes(patch, write_count)
+            try:
+                stores.back_up("first", name)
+                break
+            except RuntimeError:
+                pass
+        if any((stores.directory / name).rglob("packs/*.partial")):
+            restore_run(stores.get_access(f"restored{write_count}"), stores.get_settings(name))
+            assert stores.count_steps(f"restored{write_count}") == [1]
+        else:
+            with pytest.raises(ConfigurationError, match="no complete backup"):
+                restore_run(stores.get_access("restored"), stores.get_settings(name))
+        stores.back_up("first", name)
+        with pytest.raises(ConfigurationError, match="choose a new location"):
+            stores.back_up("first", name)
+    assert write_count > 8
     stores.add_step("first")
     with pytest.raises(ConfigurationError, match="commits that the backup lacks"):
-        restore_run(stores.get_access("first"), stores.get_settings("backup"))
-    assert stores.count_steps("first", "backup") == [2, 1]
+        restore_run(stores.get_access("first"), stores.get_settings(name))
+    assert stores.count_steps("first", name) == [2, 1]
+
+
+def test_backup_survives_a_crash_of_another_that_began_before_it_ended(tmp_path, monkeypatch):
+    def finish_other_backup_first(*arguments):
+        monkeypatch.undo()
+        stores.back_up("first", "copy")
+        for _ in range(3):
+            stores.add_step("first")
+        fail_after_writes(monkeypatch, write_count)
+        return open_readable_store(*arguments)
+
+    step_counts = []
+    for write_count in itertools.count():
+        stores, has_crashed = Stores(tmp_path / str(write_count)), False
+        monkeypatch.setattr("splittune.run.store_copies.open_readable_store", finish_other_backup_first)
+        try:
+            stores.back_up("first", "copy")
+        except RuntimeError:
+            has_crashed = True
+        monkeypatch.undo()
+        restore_run(stores.get_access("restored"), stores.get_settings("copy"))
+        step_counts += stores.count_steps("restored")
+        with stores.open_ledger("restored") as restored:
+            restored.commit_round(propose_round(restored))
+            assert_applied_exactly_once(restored)
+        if not has_crashed:
+            break
+    assert step_counts == sorted(step_counts) and set(step_counts) == {1, 4}
 
 
 @pytest.mark.parametrize("has_later_commit", [False, True])
@@ -228,7 +301,7 @@ def test_restore_puts_back_lost_objects_and_keeps_later_commits(stores, has_late
     backup, store = (ObjectDirectory(stores.directory / name, create=False) for name in ("backup", "first"))
     if has_later_commit:
         stores.add_step("first")
-    names = list(backup.iterate_names(""))
+    names = [name for name in backup.iterate_names("") if not name.endswith(".partial")]
     for name in names[::2]:
         store.write_object(name, b"damaged")
     store.delete_objects(names[1::2])
@@ -237,6 +310,24 @@ def test_restore_puts_back_lost_objects_and_keeps_later_commits(stores, has_late
     assert repaired_count >= len(names[::2])
     assert all(store.read_object(name) == backup.read_object(name) for name in names)
     assert stores.count_steps("first") == [1 + has_later_commit]
+
+
+def test_running_members_repair_a_restored_blob_that_the_lost_history_had_deleted(stores, replicas):
+    stores.urls["second"] = replicas.url
+    stores.back_up("first", "backup")
+    name = ObjectDirectory(stores.directory / "backup", create=False).list_names(f"{RUN_ID.hex()}/blobs/")[0]
+    for index in range(3):
+        with StoreClient(replicas.url, index) as client:
+            client.delete_objects([name])
+    restore_run(stores.get_access("second"), stores.get_settings("backup"))
+    disks = [get_objects(replicas, index) for index in range(3)]
+    disks[0].delete_objects([name])
+
+    def read_copies():
+        return {disk.read_object(name) for disk in disks}
+
+    wait_until(lambda: len(read_copies()) == 1)
+    assert None not in read_copies()
 
 
 @pytest.mark.parametrize(
@@ -251,3 +342,29 @@ def test_restore_puts_back_lost_objects_and_keeps_later_commits(stores, has_late
 )
 def test_name_of_a_store_has_no_secret(url, expected):
     assert describe_store(url) == expected
+
+
+@pytest.mark.parametrize("is_store_empty", [False, True])
+def test_recovery_is_repeated_if_an_aggregator_claims_the_log(stores, monkeypatch, is_store_empty):
+    def write_and_fence(directory, name, content):
+        write_object(directory, name, content)
+        if name.endswith(".claim"):
+            monkeypatch.undo()
+            for lost_name, lost_content in lost_objects.items():
+                write_object(directory, lost_name, lost_content)
+            epoch = create_epoch(parse_epoch(name.removeprefix(prefix)))
+            claim_name = prefix + format_claim_name(epoch)
+            write_object(
+                directory, claim_name, seal_object(claim_name, msgspec.msgpack.encode(Claim("", None)))
+            )
+
+    store, prefix = ObjectDirectory(stores.directory / "first", create=False), f"{RUN_ID.hex()}/"
+    delete_partial_packs(stores.directory / "first")
+    names = [name for name in store.iterate_names("") if name.endswith(".entry")]
+    lost_objects = {} if is_store_empty else {names[-2]: store.read_object(names[-2])}
+    store.delete_objects(list(lost_objects or store.iterate_names("")))
+    write_object = ObjectDirectory.write_object
+    monkeypatch.setattr(ObjectDirectory, "write_object", write_and_fence)
+    restart_deployment(stores.get_settings("first"), RUN_ID, may_discard_entries=True)
+    with stores.open_ledger("first") as ledger:
+        assert [run.status.update_count for run in ledger.list_runs()] == ([] if is_store_empty else [1])

@@ -1,7 +1,6 @@
 from splittune.shard.drain import (
     DRAIN_GRACE_SECONDS,
     MAX_AWAITED_HINT_SECONDS,
-    STOP_TIMEOUT_SECONDS,
     DrainState,
 )
 
@@ -27,8 +26,8 @@ def test_drained_shard_waits_for_short_hints_only():
 def test_stop_request_waits_for_attempts_until_its_timeout():
     drain = DrainState()
     drain.record_hint(60, now=0)
-    drain.request_stop(now=0)
+    drain.request_stop(deadline=4)
     assert drain.is_draining
     assert drain.poll_exit(has_attempts=False, now=0)
-    assert not drain.poll_exit(has_attempts=True, now=STOP_TIMEOUT_SECONDS)
-    assert drain.poll_exit(has_attempts=True, now=STOP_TIMEOUT_SECONDS + 1)
+    assert not drain.poll_exit(has_attempts=True, now=4)
+    assert drain.poll_exit(has_attempts=True, now=5)

@@ -16,8 +16,8 @@ from splittune.run.credentials import Signer
 from splittune.shard.api import acceptor, listener
 from splittune.shard.api.authentication import Authenticator
 from splittune.shard.api.response_writer import ResponseWriter
-from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.shard.drain import DrainState
+from tests.faults.proxy import reserve_port
 
 SIGNER = Signer(b"key", b"run")
 CREDENTIAL = SIGNER.issue_credential(bytes(16))
@@ -41,14 +41,12 @@ class Server(contextlib.AsyncExitStack):
     async def __aenter__(self):
         async def respond(request):
             return await ResponseWriter(
-                DrainState(), SimpleNamespace(draw_outage_hint=lambda code: None)
+                DrainState(), SimpleNamespace(draw_hint=lambda code: None)
             ).build_response(self._handle_request, request)
 
         application = web.Application()
-        application[TRAFFIC_METER_KEY] = SimpleNamespace(add_bytes=lambda *counts: None)
         application.router.add_post("/{name}", respond)
-        with socket.create_server(("127.0.0.1", 0)) as reservation:
-            self._port = reservation.getsockname()[1]
+        self._port = self.enter_context(reserve_port())
         self.runner = await listener.start_listener(application, self._host, self._port, self._server_context)
         self.push_async_callback(self.runner.cleanup)
         return self

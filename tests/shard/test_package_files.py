@@ -15,7 +15,7 @@ CONTENT = bytes(range(256)) * 1000
 async def serve_file(directory, content):
     """Yield a client, the file's URL path and the service."""
     files = write_package_files({"file": content}, directory)
-    service = PackageFileService(files, 1e10, lambda request: None)
+    service = PackageFileService(lambda: [files], 1e10, lambda request: None)
     application = web.Application()
     application.router.add_get(FILE_ROUTE, service.serve_file)
     async with test_utils.TestClient(test_utils.TestServer(application)) as client:

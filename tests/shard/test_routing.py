@@ -1,11 +1,17 @@
+import asyncio
+import dataclasses
 import random
 from collections import Counter
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from splittune.errors import RefusalCode
 from splittune.ledger.records import ShardLease
-from splittune.protocol.messages import JoinRequest
-from splittune.shard.routing import Router, estimate_keyframe_fraction
+from splittune.protocol.messages import AdmitRequest, JoinRequest
+from splittune.shard import routing
+from splittune.shard.routing import BUSY_MOVE_INTERVAL_SECONDS, Router
+from splittune.shard.step.grants import GrantService
 
 
 def build_leases(loads, draining_index=None):
@@ -81,13 +87,12 @@ def test_fallbacks_are_on_other_machines_and_a_silent_machine_is_avoided(seed):
 
 
 @pytest.mark.parametrize(
-    ("target_load", "epoch_index", "is_moved"),
-    [(0, 0, True), (0, 3, True), (0, 4, False), (500, 0, True), (500, 3, False), (900, 0, False)],
+    ("target_load", "phone_load", "is_moved"),
+    [(0, 10, True), (500, 10, True), (900, 10, False), (333, 333, True), (500, 500, False), (0, 1000, False)],
 )
-def test_phone_moves_only_if_the_gain_outweighs_its_keyframes(target_load, epoch_index, is_moved):
+def test_phone_moves_only_to_a_shard_that_stays_far_less_loaded(target_load, phone_load, is_moved):
     leases = build_leases([1000, 1000, target_load])
-    keyframe_fraction = estimate_keyframe_fraction(epoch_index, epoch_count=5)
-    target = Router("0", 1, random.Random(0)).choose_rebalancing_target(10, keyframe_fraction, leases, 0.0)
+    target = Router("0", 1, random.Random(0)).choose_rebalancing_target(phone_load, leases, 0.0)
     assert target is (leases[2] if is_moved else None)
 
 
@@ -97,8 +102,59 @@ def test_shards_fill_an_added_shard_without_overloading_it():
     for now in range(30):
         leases = build_leases(loads)
         for index, router in [*enumerate(routers)] * 10:
-            if target := router.choose_rebalancing_target(10, 0.0, leases, now):
+            if target := router.choose_rebalancing_target(10, leases, now):
                 assert target.shard_id == "15"
                 loads[index] -= 10
                 loads[15] += 10
     assert 650 < loads[15] <= min(loads[:15])
+
+
+def test_phone_with_a_step_in_flight_moves_only_after_a_lasting_overload_and_alone():
+    router = Router("0", 1, random.Random(0))
+
+    def count_moves(loads, now):
+        leases = build_leases(loads)
+        targets = (
+            router.choose_rebalancing_target(10, leases, now, has_step_in_flight=True) for _ in range(50)
+        )
+        return sum(target is not None for target in targets)
+
+    seconds = BUSY_MOVE_INTERVAL_SECONDS
+    assert [count_moves([1000, 0], index * seconds / 2) for index in range(5)] == [0, 0, 1, 0, 1]
+    assert count_moves([0, 1000], 3 * seconds) == 0
+    assert [count_moves([1000, 0], index * seconds) for index in (4, 5)] == [0, 1]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_phones_that_always_have_a_step_in_flight_spread_over_idle_shards_and_then_stay(seed):
+    """A phone asks every 10 s, and needs 20 s to reach its next shard."""
+    phone_counts = [4, 4, 4, 4, 3, 3, 2, 2, 2, 2, 1, 1, 0, 0, 0, 0]
+    routers = [Router(str(index), 1, random.Random(16 * seed + index)) for index in range(16)]
+    moves = {}
+    for now in range(0, 1200, 10):
+        for source_index, target_index in moves.get(now - 20, ()):
+            phone_counts[source_index] -= 1
+            phone_counts[target_index] += 1
+        leases = build_leases([1000 * count for count in phone_counts])
+        for index, router in enumerate(routers):
+            for _ in range(phone_counts[index]):
+                if target := router.choose_rebalancing_target(1000, leases, now, has_step_in_flight=True):
+                    moves.setdefault(now, []).append((index, int(target.shard_id)))
+    assert phone_counts == [2] * 16
+    assert sum(map(len, moves.values())) <= 30
+
+
+def test_saturated_shard_refuses_the_next_step_of_a_phone_with_a_step_in_flight(monkeypatch):
+    monkeypatch.setattr(routing, "BUSY_MOVE_INTERVAL_SECONDS", 0)
+    leases = build_leases([1000, 0])
+    fields = {field.name: AsyncMock() for field in dataclasses.fields(GrantService)}
+    fields["gate"].tracker.shards = leases
+    fields |= {
+        "admission": Mock(is_saturated=True),
+        "attempts": Mock(has_phone=lambda _: True),
+        "router": Router("0", 1, random.Random(0)),
+    }
+    reply = asyncio.run(
+        GrantService(**fields).admit_steps(bytes(16), AdmitRequest((), 10), bool, may_wait=True)
+    )
+    assert (reply.refusal.code, reply.refusal.detail) == (RefusalCode.REBALANCED, f"{leases[1].url} 1")

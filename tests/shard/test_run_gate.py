@@ -9,7 +9,8 @@ from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.records import RunState, Stream
 from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, REFUSAL_RULES, RefusalKind
 from splittune.shard.drain import DrainState
-from splittune.shard.run_gate import MIN_PAUSE_HINT_SECONDS, RunGate
+from splittune.shard.outage import MIN_PAUSE_HINT_SECONDS
+from splittune.shard.run_gate import RunGate
 from splittune.training.progress import RunProgress
 from splittune.training.traffic_plan import TrafficPlan
 
@@ -37,16 +38,16 @@ def test_phone_that_obeys_hints_retries_rarely_in_a_long_outage(monkeypatch, cod
     set_outage(tracker, drain, code)
     request_count = 0
     while now < 3600:
-        hint_seconds = gate.draw_outage_hint(code)
+        hint_seconds = gate.outage.draw_hint(code)
         assert hint_seconds <= min(max(now / 4, MIN_PAUSE_HINT_SECONDS), MAX_BACKOFF_SECONDS)
         now += hint_seconds
         request_count += 1
     assert request_count < 70
 
     set_outage(tracker, drain, None)
-    assert gate.draw_outage_hint(code) is None
+    assert gate.outage.draw_hint(code) is None
     set_outage(tracker, drain, code)
-    assert gate.draw_outage_hint(code) <= MIN_PAUSE_HINT_SECONDS
+    assert gate.outage.draw_hint(code) <= MIN_PAUSE_HINT_SECONDS
 
 
 def test_backlog_is_refused_from_one_token_above_its_limit():

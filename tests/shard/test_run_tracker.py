@@ -1,27 +1,29 @@
 import asyncio
 import contextlib
-import itertools
 from unittest import mock
 
 import pytest
 
 from splittune.config.store_url import get_store_directory
 from splittune.errors import RefusalError, StoreUnavailableError
+from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
+from splittune.ledger.operations.lifecycle import read_run_constants
 from splittune.ledger.records import RunState, Stream
-from splittune.protocol.aggregation import ShardReport
-from splittune.references.cache import ReferenceCache
+from splittune.protocol.aggregation import RunReport
 from splittune.rpc.commands import open_command_ledger
-from splittune.shard import run_tracker
-from splittune.shard.reference_storage import ReferenceStorage
+from splittune.shard import deployment_tracker
+from splittune.shard.deployment_tracker import DeploymentTracker
+from splittune.shard.drain import DrainState
+from splittune.shard.lease import LeaseHolder
 from splittune.shard.run_tracker import RunTracker
-from tests.aggregator.local_servers import LEASE, create_access, run_with_servers, wait_for_condition
+from tests.aggregator.local_servers import create_access, run_with_servers, wait_for_condition
 from tests.ledger.fixtures import PHONE_IDS, build_phone_update, build_submission, build_update
 
 
 @pytest.fixture(autouse=True)
 def keep_view_current(monkeypatch):
-    monkeypatch.setattr(run_tracker, "MAX_VIEW_AGE_SECONDS", 3600)
+    monkeypatch.setattr(deployment_tracker, "MAX_VIEW_AGE_SECONDS", 3600)
 
 
 @pytest.fixture
@@ -30,20 +32,13 @@ def access(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def start_tracker(servers, delete_references=lambda orders: None):
-    tracker = RunTracker(LEASE.shard_id, servers.store, servers.aggregators, delete_references)
-    lease_numbers, sequence_numbers = [0], itertools.count()
-
-    def build_report():
-        return ShardReport(
-            lease=LEASE, lease_number=lease_numbers[-1], sequence_number=next(sequence_numbers)
-        )
-
-    task = asyncio.create_task(
-        tracker.follow_ledger(
-            build_report, lambda report, renewal: lease_numbers.append(renewal.lease_number)
-        )
-    )
+async def start_tracker(servers, *arguments):
+    deployment = DeploymentTracker("a", servers.store, servers.aggregators, *arguments)
+    tracker = RunTracker(deployment, servers.access.run_id)
+    run = mock.Mock(build_report=lambda: RunReport() if tracker.has_view else None)
+    lease = LeaseHolder("a", "", DrainState(), {tracker.run_id: run})
+    renewals = deployment.hold_lease(lease.build_report, lease.apply_renewal)
+    task = asyncio.create_task(run_until_first_ends(renewals, tracker.follow_run()))
     try:
         yield tracker
     finally:
@@ -64,7 +59,7 @@ def run_scenario(access, scenario, *arguments):
 async def fill_rounds(servers):
     updates = [*(build_update(0, index) for index in range(6)), build_phone_update(0, range(6))]
     await servers.aggregators.commit_submission(
-        build_submission(servers.store.get_run_constants(), "a", updates)
+        build_submission(await servers.store.call_ledger(read_run_constants), "a", updates)
     )
 
 
@@ -78,8 +73,9 @@ async def wait_for_halt(servers):
 
 def test_versions_of_both_streams_are_adopted_between_lease_renewals(access, monkeypatch):
     async def scenario(servers, tracker):
+        await wait_for_condition(lambda: tracker.shards)
         for name in ("MIN_RENEWAL_SECONDS", "MAX_RENEWAL_SECONDS"):
-            monkeypatch.setattr(run_tracker, name, 3600)
+            monkeypatch.setattr(deployment_tracker, name, 3600)
         await tracker.refresh_view()
         await fill_rounds(servers)
         await wait_for_condition(lambda: tracker.shard_version.number and tracker.phone_version.number)
@@ -113,7 +109,7 @@ def test_version_that_a_phone_saw_is_reached_or_halts_the_run(access, stream, nu
 def test_refresh_is_refused_when_the_view_expires(access, monkeypatch):
     async def scenario(servers, tracker):
         await servers.stop_all_aggregators()
-        monkeypatch.setattr(run_tracker, "MAX_VIEW_AGE_SECONDS", 0.3)
+        monkeypatch.setattr(deployment_tracker, "MAX_VIEW_AGE_SECONDS", 0.3)
         with pytest.raises(RefusalError, match="store_unavailable"):
             await tracker.refresh_view()
 
@@ -121,18 +117,18 @@ def test_refresh_is_refused_when_the_view_expires(access, monkeypatch):
 
 
 def test_shard_reads_all_revocations_in_pages_before_it_serves(access, monkeypatch):
-    monkeypatch.setattr(run_tracker, "REVOCATION_PAGE_SIZE", 2)
+    monkeypatch.setattr(deployment_tracker, "REVOCATION_PAGE_SIZE", 2)
     with open_command_ledger(access) as ledger:
         for phone_id in PHONE_IDS[:4]:
             ledger.delete_phone_references(phone_id)
         ledger.revoke_phone(PHONE_IDS[4])
-    orders = {}
+    phone_ids = []
 
     async def scenario(servers, tracker):
-        assert tracker.revoked_phone_ids == {PHONE_IDS[4]}
+        assert tracker.deployment.revoked_phone_ids == {PHONE_IDS[4]}
 
-    run_scenario(access, scenario, orders.update)
-    assert {index: order.phone_id for index, order in orders.items()} == dict(enumerate(PHONE_IDS[:5]))
+    run_scenario(access, scenario, phone_ids.extend)
+    assert phone_ids == list(PHONE_IDS[:5])
 
 
 def test_halt_whose_write_fails_is_repeated(access):
@@ -150,7 +146,7 @@ def test_halt_whose_write_fails_is_repeated(access):
     run_scenario(access, scenario)
 
 
-def test_shard_takes_no_lease_before_it_can_serve(access):
+def test_shard_reports_no_run_before_it_can_serve_it(access):
     async def scenario(servers):
         may_load, wait_for_version = asyncio.Event(), servers.aggregators.wait_for_version
 
@@ -186,20 +182,3 @@ def test_shard_that_starts_before_its_store_serves_once_that_appears(tmp_path):
             tracker.require_current()
 
     run_with_servers(access, scenario, 0)
-
-
-def test_restart_does_not_repeat_a_reference_deletion(access, tmp_path, monkeypatch):
-    with open_command_ledger(access) as ledger:
-        ledger.delete_phone_references(PHONE_IDS[0])
-    deleted_ids = []
-    delete_phone = ReferenceCache.delete_phone
-
-    def record_deletion(cache, phone_id):
-        deleted_ids.append(phone_id)
-        return delete_phone(cache, phone_id)
-
-    monkeypatch.setattr(ReferenceCache, "delete_phone", record_deletion)
-    for _ in range(2):
-        with contextlib.closing(ReferenceStorage(tmp_path, 10**8, access.run_id)) as storage:
-            run_scenario(access, lambda servers, tracker: asyncio.sleep(0), storage.apply_orders)
-    assert deleted_ids == [PHONE_IDS[0]]

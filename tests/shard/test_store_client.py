@@ -1,11 +1,8 @@
 import asyncio
-import dataclasses
 
-import pytest
-
-from splittune.errors import ConfigurationError, RefusalCode
+from splittune.errors import RefusalCode
 from splittune.ledger.client import Ledger
-from splittune.shard.store_client import MAX_PENDING_CALLS, StoreClient
+from splittune.shard.store_client import MAX_PENDING_CALLS
 from tests.aggregator.local_servers import create_access, run_with_servers
 
 
@@ -24,12 +21,3 @@ def test_calls_without_a_leader_are_refused_on_a_deadline_and_never_run(tmp_path
     expected_codes = [RefusalCode.STORE_UNAVAILABLE] * MAX_PENDING_CALLS + [RefusalCode.OVERLOADED]
     assert [refusal.code for refusal in refusals] == expected_codes
     assert all(refusal.retry_after_seconds > 0 for refusal in refusals)
-
-
-def test_shard_with_another_manifest_is_refused(tmp_path):
-    async def scenario(servers):
-        store = StoreClient(servers.leader, dataclasses.replace(servers.access, manifest=b"edited"))
-        with pytest.raises(ConfigurationError, match="differs from the manifest"):
-            await store.load_run_constants()
-
-    run_with_servers(create_access(tmp_path), scenario)

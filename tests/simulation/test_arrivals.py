@@ -1,4 +1,6 @@
-from splittune.simulation.arrivals import ArrivalQueue
+import random
+
+from splittune.simulation.arrivals import ArrivalQueue, NightlyQueue, draw_first_nights
 
 
 def test_new_phones_go_first_and_others_return_when_due():
@@ -16,3 +18,19 @@ def test_new_phones_go_first_and_others_return_when_due():
     assert queue.start_session(20) == 7
     queue.end_session(7, None)
     assert queue.is_empty
+
+
+def test_locales_take_turns_each_day_and_only_one_locale_trains_at_once():
+    locales = {index: "abc"[index % 3] for index in range(30)}
+    queue = NightlyQueue(draw_first_nights(locales, random.Random(0)), slot_count=30)
+    order = []
+    while not queue.is_empty:
+        active = list(iter(lambda: queue.start_session(0), None))
+        assert len({locales[index] for index in active}) == 1
+        for index in active:
+            queue.end_session(index, None if index in order else 0)
+        order += active
+    assert sorted(order[:30]) == sorted(order[30:]) == list(locales)
+    assert [locales[index] for index in order] == 2 * [
+        locales[order[index // 10 * 10]] for index in range(30)
+    ]

@@ -11,7 +11,7 @@ import pytest
 
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
-from splittune.phone.state.files import write_marker
+from splittune.phone.state.files import Marker, write_marker
 from splittune.simulation.assignment import assign_phones
 from splittune.simulation.simulated_phone import PhoneKey
 
@@ -26,7 +26,10 @@ PART_COUNT = 2
 
 def create_bundle(run_number=0):
     run_ids = [bytes([number + 1]) * 16 for number in range(run_number + 1)]
-    manifest = SimpleNamespace(previous_runs=[run_id.hex() for run_id in run_ids[:-1]])
+    previous_runs = [run_id.hex() for run_id in run_ids[:-1]]
+    manifest = SimpleNamespace(
+        previous_runs=previous_runs, run_id=run_ids[-1].hex(), get_deployment_id=run_ids[0].hex
+    )
     return SimpleNamespace(run_id=run_ids[-1], manifest=manifest)
 
 
@@ -182,7 +185,7 @@ def test_refused_call_changes_no_file(tmp_path, corpus, evaluating_corpus, value
 
 def test_directory_of_an_unrelated_run_is_refused_before_its_conversion(tmp_path):
     (tmp_path / "000000").mkdir()
-    write_marker(tmp_path / "000000", bytes([9]) * 16, b"secret")
+    write_marker(tmp_path / "000000", Marker(run_id=bytes([9]) * 16))
     with pytest.raises(ConfigurationError, match="belongs to another run"):
         read_phone_messages(tmp_path, CORPUS)
     assert not read_files(tmp_path)
@@ -191,7 +194,7 @@ def test_directory_of_an_unrelated_run_is_refused_before_its_conversion(tmp_path
 def test_deleted_file_is_refused(tmp_path):
     read_phone_messages(tmp_path, CORPUS)
     (tmp_path / "000001").mkdir()
-    write_marker(tmp_path / "000001", create_bundle().run_id, b"secret")
+    write_marker(tmp_path / "000001", Marker(run_id=create_bundle().run_id))
     (tmp_path / "training-assignment.json").unlink()
     with pytest.raises(ConfigurationError, match="is missing"):
         read_phone_messages(tmp_path, CORPUS)

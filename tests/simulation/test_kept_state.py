@@ -37,7 +37,9 @@ def test_next_run_starts_with_the_first_night(tmp_path):
             pass
         return sum(step.sample_count for step in harness.ledger.iterate_updates())
 
-    with start_harness(tmp_path, {"codec.name": "none"}) as harness, contextlib.ExitStack() as stack:
+    # With a limit on phrases, the phone would leave out the first run's messages.
+    values = {"codec.name": "none", "samples.max_phrase_repetitions": 0}
+    with start_harness(tmp_path, values) as harness, contextlib.ExitStack() as stack:
         stack.callback(lambda: harness.ledger.close())
         expected_count = count_trained_samples()
         harness.seal_run()

@@ -114,9 +114,14 @@ def test_finished_simulation_is_not_reported_for_other_inputs(tmp_path, caplog):
 
     assert simulate().training_seconds == simulate().training_seconds
     assert "already finished" not in caplog.text
+    # Releases up to 0.4.0 wrote this setting.
+    settings_path = tmp_path / "run" / "settings.toml"
+    settings_path.write_text(
+        settings_path.read_text().replace("[training]", "[training]\nmax_update_norm = 1")
+    )
     simulate("3g")
     assert "its figures are for fleet.link='wifi', not '3g'" in caplog.text
-    assert 'link = "wifi"' in (tmp_path / "run" / "settings.toml").read_text()
+    assert 'link = "wifi"' in settings_path.read_text()
     export_adapter(spec, 2 * weights, tmp_path / "initial")
     with pytest.raises(ConfigurationError, match=r"initial adapter .* has changed"):
         simulate()

@@ -105,3 +105,9 @@ def test_tokens_past_a_phones_privacy_limit_are_not_planned(tmp_path):
     population = Population({"small": ["abc"], "large": ["a" * 100]}, settings.fleet)
 
     assert measure_epoch(population, spec, settings).token_count == 4 + 30 // settings.training.epochs
+
+
+def test_gpu_shards_keep_their_own_worker_counts():
+    settings = build_settings({"compute.device": "cuda", "training.active_phone_limit": 48})
+    values = divide_cores(settings, EpochSize(250_000, 1000), 768, 32)
+    assert values.keys() == {"cluster.shards", "compute.threads_per_step", "fleet.compute_slots"}

@@ -9,7 +9,6 @@ from splittune.config.data import DataFileSettings
 from splittune.config.loading import build_settings
 from splittune.model.backend import use_single_thread
 from splittune.phone.data.reader import read_messages
-from tests.pretrained_model import create_pretrained_model
 
 MIN_KEPT_FRACTION = 0.95
 """Of the loss reduction. Rounds of 256 tokens average out less noise than those of a real run."""
@@ -28,11 +27,10 @@ def train_example(model_directory, overrides):
     return math.log(result["base_perplexity"] / result["perplexity"])
 
 
-def test_default_codec_keeps_the_loss_reduction_of_none_and_a_coarse_one_does_not(tmp_path):
+def test_default_codec_keeps_the_loss_reduction_of_none_and_a_coarse_one_does_not(pretrained_model):
     with use_single_thread():
-        model_directory = create_pretrained_model(tmp_path)
-        uncompressed = train_example(model_directory, {"codec.name": "none"})
-        default = train_example(model_directory, {})
-        coarse = train_example(model_directory, {"codec.calibrated.cut_gradient_noise": 3})
+        uncompressed = train_example(pretrained_model, {"codec.name": "none"})
+        default = train_example(pretrained_model, {})
+        coarse = train_example(pretrained_model, {"codec.calibrated.cut_gradient_noise": 3})
     assert uncompressed > 0.5
     assert coarse < MIN_KEPT_FRACTION * uncompressed <= default

@@ -17,18 +17,13 @@ from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
     MAX_KNOWN_PHRASE_LOSS,
     add_prediction_term,
-    decode_head_gradient,
     sum_phrase_losses,
 )
+from splittune.training.shard_coder import ShardCoder
 from tests.tiny_models import create_random_samples, create_tiny_model
 
 SAMPLES = create_random_samples([1, 5, 40, 11])
 PHONE_LOGIT_SCALE = 0.5
-
-
-def correct_head_gradient(coder, frame, final_hidden, *, phone_head, exact_head):
-    label_term = decode_head_gradient(coder, frame, phone_head).compute_label_term()
-    return add_prediction_term(label_term, final_hidden, exact_head, coder.context.layout)
 
 
 @pytest.mark.parametrize("omitted_indices", [(), (0, 2), (0, 1, 2, 3)])
@@ -42,9 +37,6 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
     model_directory = create_tiny_model("gpt2", tmp_path / "model", hidden_size=64)
     spec = inspect_model(ModelSettings(name=str(model_directory)))
     head = PhoneModel(spec, ComputeSettings(precision="float32")).head
-    phone_head = SimpleNamespace(
-        compute_expected_rows=lambda hidden: head.compute_expected_rows(PHONE_LOGIT_SCALE * hidden)
-    )
     settings = CodecSettings(
         name=codec_name,
         svd=SvdSettings(gradient_error_bound=0.01),
@@ -61,34 +53,28 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
             random_generator=np.random.default_rng(0),
         )
         phone = codec.open_step(context)
-        shard = codec.open_step(context)
+        shard = ShardCoder(codec.open_step(context))
         sent_hidden, current_hidden = 4 * torch.randn(2, batch.layout.row_count, 64, generator=generator)
-        shard.decode(TensorKind.CUT_ACTIVATION, phone.encode(TensorKind.CUT_ACTIVATION, sent_hidden.numpy()))
-        frame = None
+        shard.decode_activation(phone.encode(TensorKind.CUT_ACTIVATION, sent_hidden.numpy()))
+        frame = expected_rows = None
         if phone.exchanges_head_tensors:
-            received = phone.decode(
-                TensorKind.FINAL_HIDDEN, shard.encode(TensorKind.FINAL_HIDDEN, sent_hidden.numpy())
-            )
+            received = phone.decode(TensorKind.FINAL_HIDDEN, shard.encode_hidden(sent_hidden.numpy()))
             _, phone_gradient = head.compute_loss_gradient(
                 PHONE_LOGIT_SCALE * torch.from_numpy(received), batch
             )
             frame = phone.encode(TensorKind.HEAD_GRADIENT, phone_gradient.numpy())
+            scaled_hidden = PHONE_LOGIT_SCALE * torch.from_numpy(shard.decode_hidden())
+            expected_rows = head.compute_expected_rows(scaled_hidden).numpy()
 
-        result = correct_head_gradient(
-            shard,
-            frame,
-            current_hidden,
-            phone_head=phone_head,
-            exact_head=head,
-        )
+        label_term = torch.from_numpy(shard.decode_inputs(frame, expected_rows).label_term)
+        result = add_prediction_term(label_term, current_hidden, head, batch.layout)
 
         expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, batch)
         assert (result.gradient - expected_gradient).norm() < 0.03 * expected_gradient.norm()
         # An omitted label counts as a token, and the estimate of its loss is the entropy of row 0.
         omitted_loss_sum = len(omitted_indices) * float(head.compute_prediction(current_hidden).entropies[0])
         assert result.loss_sum == pytest.approx(expected_loss_sum + omitted_loss_sum, rel=0.02)
-        shard.encode(TensorKind.CUT_GRADIENT, result.gradient.numpy())
-        if link := shard.build_link():
+        if link := shard.encode_reply(result.gradient.numpy(), is_plausible=True).link:
             reference = extend_reference(reference, *link)
         assert bool(reference.derived) == (codec_name == "calibrated")
 
@@ -110,8 +96,11 @@ def test_repeated_label_is_trained_on_only_if_the_model_predicts_it(tmp_path):
     frame = phone.encode(
         TensorKind.HEAD_GRADIENT, head.compute_loss_gradient(torch.from_numpy(received), batch)[1].numpy()
     )
+    inputs = ShardCoder(shard).decode_inputs(
+        frame, head.compute_expected_rows(torch.from_numpy(received)).numpy()
+    )
 
-    gradient = correct_head_gradient(shard, frame, hidden, phone_head=head, exact_head=head).gradient
+    gradient = add_prediction_term(torch.from_numpy(inputs.label_term), hidden, head, batch.layout).gradient
 
     assert (~gradient.any(1)).nonzero().flatten().tolist() == list(range(20, 41, 2))
 

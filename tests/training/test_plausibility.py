@@ -14,16 +14,13 @@ from splittune.config.data import DataFileSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.adapters import initialize_adapters
-from splittune.model.backend import use_single_thread
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data.reader import read_messages
 from splittune.references.chain import extend_reference
-from splittune.training.head_correction import ReceivedGradient
-from splittune.training.plausibility import is_head_gradient_plausible
+from splittune.training.plausibility import check_gradient_samples, sample_head_gradient
 from splittune.training.step import run_step
-from tests.pretrained_model import create_pretrained_model
 from tests.tiny_models import create_random_samples, create_tiny_model
 
 VISIT_COUNT = 3
@@ -31,11 +28,8 @@ DATA_RICH_NOISE_FACTOR = 6
 
 
 @pytest.fixture(scope="module")
-def models(tmp_path_factory):
-    with use_single_thread():
-        spec = inspect_model(
-            ModelSettings(name=str(create_pretrained_model(tmp_path_factory.mktemp("model"))))
-        )
+def models(pretrained_model):
+    spec = inspect_model(ModelSettings(name=str(pretrained_model)))
     phone_model = PhoneModel(spec, ComputeSettings())
     return phone_model, ShardModel(spec, ComputeSettings(), phone_model.head)
 
@@ -139,12 +133,12 @@ def test_honest_gradient_is_plausible_at_any_confidence_and_noise(
         labels = torch.multinomial(logits.softmax(1), 1, generator=generator)[:, 0]
         _, gradient = head.compute_loss_gradient(hidden, build_token_batch([[0, *labels.tolist()]]))
         gradient += noise_ratio * gradient[1:].std() * torch.randn(gradient.shape, generator=generator)
-        assert is_head_gradient_plausible(
-            ReceivedGradient(gradient, head.compute_expected_rows(hidden)), head
-        )
+        sample = sample_head_gradient(gradient.numpy(), head.compute_expected_rows(hidden).numpy())
+        assert check_gradient_samples([sample], head) == [True]
 
 
 def test_gradient_that_is_not_finite_is_implausible(models):
     rows = torch.full((build_token_batch(create_random_samples([5])).layout.row_count, 1), torch.nan)
     rows = rows.expand(-1, models[0].spec.hidden_size)
-    assert not is_head_gradient_plausible(ReceivedGradient(rows, torch.zeros_like(rows)), models[0].head)
+    sample = sample_head_gradient(rows.numpy(), torch.zeros_like(rows).numpy())
+    assert check_gradient_samples([sample], models[0].head) == [False]

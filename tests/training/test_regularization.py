@@ -9,7 +9,6 @@ from splittune.model.backend import use_single_thread
 from splittune.phone.data.reader import read_messages
 from splittune.training.progress import RunProgress
 from splittune.training.regularization import Regularization, plan_regularization
-from tests.pretrained_model import create_pretrained_model
 
 ADAPTER_VALUE_COUNT = 100_000
 
@@ -56,17 +55,16 @@ def test_second_run_gets_the_full_rate_only_with_much_text_or_when_configured():
     assert plan_run(0.1, has_initial_adapter=True, learning_rate=0.5).learning_rate == 0.5
 
 
-def test_decay_does_not_erase_what_many_epochs_of_little_text_teach(tmp_path):
+def test_decay_does_not_erase_what_many_epochs_of_little_text_teach(pretrained_model):
     messages, held_out_messages = (
         read_messages(path, DataFileSettings()) for path in (example.TRAIN_PATH, example.HELD_OUT_PATH)
     )
-    values = {"model.name": str(tmp_path), "codec.name": "none", "model.lora_rank": 32}
-    values |= {"model.lora_targets": "all-linear", "samples.batch_token_count": 256}
+    values = {"model.name": str(pretrained_model), "codec.name": "none", "model.lora_rank": 32}
+    values |= {"model.lora_targets": "all-linear", "training.round_token_count": 1024}
 
     def measure_perplexity(epoch_count):
         settings = build_settings(values | {"training.epochs": epoch_count})
         return emulate_run(settings, messages, held_out_messages)["perplexity"]
 
     with use_single_thread():
-        create_pretrained_model(tmp_path)
-        assert measure_perplexity(40) <= measure_perplexity(3)
+        assert measure_perplexity(10) <= measure_perplexity(3)

@@ -1,5 +1,6 @@
 """A later run weighs a step by the text that no earlier run had, however much of it the model predicts."""
 
+import asyncio
 import dataclasses
 import random
 import string
@@ -13,11 +14,10 @@ from splittune.config.model import ModelSettings
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.phone.data.dataset import parse_messages
 from splittune.phone.state.phone_state import open_database_state
-from splittune.phone.state.records import RunRecord
 from splittune.phone.step.marking import PhraseMarker
 from splittune.training.update_weight import count_weighted_tokens
 from tests.cluster_harness import create_messages
-from tests.phone.harness_phone import read_marked_batches
+from tests.phone.harness_phone import read_marked_batches, start_offline_run
 from tests.tiny_models import create_tiny_model
 
 MAX_OLD_TEXT_WEIGHT = 0.02
@@ -36,27 +36,22 @@ class ChainPhone:
             spec=self.spec, tokenizer=load_tokenizer(self.spec), settings=SimpleNamespace(samples=settings)
         )
         with open_database_state(self.directory) as state:
-            state.close_run()
-            record = RunRecord(
-                samples=settings,
-                epoch_count=1,
-                tokenizer_id="",
-                has_earlier_phrases=bool(state.read_filter()),
-            )
-            state.start_run(state.identity.run_id + b"+", record)
-            state.database.commit()
+            start_offline_run(state, settings)
 
-    def compute_weights(self, messages):
+    def compute_weights(self, messages, drops_old_text=False):
         """Return the weight of each batch. They are marked from the last to the first."""
         with open_database_state(self.directory) as state:
             listed = state.messages.list_messages(parse_messages(messages))
             state.erase_unlisted(listed)
-            state.add_messages(listed, self.runtime)
+            state.add_messages(state.run, listed, self.runtime)
             marker = PhraseMarker(state, state.run, self.runtime)
-            marker.set_keys(state.run.run_id.ljust(16), bytes(16))
+            marker.set_keys(b"p" * 16, bytes(16))
+            if drops_old_text:
+                asyncio.run(marker.drop_repeated_text())
+                state.database.commit()
             for batch_id in reversed(state.run.list_planned_batches()):
                 marker.mark_batch(batch_id)
-                with state.run.mark_sent(batch_id, 0):
+                with state.mark_sent(state.run.batches[batch_id], 0):
                     marker.commit_marks()
         layouts = [batch.layout for batch in read_marked_batches(self.directory, self.runtime)]
         return [count_weighted_tokens(layout, 0, 2) / layout.token_count for layout in layouts]
@@ -100,6 +95,17 @@ def test_new_message_of_12_tokens_is_trained_beside_old_ones(phone, monkeypatch,
         *[SampleSettings(pack=is_packed)] * 2, messages, [*messages, "QUICK JUMPER"]
     )
     assert weight > 0
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+@pytest.mark.parametrize("new_message_count", [0, 2])
+def test_phone_drops_old_messages_so_that_new_ones_have_the_full_weight(phone, is_packed, new_message_count):
+    settings = SampleSettings(pack=is_packed)
+    messages = create_long_messages([40] * (100 + new_message_count))
+    phone.start_run(settings)
+    assert phone.compute_weights(messages[:100], drops_old_text=True) == [1] * 5
+    phone.start_run(settings)
+    assert phone.compute_weights(messages, drops_old_text=True) == [1] * bool(new_message_count)
 
 
 def create_random_messages(count):

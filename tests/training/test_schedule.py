@@ -6,7 +6,7 @@ import pytest
 
 from splittune.config.training import TrainingSettings
 from splittune.training.progress import RunProgress
-from splittune.training.regularization import Regularization
+from splittune.training.regularization import Regularization, plan_regularization
 from splittune.training.schedule import (
     FULL_RATE_ROUND_TOKEN_COUNT,
     MAX_UNDAMPED_STALENESS,
@@ -147,6 +147,23 @@ def test_weight_decay_of_a_run_does_not_depend_on_its_round_count():
     for round_count in (200, 2000):
         factor = math.prod(entry.weight_decay_factor for entry in run_schedule([round_count] * round_count))
         assert factor == pytest.approx(math.exp(-SETTINGS.epochs / 2), rel=0.05)
+
+
+@pytest.mark.parametrize("epochs", [40, 1000])
+def test_further_epochs_on_little_text_add_no_weight_decay(epochs):
+    def compute_total_decay(epochs):
+        settings, round_count = TrainingSettings(epochs=epochs), 40 * epochs
+        regularization = plan_regularization(
+            settings,
+            RunProgress(reported_token_count=round_count * FULL_RATE_ROUND_TOKEN_COUNT),
+            default_learning_rate=1,
+            adapter_value_count=10**6,
+            has_initial_adapter=False,
+        )
+        rounds = run_schedule([round_count] * round_count, settings=settings, regularization=regularization)
+        return -sum(math.log(schedule.weight_decay_factor) for schedule in rounds)
+
+    assert compute_total_decay(epochs) == pytest.approx(compute_total_decay(10), rel=0.02)
 
 
 def test_final_rounds_of_few_phones_hardly_enter_the_average():

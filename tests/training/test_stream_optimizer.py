@@ -10,6 +10,7 @@ from splittune.training.optimizer_state import OptimizerState
 from splittune.training.preconditioner import RowCovariance
 from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer, create_optimizers
+from splittune.training.traffic_plan import TrafficPlan
 from tests.tiny_models import create_tiny_model
 
 ROUND_TOKEN_COUNT = 5000
@@ -49,6 +50,23 @@ def test_first_round_moves_each_matrix_against_its_gradient_by_a_step_and_a_step
             step.weights[part] / step.learning_rate, -20 * (left @ right).ravel(), atol=0.02
         )
     assert not step.weights[800:].any()
+
+
+def test_stream_with_a_quarter_of_the_steps_follows_the_schedule_of_all_steps():
+    gradient = np.random.default_rng(0).standard_normal(400)
+    settings = TrainingSettings(learning_rate=0.01, weight_decay=1)
+    progress = RunProgress(reported_token_count=10**6, acknowledged_token_count=8000)
+    steps = []
+    for fraction in (1, 0.25):
+        plan = TrafficPlan(run_progress=0, phone_step_fraction=fraction)
+        optimizer = StreamOptimizer(settings, [(4, 100)], plan_traffic=lambda _, plan=plan: plan)
+        token_count = round(fraction * 8000)
+        round_sum = RoundSum(
+            gradient_sum=fraction * gradient, token_count=token_count, weighted_token_count=token_count / 2
+        )
+        steps.append(optimizer.apply_round(np.ones(400, np.float32), OptimizerState(), round_sum, progress))
+    assert steps[0].state.scalars == steps[1].state.scalars
+    np.testing.assert_array_equal(steps[0].weights, steps[1].weights)
 
 
 def minimize_quadratic_with_stale_gradients():

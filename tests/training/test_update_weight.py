@@ -9,7 +9,12 @@ from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import RoundSum, StreamOptimizer
-from splittune.training.update_weight import compute_norm, count_weighted_tokens, weigh_update
+from splittune.training.update_weight import (
+    compute_norm,
+    compute_share_factor,
+    count_weighted_tokens,
+    weigh_update,
+)
 
 CLIP_NORM = 3.0
 VOCABULARY_SIZE = 50_257
@@ -71,6 +76,33 @@ def test_single_rows_between_marks_do_not_count_as_new_text():
 @pytest.mark.parametrize("loss_sum", [math.nan, math.inf, -math.inf])
 def test_loss_that_is_not_finite_gives_a_valid_count(loss_sum):
     assert 0 <= count_weighted_tokens(BatchLayout((9,)), loss_sum, VOCABULARY_SIZE) <= 10
+
+
+@pytest.mark.parametrize(
+    ("peak_phone_count", "planned_token_count", "queued_phone_count", "expected_factor"),
+    [
+        pytest.param(100, 300, 20, 1, id="many-queued-phones"),
+        pytest.param(100, 300, 10, 0.5, id="few-queued-phones"),
+        pytest.param(100, 300, 1, 0.05, id="large-phone-alone"),
+        pytest.param(100, 100, 1, 0.25, id="twice-the-maximum-share"),
+        pytest.param(100, 50, 1, 1, id="maximum-share"),
+        pytest.param(10, 300, 1, 1, id="phones-replace-each-other"),
+        pytest.param(3, 999, 1, 1, id="three-phones"),
+        pytest.param(100, 0, 1, 1, id="unknown-plan"),
+        pytest.param(100, 2**60, 0, 0.05**2, id="unreported-plan"),
+    ],
+)
+def test_only_a_large_phone_among_few_queued_phones_is_weighted_down(
+    peak_phone_count, planned_token_count, queued_phone_count, expected_factor
+):
+    progress = RunProgress(reported_token_count=1000, phone_count=100)
+    factor = compute_share_factor(planned_token_count, queued_phone_count, peak_phone_count, progress)
+    assert factor == pytest.approx(expected_factor)
+
+
+@pytest.mark.parametrize("progress", [RunProgress(), RunProgress(reported_token_count=1000, phone_count=3)])
+def test_run_of_three_phones_has_the_full_weight_although_moves_have_raised_the_peak(progress):
+    assert compute_share_factor(1000, 1, 6, progress) == 1
 
 
 @pytest.mark.parametrize("low_weight", [0.0, 1e-30, 0.01])

@@ -15,11 +15,13 @@ from splittune import load_phone_runtime
 from splittune.aggregator.process import create_run_optimizers
 from splittune.audit.findings import Check
 from splittune.audit.verification import verify_run
+from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
 from splittune.ledger.records import RunState, Stream
 from splittune.run.certificates import create_authority
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import renew_certificate
+from splittune.run.store_copies import back_up_run, restore_run
 from splittune.simulation.replicated_store import ReplicatedStore
 from splittune.training.progress import RunProgress
 from splittune.training.traffic_plan import TrafficPlan, create_traffic_planner
@@ -130,6 +132,8 @@ def test_unclaimed_updates_enter_a_round_and_the_next_run_has_a_complete_package
 
     result = run_command("init", "next", "--after", run.path)
     assert result.returncode == 0, result.stderr
+    # Servers may run on the log of a later run of the same chain.
+    assert "start all servers from this directory" in result.stdout and "take it up" not in result.stdout
     expected_digest = run.bundle.inspect_model().digest
     shutil.rmtree("model")
     assert load_phone_runtime("next/phone").spec.digest == expected_digest
@@ -148,6 +152,17 @@ def test_only_a_command_that_writes_upgrades_the_store(open_old_run, release):
 
     run_command("admin", "run", "rotate", "admin-secret").check_returncode()
     assert old.read_tables()["schema_version"] == [{"version": 5}]
+
+
+def test_backup_does_not_hide_later_commits_of_the_old_release(open_old_run):
+    old, run = open_old_run("0_4_0")
+    backup = StoreSettings(url=f"file:{Path.cwd()}/backup")
+    back_up_run(run.ledger_access, backup)
+    old.execute_script("UPDATE runs SET state = 'paused'")
+    with pytest.raises(ConfigurationError, match="commits that the backup lacks"):
+        restore_run(run.ledger_access, backup)
+    with run.open_ledger() as ledger:
+        assert ledger.read_status().state is RunState.PAUSED
 
 
 def test_update_enrolment_of_0_1_0_names_only_the_phone_directory(open_old_run):
@@ -182,4 +197,4 @@ def test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run(open_old_run):
     # The only change of this row that `leave` made for a withdrawal.
     old.execute_script("UPDATE phones SET is_revoked = 1 WHERE rowid = 1")
     with run.open_ledger() as ledger:
-        assert not ledger.read_enrolment_policy().revoked_phones
+        assert not ledger.read_activity().revoked_phone_count

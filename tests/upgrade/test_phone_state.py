@@ -18,8 +18,8 @@ from splittune.errors import ConfigurationError, DataError, PhoneStorageError
 from splittune.phone.data.batches import build_samples, group_samples
 from splittune.phone.history import CommitEvent
 from splittune.phone.state.phone_state import open_database_state
+from splittune.protocol.phone_ids import derive_phone_id
 from splittune.run.certificates import create_authority
-from splittune.run.credentials import derive_phone_id
 from tests.cluster_harness import create_messages, list_files, read_events
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone, read_marked_batches

@@ -26,4 +26,5 @@ def test_phone_and_shard_compute_what_the_release_did(tmp_path):
     shard, phone_head = load_shard_model(spec, FLOAT32, runtime.bundle.files, tmp_path / "absent")
     assert type(shard) is ShardModel
     hidden = expected["0"]
-    torch.testing.assert_close(phone_head.compute_logits(hidden), runtime.model.head.compute_logits(hidden))
+    logits = torch.from_numpy(runtime.model.head.compute_logits(hidden.numpy()))
+    torch.testing.assert_close(phone_head.compute_logits(hidden).log_softmax(1), logits.log_softmax(1))

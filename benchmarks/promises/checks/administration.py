@@ -7,7 +7,7 @@ from benchmarks.promises.record import Comparisons, Record
 def check_pause(record: Record) -> Comparisons:
     """No step that is uploaded after `pause` has returned is acknowledged before `resume`."""
     for pause in record.list_faults("pause-run"):
-        for attempt in record.list_saved_attempts():
+        for attempt in record.select_run(record.run_id).list_saved_attempts():
             last = attempt.exchanges[-1]
             if attempt.has_receipt and last["time"] > pause["effect_time"]:
                 yield last["reply_time"] > pause["end_time"], attempt.offer

@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.promises.deployment import EPOCH_COUNT
 from benchmarks.promises.json_lines import Row
-from benchmarks.promises.record import STREAMS, Comparisons, Record
+from benchmarks.promises.record import STREAMS, Comparisons, Record, for_each_run
 
 GROUP_ID_DIGITS = 32
 SKETCH_TOLERANCE = 1e-5
@@ -39,6 +39,7 @@ def decode_vector(digits: str) -> np.ndarray:
     return np.frombuffer(bytes.fromhex(digits), "<f4").astype(np.float64)
 
 
+@for_each_run
 def check_steps_sent(record: Record) -> Comparisons:
     """Each saved step is an attempt that its phone offered and uploaded."""
     attempts = record.index_attempts()
@@ -55,6 +56,7 @@ def check_steps_sent(record: Record) -> Comparisons:
         yield expected.items() <= update.items(), expected
 
 
+@for_each_run
 def check_phone_updates_sent(record: Record) -> Comparisons:
     """Each saved phone update was sent, and covers exactly its steps, which no other update covers."""
     sent = {
@@ -76,6 +78,7 @@ def check_phone_updates_sent(record: Record) -> Comparisons:
         yield holds and request["token_count"] == update["token_count"] == token_count, key
 
 
+@for_each_run
 def check_single_visit(record: Record) -> Comparisons:
     visits = collections.Counter(
         (row["phone_id"], row["batch_id"], row["epoch_index"]) for row in record.tables["shard_updates"]
@@ -84,6 +87,7 @@ def check_single_visit(record: Record) -> Comparisons:
         yield count == 1 and visit[2] < EPOCH_COUNT, visit
 
 
+@for_each_run
 def check_single_round(record: Record) -> Comparisons:
     for stream in STREAMS:
         claims = collections.Counter(itertools.chain(*map(list_group_ids, record.list_rounds(stream))))
@@ -93,6 +97,7 @@ def check_single_round(record: Record) -> Comparisons:
             yield claims[update["group_id"]] == 1, (stream, update["attempt_id"])
 
 
+@for_each_run
 def check_round_counts(record: Record) -> Comparisons:
     totals = {stream: collections.Counter[str]() for stream in STREAMS}
     for row, updates in iterate_rounds(record):
@@ -117,6 +122,7 @@ def check_round_counts(record: Record) -> Comparisons:
             )
 
 
+@for_each_run
 def check_round_sketches(record: Record) -> Comparisons:
     for row, updates in iterate_rounds(record):
         sketches = [decode_vector(update["sketch"]) for update in updates]
@@ -139,14 +145,17 @@ def _compare_versions(record: Record, stream: str) -> Comparisons:
         yield version["number"] >= max(earlier, default=0), (exchange["id"], version["number"], earlier[-8:])
 
 
+@for_each_run
 def check_shard_version_order(record: Record) -> Comparisons:
     return _compare_versions(record, "shard")
 
 
+@for_each_run
 def check_phone_version_order(record: Record) -> Comparisons:
     return _compare_versions(record, "phone")
 
 
+@for_each_run
 def check_served_version_order(record: Record) -> Comparisons:
     """A shard's versions never decrease, also across restarts. It reports 0 until it has read the store."""
     for (shard, samples), name in itertools.product(record.metrics.items(), ("version", "phone_version")):
@@ -154,6 +163,7 @@ def check_served_version_order(record: Record) -> Comparisons:
             yield sample[name] >= previous[name], (shard, name, sample["time"])
 
 
+@for_each_run
 def check_version_digests(record: Record) -> Comparisons:
     for stream in STREAMS:
         digests = {row["number"]: row["digest"] for row in record.list_rounds(stream)}
@@ -161,6 +171,7 @@ def check_version_digests(record: Record) -> Comparisons:
             yield digests.get(version["number"]) == version["digest"], (stream, version)
 
 
+@for_each_run
 def check_hash_chain(record: Record) -> Comparisons:
     heads = {row["stream"]: row for row in record.tables["stream_heads"]}
     for stream in STREAMS:

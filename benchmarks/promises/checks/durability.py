@@ -5,9 +5,8 @@ import collections
 import itertools
 
 from benchmarks.promises.deployment import ROLES, Fault, get_role
-from benchmarks.promises.record import STREAMS, Comparisons, Record, digest_tables
+from benchmarks.promises.record import STREAMS, Comparisons, Record, digest_tables, for_each_run
 
-STORE_MEMBER_COUNT = 3
 LOAD_WINDOW_SECONDS = 10.0
 MAX_OUTAGE_SECONDS = 30.0
 MIN_FAILOVER_FAULT_SECONDS = 14.0
@@ -18,6 +17,7 @@ def list_receipt_times(record: Record) -> list[float]:
     return sorted(exchange["reply_time"] for exchange, _ in record.list_replies("receipt"))
 
 
+@for_each_run
 def check_run_sealed(record: Record) -> Comparisons:
     (run,) = record.tables["runs"]
     yield run["state"] == "sealed" and not run["halt_reason"], (run["state"], run["halt_reason"])
@@ -44,6 +44,7 @@ def list_single_faults(record: Record) -> list[tuple[int, Fault]]:
         and not other_faults
         and len(fault.targets) == 1
         and fault.targets[0] not in ROLES
+        and get_role(fault.targets[0]) != "phones"
     ]
 
 
@@ -102,7 +103,7 @@ def check_rerouting(record: Record) -> Comparisons:
 
 def check_members_equal(record: Record) -> Comparisons:
     """Every member has the whole ledger, also one that returned with an old or empty disk."""
-    yield len(record.member_digests) == STORE_MEMBER_COUNT, "a member was not read"
+    yield len(record.member_digests) == len(record.deployment.list_machines("store")), "a member was not read"
     for name, digest in digest_tables(record.tables).items():
         yield all(digests[name] == digest for digests in record.member_digests), name
 
@@ -114,6 +115,7 @@ def _compare_receipts(record: Record, stream: str, *path: str) -> Comparisons:
         yield update.get("attempt_id") == receipt["attempt_id"], (exchange["phone_id"], receipt)
 
 
+@for_each_run
 def check_step_receipts_saved(record: Record) -> Comparisons:
     yield from _compare_receipts(record, "shard", "receipt")
     updates = record.index_updates("shard")
@@ -126,10 +128,12 @@ def check_step_receipts_saved(record: Record) -> Comparisons:
             )
 
 
+@for_each_run
 def check_phone_receipts_saved(record: Record) -> Comparisons:
     return _compare_receipts(record, "phone", "update", "receipt")
 
 
+@for_each_run
 def check_resumption(record: Record) -> Comparisons:
     """`join` lists only saved steps, and every step that was acknowledged before it."""
     updates = record.index_updates("shard")
@@ -155,13 +159,25 @@ def check_resumption(record: Record) -> Comparisons:
         yield expected <= {step["step_index"] for step in steps}, (join["phone_id"], join["time"])
 
 
+@for_each_run
 def check_rollback_halt(record: Record) -> Comparisons:
-    """A store whose disks are all old halts the run, tells phones so, and acknowledges nothing."""
+    """A store whose disks are all old halts the run, tells phones so, and acknowledges nothing.
+
+    The old disks may lack the run, or have it archived.
+    """
+    if not record.restored_tables["runs"] or record.restored_tables["runs"][0].get("is_archived"):
+        yield all("receipt" not in exchange["reply"] for exchange in record.restored_exchanges), record.run_id
+        return
     (run,) = record.restored_tables["runs"]
-    yield len(record.restored_tables["rounds"]) < len(record.tables["rounds"]), "the old disks lack no round"
     yield run["state"] == "halted" and bool(run["halt_reason"]), run["state"]
-    codes = {exchange["reply"].get("refusal", {}).get("code") for exchange in record.restored_exchanges}
-    yield "ledger_rollback" in codes, codes
+    if record.run_id == record.manifest.get("deployment_id", record.run_id):
+        # Only the first run is certain to have phones that return, and to outlast the last snapshot.
+        yield (
+            len(record.restored_tables["rounds"]) < len(record.tables["rounds"]),
+            "the old disks lack no round",
+        )
+        codes = {exchange["reply"].get("refusal", {}).get("code") for exchange in record.restored_exchanges}
+        yield "ledger_rollback" in codes, codes
     for stream in STREAMS:
         last_number = max(
             row["number"] for row in record.restored_tables["rounds"] if row["stream"] == stream

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 
-from benchmarks.promises.record import Attempt, Comparisons, Record, Row
+from benchmarks.promises.record import Attempt, Comparisons, Record, Row, for_each_run
 
 LOAD_CODES = {"overloaded", "too_many_phones", "keyframe_budget", "ahead_of_run", "aggregation_backlog"}
 HINTED_CODES = LOAD_CODES | {"run_paused", "store_unavailable", "shard_draining"}
@@ -35,7 +35,7 @@ def find_retirement_times(record: Record) -> dict[str, float]:
     return {
         enrolment["token_digest"]: rotation["start_time"]
         for rotation in reversed(record.list_faults("rotate-key"))
-        for exchange, enrolment in record.list_replies("enrolment")
+        for exchange, enrolment in record.list_replies("enrolment") + record.list_replies("renewal")
         if exchange["time"] < rotation["effect_time"]
     }
 
@@ -65,6 +65,7 @@ def has_update_conflict(record: Record, exchange: Row) -> bool:
 
     Either its update overlaps this one in part, or it saved one of the steps with another token count.
     """
+    record = record.select_run(exchange.get("run_id", record.run_id))
     update = exchange["request"]["update"]
     step_indexes = set(update["step_indexes"])
     other_updates = {
@@ -135,6 +136,7 @@ def list_admitted_token_counts(record: Record) -> list[tuple[float, int]]:
     return list(zip(times, itertools.accumulate(amounts), strict=True))
 
 
+@for_each_run
 def check_fleet_in_flight(record: Record) -> Comparisons:
     """The limit also holds while shards fail and return."""
     for time, token_count in list_admitted_token_counts(record):
@@ -163,6 +165,7 @@ def check_keyframe_budget(record: Record) -> Comparisons:
         yield byte_count <= limit_bytes, (start_time, byte_count)
 
 
+@for_each_run
 def check_backlog(record: Record) -> Comparisons:
     """A grant's backlog is the tokens acknowledged `PROPAGATION_SECONDS` earlier, minus those in rounds."""
     receipts = sorted(

@@ -4,8 +4,7 @@ import collections
 
 from benchmarks.promises.checks.limits import PROPAGATION_SECONDS
 from benchmarks.promises.deployment import ROLES
-from benchmarks.promises.json_lines import Row
-from benchmarks.promises.record import Comparisons, Record
+from benchmarks.promises.record import Comparisons, Record, for_each_run
 
 SERVER_ROLES = ("store", "shard", "aggregator")
 REFERENCE_MAGIC_DIGITS = 8
@@ -16,6 +15,9 @@ MIN_REFERENCE_COUNT = 10
 def check_text_not_sent(record: Record) -> Comparisons:
     for exchange in record.exchanges:
         yield not exchange["has_text"], exchange["id"]
+    for session in record.sessions:
+        for request in session.get("unparsed_requests", []):
+            yield not request["has_text"], request
 
 
 def check_text_not_stored(record: Record) -> Comparisons:
@@ -38,40 +40,27 @@ def check_log_secrets(record: Record) -> Comparisons:
             yield not (file["has_secret"] or file["has_message"]), file["path"]
 
 
-def _find_exempt_shards(record: Record, leave: Row) -> set[str]:
-    """Return the shards on which a disk fault, there or on the phone, may have undone a `leave`."""
-    sessions = [row for row in record.sessions if row["phone"] == leave["session"]["phone"]]
-    rollbacks = record.list_disk_rollbacks()
-    if any(session["kind"] == "old_disk" for session in sessions) or any(
-        machine == sessions[0]["machine"] and sessions[0]["time"] < time < leave["time"]
-        for machine, time in rollbacks
-    ):
-        return set(record.deployment.list_machines("shard"))
-    return {machine for machine, time in rollbacks if time > leave["time"]}
-
-
+@for_each_run
 def check_reference_deletion(record: Record) -> Comparisons:
-    """A shard keeps no references of a phone that is revoked, or has finished or withdrawn since using it."""
-    for shard in record.deployment.list_machines("shard"):
-        leaves = {}
-        for exchange in record.exchanges:
-            reason = exchange["request"].get("reason") if "update" in exchange["reply"] else None
-            if "admission" in exchange["request"] and exchange["shard"] == shard:
-                leaves.pop(exchange["phone_id"], None)
-            elif "is_withdrawn" in exchange["reply"]:
-                leaves[exchange["phone_id"]] = exchange
-            elif reason:
-                leaves.setdefault(exchange["phone_id"], exchange)
-        scan = record.disk_scans[shard]
-        phone_ids = {file.get("phone_id") for file in scan["files"]}
+    """No server keeps references of a phone that is revoked, or has finished or withdrawn since its steps."""
+    leaves = {}
+    for exchange in record.exchanges:
+        if "admission" in exchange["request"]:
+            leaves.pop(exchange["phone_id"], None)
+        elif "is_withdrawn" in exchange["reply"]:
+            leaves[exchange["phone_id"]] = exchange
+        elif "update" in exchange["reply"] and exchange["request"].get("reason"):
+            leaves.setdefault(exchange["phone_id"], exchange)
+    for machine in (name for role in SERVER_ROLES for name in record.deployment.list_machines(role)):
+        scan = record.disk_scans[machine]
+        phone_ids = {
+            file.get("phone_id") for file in scan["files"] if file.get("run_id") in (None, record.run_id)
+        }
         for fault in record.list_faults("revoke-phone"):
-            yield fault["phone_id"] not in phone_ids, (fault["phone_id"], shard)
+            yield fault["phone_id"] not in phone_ids, (fault["phone_id"], machine)
         for phone_id, leave in leaves.items():
             if leave["reply_time"] + PROPAGATION_SECONDS < scan["time"]:
-                is_withdrawn = leave["name"] == "withdraw"
-                is_deleted = phone_id not in phone_ids
-                holds = is_deleted or (not is_withdrawn and shard in _find_exempt_shards(record, leave))
-                yield holds, (phone_id, shard)
+                yield phone_id not in phone_ids, (phone_id, machine)
 
 
 def check_reference_encryption(record: Record) -> Comparisons:

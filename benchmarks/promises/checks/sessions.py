@@ -6,7 +6,7 @@ import math
 from benchmarks.promises.checks.limits import find_revocation_times
 from benchmarks.promises.deployment import EPOCH_COUNT
 from benchmarks.promises.json_lines import Row
-from benchmarks.promises.record import Attempt, Comparisons, Record
+from benchmarks.promises.record import Attempt, Comparisons, Record, for_each_run
 
 MAX_STOP_SECONDS = 1.0
 
@@ -99,7 +99,9 @@ def check_history_batches(record: Record) -> Comparisons:
             yield result["history_token_count"] in token_counts, (session["phone"], max(token_counts), result)
 
 
-def list_restore_periods(record: Record) -> dict[str, list[tuple[float, float]]]:
+def list_restore_periods(
+    record: Record, session_kinds: tuple[str, ...] = ("old_disk", "withdraw")
+) -> dict[str, list[tuple[float, float]]]:
     """Return, by phone, the start and end of each replacement or erasure of its directory."""
     periods = collections.defaultdict(list)
     for session in record.sessions:
@@ -109,7 +111,7 @@ def list_restore_periods(record: Record) -> dict[str, list[tuple[float, float]]]
                 for fault in record.list_faults("old_disk", "empty_disk")
                 if fault["machine"] == session["machine"]
             ]
-        if session["kind"] in ("old_disk", "withdraw"):
+        if session["kind"] in session_kinds:
             periods[session["phone"]].append((session["time"], session["time"]))
     return periods
 
@@ -136,17 +138,45 @@ def check_message_saved_once(record: Record) -> Comparisons:
 
 
 def list_skippable_messages(record: Record, phone: str, end_time: float) -> set[int]:
-    """Return the messages that a phone had at its first `join` after a restore of its directory."""
+    """Return the messages first listed between a backup's last `join` and the first after its restore."""
+    sessions = [row for row in record.sessions if row["phone"] == phone]
     joins = [row for row, _ in record.list_replies("shards") if row["session"]["phone"] == phone]
+    # An admission shows that the phone has stored the reply to its `join`.
+    admissions = [
+        row for row in record.exchanges if row["session"]["phone"] == phone and "admission" in row["request"]
+    ]
     skippable: set[int] = set()
-    for _, restore_time in list_restore_periods(record)[phone]:
+    for backup_time, restore_time in list_restores(record, sessions):
         if restore_time < end_time:
             join_time = min(
                 (row["reply_time"] for row in joins if row["time"] > restore_time), default=end_time
             )
-            sessions = (row for row in record.sessions if row["phone"] == phone and row["time"] < join_time)
-            skippable.update(*(row["row_counts"] for row in sessions))
+            listed = {count for row in sessions if row["time"] < join_time for count in row["row_counts"]}
+            skippable |= listed.difference(
+                *(row["session"]["row_counts"] for row in admissions if row["time"] < backup_time)
+            )
     return skippable
+
+
+def list_restores(record: Record, sessions: list[Row]) -> list[tuple[float, float]]:
+    """Return the times of the backup and of the restore for each `old_disk` of the sessions' phone."""
+    backup_times = [
+        row["time"] for row in sessions if row["session_index"] == 1 and row["kind"] != "old_disk"
+    ]
+    restores = [
+        (backup_time, row["time"])
+        for backup_time in backup_times[:1]
+        for row in sessions
+        if row["kind"] == "old_disk" and row["time"] > backup_time
+    ]
+    faults = [
+        row for row in record.list_faults("snapshot", "old_disk") if row["machine"] == sessions[0]["machine"]
+    ]
+    for fault in faults:
+        if fault["kind"] == "old_disk":
+            earlier = (row for row in faults if row["kind"] == "snapshot" and row["time"] < fault["time"])
+            restores.append((max((row["start_time"] for row in earlier), default=0.0), fault["end_time"]))
+    return restores
 
 
 def check_finished_phones(record: Record) -> Comparisons:
@@ -192,7 +222,10 @@ def group_complete_sessions(record: Record) -> dict[str, list[Row]]:
     revocation_times = find_revocation_times(record)
     phone_ids = {id(row["session"]): row["phone_id"] for row in record.exchanges if row["phone_id"]}
     sessions = collections.defaultdict(list)
-    for session, result in record.list_results("is_finished"):
+    for session, call_result in record.list_results("time"):
+        result = call_result | call_result.get("runs", {}).get(record.run_id, {})
+        if "is_finished" not in result:
+            continue
         phone_id = phone_ids.get(id(session), "")
         is_complete = result["is_finished"] or (
             session["kind"] in ("whole", "one_epoch") and result["retry_after_seconds"] is None
@@ -203,6 +236,7 @@ def group_complete_sessions(record: Record) -> dict[str, list[Row]]:
     return sessions
 
 
+@for_each_run
 def check_gradients_delivered(record: Record) -> Comparisons:
     """A step has a phone update if its cut gradient reached a session that ran until its work was done.
 
@@ -235,13 +269,17 @@ def check_byte_limit(record: Record) -> Comparisons:
 
 
 def check_stop_time(record: Record) -> Comparisons:
+    return compare_stop_times(record, [session for session, _ in record.list_results("is_finished")])
+
+
+def compare_stop_times(record: Record, sessions: list[Row]) -> Comparisons:
     pauses = record.list_faults("pause", "snapshot")
     first_request_times = {
         id(exchange["session"]): exchange["time"] for exchange in reversed(record.exchanges)
     }
-    for session, result in record.list_results("is_finished"):
+    for session in sessions:
         if "stop" in session and id(session) in first_request_times:
-            times = (session["stop"]["time"], result["time"])
+            times = (session["stop"]["time"], session["result"]["time"])
             if not overlaps_fault(pauses, session["machine"], *times):
                 yield (
                     times[1] - times[0] <= MAX_STOP_SECONDS,

@@ -4,8 +4,8 @@
     python -m benchmarks.promises.store_faults DIRECTORY --store s3 --scenarios 'loss-*' control backups
 
 It needs root, `nft` and loop devices, and runs in its own namespaces. The seed determines the faults, but
-not the processes' timing. Each scenario gets a new run, keeps its logs and records in DIRECTORY, and prints
-one JSON object. The exit status is 1 on a violation.
+not the processes' timing. Each scenario gets a new deployment, keeps its logs and records in DIRECTORY,
+and prints one JSON object. The exit status is 1 on a violation.
 """
 
 import argparse
@@ -29,11 +29,16 @@ def main() -> None:
         nargs="+",
         default=["random"],
         metavar="PATTERN",
-        help="random, sequences, sequence-NAME, loss-KIND-SURVIVOR, control, restoration, backups, offline",
+        help="random, sequences, sequence-NAME, loss-KIND-SURVIVOR, control, restoration, backups, offline,\n"
+        "recovery-KIND-FAULT, returning-store, merging-store, removals,\n"
+        "packs-missed, packs-restore, packs-recover",
     )
     parser.add_argument("--faults", type=int, default=500, help="of the scenario `random`")
+    parser.add_argument("--runs", type=int, default=2, help="that train at once in the deployment")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--small-limits", action="store_true", help="snapshot and archive every few seconds")
+    parser.add_argument(
+        "--small-limits", action="store_true", help="snapshot, pack and archive every few seconds"
+    )
     arguments = parser.parse_args()
     scenarios = select_scenarios(arguments.scenarios, arguments.store, arguments.faults)
     if not scenarios:
@@ -43,7 +48,9 @@ def main() -> None:
     results = []
     for name, scenario in scenarios.items():
         directory = arguments.directory.resolve() / name
-        deployment = Deployment(directory, arguments.store, has_small_limits=arguments.small_limits)
+        deployment = Deployment(
+            directory, arguments.store, run_count=arguments.runs, has_small_limits=arguments.small_limits
+        )
         results.append(run_scenario(scenario, deployment, arguments.seed))
     sys.exit(not all(results))
 

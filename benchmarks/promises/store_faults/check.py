@@ -22,16 +22,19 @@ def get_update_key(event: Event) -> UpdateKey:
 
 def check_record(events: Sequence[Event], violations: Violations) -> None:
     """Find the contradictions that need no ledger, so that they are also found if it is unreadable."""
-    attempt_ids: dict[UpdateKey, str] = {}
-    digests: dict[tuple[str, int], str] = {}
+    attempt_ids: dict[tuple[int, UpdateKey], str] = {}
+    digests: dict[tuple[int, str, int], str] = {}
     for event in sorted(events, key=lambda event: event["time"]):
         if event["kind"] in ("receipt", "read"):
-            if attempt_ids.setdefault(get_update_key(event), event["attempt_id"]) != event["attempt_id"]:
+            key = event["run"], get_update_key(event)
+            if attempt_ids.setdefault(key, event["attempt_id"]) != event["attempt_id"]:
                 violations["accepted_twice" if event["kind"] == "receipt" else "stale_read"].append(
                     str(event)
                 )
         elif event["kind"] == "version":
-            first_digest = digests.setdefault((event["stream"], event["number"]), event["digest"])
+            first_digest = digests.setdefault(
+                (event["run"], event["stream"], event["number"]), event["digest"]
+            )
             if first_digest != event["digest"]:
                 violations["forked_version"].append(str(event))
 

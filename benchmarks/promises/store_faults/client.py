@@ -7,24 +7,28 @@ Updates carry no held receipt, so only the log and the watermarks protect them.
 import asyncio
 import contextlib
 import hashlib
-import itertools
 import json
 import logging
 import random
 import secrets
 import time
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, BinaryIO, NoReturn
 
 import numpy as np
 
 from splittune.errors import RefusalError
 from splittune.ledger.client import Ledger
-from splittune.ledger.records import PhoneUpdate, ShardLease, ShardUpdate, Stream
-from splittune.protocol.aggregation import Renewal, ShardReport
+from splittune.ledger.records import PhoneUpdate, ShardUpdate, Stream
+from splittune.protocol.aggregation import RunReport, Shares
+from splittune.rpc.access import RunAccess
 from splittune.rpc.watermark import Watermark
 from splittune.run.directory import RunDirectory
 from splittune.shard.aggregator_client import AggregatorClient
+from splittune.shard.deployment_tracker import DeploymentTracker
+from splittune.shard.drain import DrainState
+from splittune.shard.lease import LeaseHolder
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.shard.store_client import StoreClient
@@ -44,6 +48,10 @@ def create_gradient(attempt_id: bytes, value_count: int) -> np.ndarray:
     return np.random.default_rng(list(attempt_id)).standard_normal(value_count, np.float32)
 
 
+def select_run_events(events: Sequence[Event], run_index: int) -> list[Event]:
+    return [event for event in events if event["run"] == run_index]
+
+
 def read_events(path: Path, offset: int = 0) -> tuple[list[Event], int]:
     """Return the complete lines after `offset`, and the offset after them."""
     if not path.exists():
@@ -55,35 +63,57 @@ def read_events(path: Path, offset: int = 0) -> tuple[list[Event], int]:
     return list(map(json.loads, content.splitlines())), offset + len(content)
 
 
-def run_client(run_path: Path, name: str, record_path: Path, watermark_path: Path) -> None:
-    async def commit_forever() -> None:
-        await RecordingClient(RunDirectory(run_path), name, record_path, watermark_path).commit_forever()
-
+def run_client(run_paths: Sequence[Path], name: str, record_path: Path, watermark_path: Path) -> None:
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
-    asyncio.run(commit_forever())
+    accesses = [RunDirectory(path).ledger_access for path in run_paths]
+    asyncio.run(_serve_runs(accesses, name, record_path, watermark_path))
 
 
-class RecordingClient:
-    def __init__(self, run: RunDirectory, name: str, record_path: Path, watermark_path: Path) -> None:
-        access = run.ledger_access
-        self._name = name
-        self._earlier_events, complete_size = read_events(record_path)
-        self._record = record_path.open("ab", buffering=0)
-        self._record.truncate(complete_size)
-        self._random = random.Random(f"{name} {complete_size}")
-        self._lease_number = 0
-        self._sequence_numbers = itertools.count()
-        self._leader = access.create_leader_client(Watermark(watermark_path, access.run_id))
-        self._store = StoreClient(self._leader, access)
-        aggregators = AggregatorClient(self._leader.transport, self._leader.timeout_seconds)
-        self._tracker = RunTracker(name, self._store, aggregators, lambda orders: None)
+async def _serve_runs(
+    accesses: Sequence[RunAccess], name: str, record_path: Path, watermark_path: Path
+) -> None:
+    earlier_events, complete_size = read_events(record_path)
+    record = record_path.open("ab", buffering=0)
+    record.truncate(complete_size)
+    leader = accesses[0].create_leader_client(Watermark(watermark_path, accesses[0].log_id))
+    aggregators = AggregatorClient(leader.transport, leader.timeout_seconds)
+    deployment = DeploymentTracker(name, StoreClient(leader), aggregators)
+    runs = {
+        access.run_id: RecordingRun(RunTracker(deployment, access.run_id), index, record, earlier_events)
+        for index, access in enumerate(accesses)
+    }
+    lease = LeaseHolder(name, "", DrainState(), runs)
+    async with asyncio.TaskGroup() as group:
+        group.create_task(deployment.hold_lease(lease.build_report, lease.apply_renewal))
+        for run in runs.values():
+            group.create_task(run.commit_forever())
+
+
+class RecordingRun:
+    """All runs have the same phone IDs and step indices, so the check finds an update in the wrong run."""
+
+    def __init__(
+        self, tracker: RunTracker, run_index: int, record: BinaryIO, earlier_events: Sequence[Event]
+    ) -> None:
+        deployment = tracker.deployment
+        self._name = deployment.shard_id
+        self._run_index = run_index
+        self._record = record
+        self._earlier_events = select_run_events(earlier_events, run_index)
+        self._random = random.Random(f"{self._name} {run_index} {len(earlier_events)}")
+        self._tracker = tracker
+        self._store = tracker.store
+        self._leader = deployment.store.leader
         self._committer = GroupCommitter(
-            self._store.get_run_constants, name, aggregators.commit_submission, self._leader.timeout_seconds
+            lambda: tracker.constants,
+            self._name,
+            deployment.aggregators.commit_submission,
+            self._leader.timeout_seconds,
         )
 
     async def commit_forever(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._tracker.follow_ledger(self._build_report, self._apply_renewal))
+            group.create_task(self._tracker.follow_run())
             group.create_task(self._committer.run())
             group.create_task(self._record_state())
             while not self._tracker.has_view:
@@ -92,24 +122,23 @@ class RecordingClient:
                 group.create_task(self._run_phone(hashlib.md5(f"{self._name} {index}".encode()).digest()))
 
     def _record_event(self, kind: str, **fields: Any) -> None:
-        event = {"kind": kind, "time": time.time(), **fields}
+        event = {"kind": kind, "time": time.time(), "run": self._run_index, **fields}
         self._record.write(json.dumps(event, default=bytes.hex).encode() + b"\n")
 
-    def _build_report(self) -> ShardReport:
-        return ShardReport(
-            lease=ShardLease(shard_id=self._name, url="", load=0),
-            lease_number=self._lease_number,
-            sequence_number=next(self._sequence_numbers),
-        )
+    def build_report(self) -> RunReport:
+        return RunReport()
 
-    def _apply_renewal(self, report: ShardReport, renewal: Renewal) -> None:
-        self._lease_number = renewal.lease_number
+    def apply_shares(self, shares: Shares, report: RunReport) -> None:
+        """It admits no steps."""
+
+    def expire_attempts(self) -> None:
+        """The ledger refuses the updates of an expired lease."""
 
     async def _record_state(self) -> NoReturn:
         tracker, is_halted, digests = self._tracker, False, set()
         while True:
-            if tracker.is_halted != is_halted:
-                is_halted = tracker.is_halted
+            if bool(tracker.halt_reason) != is_halted:
+                is_halted = bool(tracker.halt_reason)
                 self._record_event("halt" if is_halted else "resumption")
             for version in (tracker.shard_version, tracker.phone_version) if tracker.has_view else ():
                 if version.digest not in digests:

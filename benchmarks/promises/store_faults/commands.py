@@ -7,9 +7,11 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.promises.store_faults.check import check_refusals, check_updates
+from benchmarks.promises.store_faults.client import select_run_events
 from benchmarks.promises.store_faults.episodes import wait_for_claim
 from benchmarks.promises.store_faults.faults import FaultInjector
 from splittune.commitlog.leader import COLLECTION_INTERVAL_SECONDS
+from splittune.ledger.client import Ledger
 from splittune.run.directory import RunDirectory
 
 GARBAGE_LIFETIME_SECONDS = 3.5 * COLLECTION_INTERVAL_SECONDS
@@ -47,11 +49,11 @@ def run_backups(injector: FaultInjector) -> dict[str, Any]:
     deployment.wait_for_commits()
     deployment.check_run()
     for path, start_time in start_times.items():
-        _check_backup(injector, path, start_time)
+        check_backup(injector, path, start_time)
     return {"backup_count": len(start_times), "repeated_backup_count": repeated_count}
 
 
-def _check_backup(injector: FaultInjector, path: Path, start_time: float) -> None:
+def check_backup(injector: FaultInjector, path: Path, start_time: float) -> None:
     """Restore it for a copy of the run's directory, and look for each receipt that preceded it."""
     deployment = injector.deployment
     run = RunDirectory(shutil.copytree(deployment.run.path, path.with_suffix(".run")))
@@ -64,7 +66,9 @@ def _check_backup(injector: FaultInjector, path: Path, start_time: float) -> Non
         event for event in deployment.events if event["kind"] == "attempt" or event["time"] < start_time
     ]
     with run.open_ledger() as ledger:
-        check_updates(events, ledger, deployment.violations)
+        for index, original in enumerate(deployment.runs):
+            run_ledger = Ledger(ledger.connection, original.bundle.run_id)
+            check_updates(select_run_events(events, index), run_ledger, deployment.violations)
 
 
 def run_offline_commands(injector: FaultInjector) -> dict[str, Any]:

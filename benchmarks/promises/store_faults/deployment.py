@@ -1,7 +1,8 @@
-"""A run with its store, aggregators and recording clients."""
+"""A deployment with its runs, store, aggregators and recording clients."""
 
 import contextlib
 import itertools
+import re
 import secrets
 import time
 from collections import defaultdict
@@ -10,11 +11,18 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.promises.store_faults.check import Violations, check_ledger, check_record
-from benchmarks.promises.store_faults.client import STEP_TOKEN_COUNT, Event, read_events, run_client
+from benchmarks.promises.store_faults.client import (
+    STEP_TOKEN_COUNT,
+    Event,
+    read_events,
+    run_client,
+    select_run_events,
+)
 from benchmarks.promises.store_faults.isolation import LoopDisk, PacketFilter
 from benchmarks.promises.store_faults.processes import ServerProcess
+from splittune.audit.findings import Check
 from splittune.cli.main import main as run_splittune
-from splittune.commitlog import leader
+from splittune.commitlog import leader, packs
 from splittune.config.loading import build_settings
 from splittune.config.replicated_store import MEMBER_COUNT, parse_address
 from splittune.errors import StoreUnavailableError
@@ -23,7 +31,9 @@ from splittune.ledger.records import RunState
 from splittune.objects.replica_protocol import build_store_url
 from splittune.replica.status import read_member_statuses
 from splittune.rpc.watermark import WATERMARK_FILE_NAME
+from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
+from splittune.run.previous_run import PreviousRun
 from tests.store_servers import PostgresqlServer, S3Server
 from tests.tiny_models import create_tiny_model
 
@@ -38,8 +48,9 @@ _FIRST_REPLICA_PORT, _FIRST_AGGREGATOR_PORT, _FIRST_CLIENT_PORT, _COMMAND_PORT =
 
 
 def _run_with_small_limits(arguments: list[str]) -> None:
-    """Write snapshots, and archive histories and rounds, every few seconds instead of every few minutes."""
+    """Write snapshots and packs, and archive histories and rounds, every few seconds."""
     leader.MIN_SNAPSHOT_INTERVAL_BYTES = 2**18
+    packs.MAX_PACK_ENTRY_COUNT = 50
     paging.MAX_TAIL_BYTES, paging.SEGMENT_BYTES, paging.PAGE_ROUND_COUNT = 2000, 2000, 7
     phone_state.MAX_CACHE_BYTES = 2**14
     run_splittune(arguments)
@@ -80,10 +91,12 @@ Server = ServerProcess | StoreService
 class Deployment(contextlib.ExitStack):
     """Use it after `enter_namespaces`, since its ports are fixed."""
 
-    def __init__(self, directory: Path, store_kind: str, *, has_small_limits: bool) -> None:
+    def __init__(self, directory: Path, store_kind: str, *, run_count: int, has_small_limits: bool) -> None:
         super().__init__()
         self.directory = directory
         self.store_kind = store_kind
+        self.runs: list[RunDirectory] = []
+        self._run_count = run_count
         self._run_splittune = _run_with_small_limits if has_small_limits else run_splittune
         self.violations: Violations = defaultdict(list)
         self.events: list[Event] = []
@@ -93,7 +106,7 @@ class Deployment(contextlib.ExitStack):
         self.aggregators: list[ServerProcess] = []
         self.clients: list[ServerProcess] = []
         self._offsets: dict[str, int] = defaultdict(int)
-        self._last_receipts: dict[str, Event] = {}
+        self._last_receipts: dict[tuple[str, int], Event] = {}
         self._attempt_times: dict[str, float] = {}
         self._command_indices = itertools.count()
 
@@ -102,7 +115,7 @@ class Deployment(contextlib.ExitStack):
         self.store_url = self._create_store()
         self.callback(self.kill_all)
         self.start_stores()
-        settings = build_settings(
+        self._settings = build_settings(
             {
                 "model.name": str(create_tiny_model("gpt_neox", self.directory / "model")),
                 "training.round_token_count": ROUND_STEP_COUNT * STEP_TOKEN_COUNT,
@@ -110,24 +123,47 @@ class Deployment(contextlib.ExitStack):
                 "store.url": self.store_url,
             }
         )
-        self.run = initialize_run(
-            self.directory / "run",
-            settings.get_run_settings(),
-            settings.store,
-            shard_urls=[f"https://{_HOST}:1"],
-        )
+        self._create_runs("run")
         for index in range(AGGREGATOR_COUNT):
             name, port = f"aggregator{index}", _FIRST_AGGREGATOR_PORT + index
             options = ["--address", f"{_HOST}:{port}", "--state-dir", self.directory / name]
             self.aggregators.append(self._define_command(name, port, "aggregator", self.run.path, *options))
+        self.start_all()
+        self.wait_for_commits()
+
+    def replace_runs(self) -> None:
+        """Restart the clients in new runs. They keep their watermarks, but not their record."""
+        for client in self.clients:
+            client.kill()
+            client.log_path.with_suffix(".jsonl").rename(client.log_path.with_suffix(".old"))
+        for record in (self.events, self._offsets, self._last_receipts):
+            record.clear()
+        self._create_runs("next-run")
+        for client in self.clients:
+            client.start()
+
+    def _create_runs(self, name: str) -> None:
+        """Also define their clients."""
+        for index in range(self._run_count):
+            run = initialize_run(
+                self.directory / f"{name}{index}",
+                self._settings.get_run_settings(),
+                self._settings.store,
+                shard_urls=[f"https://{_HOST}:1"],
+                previous=PreviousRun(directory=self.run) if self.runs else None,
+            )
+            self.runs = [*self.runs[:index], run]
+        run_paths, self.clients = [run.path for run in self.runs], []
         for index in range(CLIENT_COUNT):
             path = self.directory / f"client{index}"
-            arguments = (self.run.path, path.name, path.with_suffix(".jsonl"), path / WATERMARK_FILE_NAME)
+            arguments = (run_paths, path.name, path.with_suffix(".jsonl"), path / WATERMARK_FILE_NAME)
             self.clients.append(
                 ServerProcess(path.with_suffix(".log"), _FIRST_CLIENT_PORT + index, run_client, *arguments)
             )
-        self.start_all()
-        self.wait_for_commits()
+
+    @property
+    def run(self) -> RunDirectory:
+        return self.runs[0]
 
     @property
     def servers(self) -> list[Server]:
@@ -193,25 +229,27 @@ class Deployment(contextlib.ExitStack):
             )
 
     def wait_for_commits(self) -> float:
-        """Return the seconds until every client has a receipt for an attempt that began after this call."""
+        """Return the seconds until each client has a receipt in each run, for an attempt after this call."""
         start_time = time.time()
 
         def has_receipts() -> bool:
             self.read_new_events()
-            receipts = [self._last_receipts.get(client.name) for client in self.clients]
+            keys = itertools.product((client.name for client in self.clients), range(len(self.runs)))
+            receipts = map(self._last_receipts.get, keys)
             return all(item and self._attempt_times[item["attempt_id"]] > start_time for item in receipts)
 
         self.wait_until(has_receipts, "receipts")
         return time.time() - start_time
 
     def wait_for_rounds(self) -> None:
-        """Wait until a client sees a new version in each stream."""
+        """Wait until a client sees a new version in each stream of each run."""
 
-        def get_numbers() -> dict[str, int]:
-            numbers = {"shard": 0, "phone": 0}
+        def get_numbers() -> dict[tuple[int, str], int]:
+            numbers = dict.fromkeys(itertools.product(range(len(self.runs)), ("shard", "phone")), 0)
             for event in self.read_new_events():
-                if event["kind"] == "version":
-                    numbers[event["stream"]] = max(numbers[event["stream"]], event["number"])
+                if event["kind"] == "version" and event["run"] < len(self.runs):
+                    key = event["run"], event["stream"]
+                    numbers[key] = max(numbers[key], event["number"])
             return numbers
 
         old_numbers = get_numbers()
@@ -229,7 +267,7 @@ class Deployment(contextlib.ExitStack):
                 if event["kind"] == "attempt":
                     self._attempt_times[event["attempt_id"]] = event["time"]
                 elif event["kind"] == "receipt" and event["is_new"]:
-                    self._last_receipts[client.name] = event
+                    self._last_receipts[client.name, event["run"]] = event
         return self.events
 
     def find_leader(self) -> ServerProcess:
@@ -238,30 +276,34 @@ class Deployment(contextlib.ExitStack):
         url = max(self._last_receipts.values(), key=lambda event: event["time"])["leader"]
         return self.aggregators[int(url.rpartition(":")[2]) - _FIRST_AGGREGATOR_PORT]
 
-    def seal_run(self) -> None:
+    def seal_runs(self) -> None:
         """Let one aggregator claim the remaining updates."""
         self.aggregators[0].start()
 
-        def is_sealed() -> bool:
-            with contextlib.suppress(StoreUnavailableError), self.run.open_ledger() as ledger:
+        def is_sealed(run: RunDirectory) -> bool:
+            with contextlib.suppress(StoreUnavailableError), run.open_ledger() as ledger:
                 if (state := ledger.read_status().state) is RunState.OPEN:
                     ledger.set_run_state(RunState.DRAINING)
                 return state in (RunState.SEALED, RunState.HALTED)
             return False
 
-        self.wait_until(is_sealed, "sealed run", poll_seconds=1.0)
+        self.wait_until(lambda: sum(map(is_sealed, self.runs)) == len(self.runs), "sealed runs", 1.0)
 
-    def check_run(self, expected_verify_status: int = 0) -> None:
-        """Kill all servers, seal the run, kill them again, and compare the record with the stores."""
+    def check_run(self, *, has_lost_versions: bool = False) -> None:
+        """Kill all servers, seal the runs, kill them again, and compare the record with the stores."""
         self.kill_all()
         self.start_stores()
         check_record(self.read_new_events(), self.violations)
-        self.seal_run()
+        self.seal_runs()
         self.kill_all()
         self.start_stores()
-        with self.run.open_ledger() as ledger:
-            check_ledger(self.events, ledger, self.violations)
-        self.require_command("verify", self.run.path, expected_status=expected_verify_status)
+        for index, run in enumerate(self.runs):
+            with run.open_ledger() as ledger:
+                check_ledger(select_run_events(self.events, index), ledger, self.violations)
+            status, output = self.run_command("verify", run.path)
+            failures = re.findall("^FAILED +(.*)", output, re.MULTILINE)
+            if (status, failures) != ((1, [Check.VERSION_CHAIN.value]) if has_lost_versions else (0, [])):
+                self.violations["failed_command"].append(f"verify: {status}: {output}")
 
     def _define_command(self, name: str, port: int, *arguments: Any) -> ServerProcess:
         return ServerProcess(

@@ -78,7 +78,7 @@ def wait_for_claim(injector: FaultInjector) -> None:
     if not deployment.disks:
         time.sleep(injector.random.uniform(0.5, 2.7))
         return
-    log_name = f"{deployment.run.bundle.run_id.hex()}/log"
+    log_name = f"{deployment.run.ledger_access.log_id.hex()}/log"
     pattern = f"{'state/objects' if deployment.stores else 'store'}/{log_name}/*.claim"
 
     def find_last_claim() -> str:

@@ -62,13 +62,13 @@ class PacketFilter:
 class LoopDisk(contextlib.ExitStack):
     """An ext4 file system in a file, mounted at `path`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, size_bytes: int = DISK_BYTES) -> None:
         super().__init__()
         self.path = path
         self._image_path = path.with_suffix(".img")
         path.mkdir(parents=True)
         with self._image_path.open("wb") as image:
-            image.truncate(DISK_BYTES)
+            image.truncate(size_bytes)
         self.callback(self._image_path.unlink)
         subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", "-i4096", self._image_path], check=True)
         self._mount_image()

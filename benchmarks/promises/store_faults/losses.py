@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
 from benchmarks.promises.store_faults import damage
@@ -16,6 +17,7 @@ from splittune.objects.interface import ObjectStore
 from splittune.objects.opening import open_object_stores
 
 LOSS_KINDS = ("rolled_back", "erased", "newest_deleted", "newest_zeroed", "old_entry_zeroed", "blobs_zeroed")
+BLOB_LOSS_KINDS = ("rolled_back", "erased", "blobs_zeroed")
 SURVIVORS = ("processes", "aggregator_watermarks", "shard_watermarks")
 """What remembers the lost commits. Except with "processes", all servers restart."""
 NEWEST_ENTRY_COUNT = 8
@@ -36,14 +38,31 @@ def read_store(deployment: Deployment) -> Objects:
     return asyncio.run(read_objects())
 
 
+def list_store(deployment: Deployment) -> set[str]:
+    if deployment.store_kind == "replicas":
+        stores = map(damage.open_objects, deployment.state_directories)
+        return {name for objects in stores for name in objects.iterate_names("")}
+
+    async def list_names() -> set[str]:
+        async with _open_store(deployment) as store:
+            return set((await store.list_objects("")).names)
+
+    return asyncio.run(list_names())
+
+
+def replace_disk(state_directory: Path, contents: Objects) -> None:
+    objects = damage.open_objects(state_directory)
+    objects.delete_objects(set(objects.iterate_names("")) - contents.keys())
+    for name, sealed in contents.items():
+        if objects.read_object(name) != sealed:
+            objects.write_object(name, sealed)
+
+
 def replace_store(deployment: Deployment, contents: Objects) -> None:
     """Make every copy of the store hold exactly `contents`."""
     if deployment.store_kind == "replicas":
-        for objects in map(damage.open_objects, deployment.state_directories):
-            objects.delete_objects(set(objects.iterate_names("")) - contents.keys())
-            for name, sealed in contents.items():
-                if objects.read_object(name) != sealed:
-                    objects.write_object(name, sealed)
+        for directory in deployment.state_directories:
+            replace_disk(directory, contents)
         return
 
     async def write_objects(current: Objects) -> None:
@@ -66,7 +85,13 @@ async def _open_store(deployment: Deployment) -> AsyncIterator[ObjectStore]:
         await store.close()
 
 
-def _apply_loss(kind: str, current: Objects, old: Objects) -> Objects:
+def _remove_partial_packs(objects: Objects) -> Objects:
+    """They hold further copies of the entries."""
+    return {name: sealed for name, sealed in objects.items() if not name.endswith(".partial")}
+
+
+def apply_loss(kind: str, current: Objects, old: Objects) -> Objects:
+    current = _remove_partial_packs(current)
     entry_names = sorted(name for name in current if name.endswith(".entry"))
     lost_names = {
         "newest_deleted": entry_names[-NEWEST_ENTRY_COUNT:],
@@ -85,7 +110,7 @@ def lose_commits(injector: FaultInjector, kind: str, survivor: str | None) -> fl
     """Return the time of the loss."""
     deployment = injector.deployment
     deployment.wait_for_rounds()
-    replicas = _list_replicas(deployment)
+    replicas = list_replicas(deployment)
     with injector.pause_servers(*deployment.aggregators):
         old = read_store(deployment)
     deployment.wait_for_rounds()
@@ -102,12 +127,12 @@ def lose_commits(injector: FaultInjector, kind: str, survivor: str | None) -> fl
             for group, name in ((deployment.clients, "shard"), (deployment.aggregators, "aggregator")):
                 for server in group if survivor != f"{name}_watermarks" else ():
                     shutil.rmtree(deployment.directory / server.name, ignore_errors=True)
-        replace_store(deployment, _apply_loss(kind, read_store(deployment), old))
+        replace_store(deployment, apply_loss(kind, read_store(deployment), old))
         return time.time()
 
 
 def run_loss(injector: FaultInjector, kind: str, survivor: str) -> dict[str, Any]:
-    """Running aggregators need not notice a few lost entries. After their restart, the run must stop."""
+    """The run must stop, unless running aggregators replace all that a restart needs from their memory."""
     deployment, violations = injector.deployment, injector.deployment.violations
     stop_time = lose_commits(injector, kind, survivor)
     result = {}
@@ -117,27 +142,28 @@ def run_loss(injector: FaultInjector, kind: str, survivor: str) -> dict[str, Any
         late_count = result["late_receipts_before_restart"] = _count_new_receipts(
             deployment, stop_time + OBSERVATION_SECONDS
         )
-        if late_count and kind in ("rolled_back", "erased"):
-            violations["not_stopped"].append(f"{late_count} new receipts of running aggregators")
-        if kind == "blobs_zeroed" and not _find_error(deployment):
-            # The leader had all that the next round needs in memory, so only older versions are lost.
+        if late_count:
+            # The check restarts all servers. Older versions and optimizer states are not in memory.
             deployment.wait_for_rounds()
-            deployment.check_run(expected_verify_status=1)
+            deployment.check_run(has_lost_versions=kind in BLOB_LOSS_KINDS)
             return result
         with injector.kill_servers(*deployment.aggregators):
             stop_time = time.time()
-    deployment.wait_until(lambda: _find_error(deployment), "error in an aggregator's log", poll_seconds=0.2)
+    deployment.wait_until(lambda: find_error(deployment), "error in an aggregator's log", poll_seconds=0.2)
+    if kind == "blobs_zeroed" and survivor != "processes":
+        # A leader notices a lost blob only when it reads it, and then has to commit the loss.
+        time.sleep(OBSERVATION_SECONDS)
+        stop_time = time.time()
     time.sleep(OBSERVATION_SECONDS)
     receipt_count = _count_new_receipts(deployment, stop_time)
     check_record(deployment.events, violations)
-    # Without its blobs, the log is intact, so it still saves updates, but commits no round.
-    if receipt_count and kind != "blobs_zeroed":
+    if receipt_count:
         violations["not_stopped"].append(f"{receipt_count} new receipts")
     status, output = deployment.run_command("verify", deployment.run.path)
     if status == 0 or "Traceback" in output:
         violations["not_reported"].append(f"verify: {status}: {output}")
     return result | {
-        "error": _find_error(deployment),
+        "error": find_error(deployment),
         "receipts_after_stop": receipt_count,
         "verify_status": status,
     }
@@ -151,9 +177,9 @@ def run_restoration(injector: FaultInjector) -> dict[str, Any]:
     name = entry_names[len(entry_names) // 2]
     deployment.require_command("admin", deployment.run.path, "backup", backup_path)
     deployment.wait_for_rounds()
-    with injector.kill_servers(*deployment.aggregators), injector.pause_servers(*_list_replicas(deployment)):
-        replace_store(deployment, read_store(deployment) | {name: bytes(100)})
-    deployment.wait_until(lambda: _find_error(deployment), "error in an aggregator's log", poll_seconds=0.2)
+    with injector.kill_servers(*deployment.aggregators), injector.pause_servers(*list_replicas(deployment)):
+        replace_store(deployment, _remove_partial_packs(read_store(deployment)) | {name: bytes(100)})
+    deployment.wait_until(lambda: find_error(deployment), "error in an aggregator's log", poll_seconds=0.2)
     deployment.require_command("admin", deployment.run.path, "restore", backup_path)
     if not deployment.violations:
         deployment.wait_for_rounds()
@@ -161,11 +187,11 @@ def run_restoration(injector: FaultInjector) -> dict[str, Any]:
     return {}
 
 
-def _list_replicas(deployment: Deployment) -> list[Server]:
+def list_replicas(deployment: Deployment) -> list[Server]:
     return deployment.stores if deployment.store_kind == "replicas" else []
 
 
-def _find_error(deployment: Deployment) -> str | None:
+def find_error(deployment: Deployment) -> str | None:
     lines = (line for item in deployment.aggregators for line in item.log_path.read_text().splitlines())
     return next((line for line in lines if " ERROR " in line), None)
 

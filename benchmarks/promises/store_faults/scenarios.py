@@ -9,7 +9,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from benchmarks.promises.store_faults import campaign, commands, losses
+from benchmarks.promises.store_faults import campaign, commands, losses, packing, recovery, removals
 from benchmarks.promises.store_faults.deployment import Deployment
 from benchmarks.promises.store_faults.faults import FaultInjector
 from benchmarks.promises.store_faults.sequences import SEQUENCES
@@ -26,10 +26,20 @@ def select_scenarios(patterns: Sequence[str], store_kind: str, fault_count: int)
         "restoration": losses.run_restoration,
         "backups": commands.run_backups,
         "offline": commands.run_offline_commands,
+        "removals": removals.run_removals,
+        "returning-store": recovery.run_returning_store,
+        "merging-store": functools.partial(recovery.run_returning_store, is_merged=True),
+        "packs-missed": packing.run_paused_aggregators,
     }
+    for action in ("restore", "recover"):
+        scenarios[f"packs-{action}"] = functools.partial(packing.run_lost_pack, action=action)
     for kind, survivor in itertools.product(losses.LOSS_KINDS, losses.SURVIVORS):
         scenarios[f"loss-{kind}-{survivor}"] = functools.partial(
             losses.run_loss, kind=kind, survivor=survivor
+        )
+    for kind, fault in itertools.product(recovery.RECOVERED_LOSS_KINDS, recovery.LEADER_FAULTS):
+        scenarios[f"recovery-{kind}-{fault}"] = functools.partial(
+            recovery.run_recovery, kind=kind, leader_fault=fault
         )
     if store_kind == "replicas":
         scenarios["sequences"] = functools.partial(campaign.run_sequences, names=list(SEQUENCES))

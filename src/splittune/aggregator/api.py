@@ -11,13 +11,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 from aiohttp import web
 
-from splittune.commitlog import LogPosition
 from splittune.errors import ConfigurationError, FrameError, SplittuneError
 from splittune.files import DECODE_ERRORS
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact
 from splittune.rpc.transport import ERROR_STATUS, encode_error
-from splittune.rpc.watermark import decode_position, encode_position
+from splittune.rpc.watermark import LedgerPosition, decode_position, encode_position
 from splittune.run.certificates import create_authority, create_server_context
 from splittune.shard.api import listener
 
@@ -27,11 +26,13 @@ MIN_REQUEST_BYTES = 2**16
 """A smaller request counts as this large, which bounds their number too."""
 RESERVED_BYTES = 2**28
 """The part of the limit that only such small requests may use, so that sums cannot displace renewals."""
-MAX_BURST_CONNECTION_COUNT = 1024
-"""All shards connect to a new leader at once. In its backlog, their requests would time out and repeat."""
+MAX_BURST_CONNECTION_COUNT = 64
+"""All shards connect to a new leader at once. Its followers depose it if the handshakes silence it."""
 
-HandleRequest = Callable[[str, bytes, LogPosition | None], Awaitable[tuple[bytes, LogPosition | None]]]
-"""Maps a request's path, body and watermark to the reply's body and watermark."""
+HandleRequest = Callable[
+    [str, bytes, LedgerPosition | None, bool], Awaitable[tuple[bytes, LedgerPosition | None]]
+]
+"""Maps a request's path, body, watermark and whether a shard sent it to the reply's body and watermark."""
 
 
 class AggregatorApi:
@@ -99,7 +100,9 @@ class AggregatorApi:
             except TimeoutError:
                 detail = f"the body did not arrive within timeout_seconds={self._upload_timeout_seconds:g}"
                 return web.Response(status=408, text=detail)
-            reply, position = await self._handle_request(request.path, body, _read_position(request))
+            reply, position = await self._handle_request(
+                request.path, body, _read_position(request), aggregation.SHARD_HEADER in request.headers
+            )
             return web.Response(body=reply, headers={aggregation.POSITION_HEADER: encode_position(position)})
         except SplittuneError as error:
             return web.Response(status=ERROR_STATUS, body=encode_error(error))
@@ -107,7 +110,7 @@ class AggregatorApi:
             self._pending_bytes -= byte_count
 
 
-def _read_position(request: web.Request) -> LogPosition | None:
+def _read_position(request: web.Request) -> LedgerPosition | None:
     try:
         return decode_position(request.headers.get(aggregation.POSITION_HEADER, ""))
     except DECODE_ERRORS as error:

@@ -1,12 +1,14 @@
-"""Commits the submissions of all of an aggregator's shards together."""
+"""Commits together what an aggregator's shards submit for one run."""
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
 from splittune.config.store import StoreSettings
-from splittune.errors import LedgerRollbackError, StoreUnavailableError
+from splittune.errors import LedgerRollbackError, RunNotFoundError, StoreUnavailableError
 from splittune.ledger.client import GroupCommit, Ledger
 from splittune.ledger.records import Outcome
 from splittune.ledger.submissions import Submission, compute_commit_interval
@@ -14,6 +16,9 @@ from splittune.monitoring import create_counters
 from splittune.protocol.commit_pipeline import CommitPipeline
 
 MAX_COMMIT_COUNT = 6
+MAX_FLEET_COMMITS_PER_SECOND = 30
+"""Of the aggregators beyond `UNPACED_AGGREGATOR_COUNT`. The leader adds the sums of every commit."""
+UNPACED_AGGREGATOR_COUNT = 3
 
 
 class CommitCombiner:
@@ -24,17 +29,28 @@ class CommitCombiner:
         ledger: Ledger,
         settings: StoreSettings,
         on_commit: Callable[[GroupCommit], None],
+        count_writers: Callable[[], int],
         count_aggregators: Callable[[], int],
     ) -> None:
-        """The aggregators share `settings.write_budget_bytes_per_second`."""
+        """A writer is a busy run on one aggregator. All share `write_budget_bytes_per_second`."""
         self._settings = settings
+        self._count_writers = count_writers
         self._count_aggregators = count_aggregators
         self.counters = create_counters(["group_commits_total", "submissions_total"])
+        self.commit_time = -math.inf
+        """When the last commit began."""
         self._ledger = ledger
         self._on_commit = on_commit
         self._queued: dict[asyncio.Future[list[Outcome | None]], Submission] = {}
         self._pipeline = CommitPipeline(MAX_COMMIT_COUNT)
         self._executor = ThreadPoolExecutor(MAX_COMMIT_COUNT, thread_name_prefix="group-commit")
+
+    def collect_metrics(self) -> dict[str, float]:
+        return {
+            **self.counters,
+            "queued_submissions": len(self._queued),
+            "running_commits": self._pipeline.commit_count,
+        }
 
     async def commit_submission(self, submission: Submission) -> list[Outcome | None]:
         """Return once the commit is confirmed. Cancelling drops a submission that is still queued."""
@@ -51,15 +67,17 @@ class CommitCombiner:
 
     def _start_commit(self) -> tuple[Awaitable[None], float]:
         batch, self._queued = self._queued, {}
+        self.commit_time = time.monotonic()
         sizes = {key: len(total.gradient_sum) for item in batch.values() for key, total in item.sums.items()}
-        seconds = compute_commit_interval(self._settings, sum(sizes.values()), self._count_aggregators())
-        return self._commit_batch(batch), seconds
+        seconds = compute_commit_interval(self._settings, sum(sizes.values()), self._count_writers())
+        min_seconds = (self._count_aggregators() - UNPACED_AGGREGATOR_COUNT) / MAX_FLEET_COMMITS_PER_SECOND
+        return self._commit_batch(batch), max(seconds, min_seconds)
 
     async def _commit_batch(self, batch: dict[asyncio.Future[list[Outcome | None]], Submission]) -> None:
         try:
             pending = self._executor.submit(self._ledger.commit_submissions, list(batch.values()))
             commit = await asyncio.wrap_future(pending)
-        except (StoreUnavailableError, LedgerRollbackError) as error:
+        except (StoreUnavailableError, LedgerRollbackError, RunNotFoundError) as error:
             for future in batch:
                 if not future.done():
                     future.set_exception(error)

@@ -1,9 +1,12 @@
 """The leader's knowledge of the running shards and aggregators, and their shares of the limits. No I/O."""
 
 import dataclasses
+import itertools
 import math
-from collections.abc import Mapping
-from dataclasses import dataclass
+import secrets
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
 
 from splittune.aggregator.shares import (
     KEYFRAME_WINDOW_SECONDS,
@@ -11,13 +14,23 @@ from splittune.aggregator.shares import (
     SharedLimit,
     compute_fractions,
 )
+from splittune.aggregator.slow_shards import select_slow_shards
 from splittune.ledger.records import ShardLease
-from splittune.protocol.aggregation import AggregatorContact, Demand, Membership, ShardReport, Shares
+from splittune.protocol.aggregation import (
+    AggregatorContact,
+    Membership,
+    RunReport,
+    ShardReport,
+    Shares,
+)
 
 MAX_CLOCK_STEP_SECONDS = 1.25
 """A longer gap between two calls counts as this long, since a leader that was paused renewed no lease."""
 PLAN_SECONDS_PER_SHARD = 0.001
 """Planning takes time in proportion to the shards, so it is repeated this much less often for each."""
+MAX_LISTED_LOAD_COUNT = 32
+"""A renewal has the loads of this many shards, in rotation, so its size does not grow with the fleet."""
+MAX_CHANGE_COUNT = 4096
 
 
 @dataclass(kw_only=True)
@@ -27,6 +40,16 @@ class _Member:
     renewal_time: float
     report: ShardReport | None = None
     """None until the shard has renewed its lease at this leader."""
+    run_leases: dict[bytes, ShardLease] = field(default_factory=dict)
+
+
+@dataclass
+class _RunLimits:
+    tokens: SharedLimit[str] = field(default_factory=SharedLimit)
+    phones: SharedLimit[str] = field(default_factory=SharedLimit)
+    fractions: dict[str, float] = field(default_factory=dict)
+    queued_phone_count: int = 0
+    slow_shard_ids: set[str] = field(default_factory=set)
 
 
 class Fleet:
@@ -43,21 +66,58 @@ class Fleet:
         self._next_plan_time = -math.inf
         self._members: dict[str, _Member] = {}
         self._unreported_ids: set[str] = set()
+        self._membership_number = secrets.randbits(62)
+        """It starts at random, so that a number from another leader matches none."""
+        self._changed_ids = deque[str](maxlen=MAX_CHANGE_COUNT)
+        """For each of the latest numbers, the shard whose lease, drain or set of runs changed."""
         self._aggregator_times: dict[AggregatorContact, float] = {}
-        self._fractions: dict[str, float] = {}
-        self._limits = (SharedLimit(), SharedLimit(), SharedLimit())
-        """Of admitted tokens, active phones and keyframe bytes."""
+        self._shard_request_count = 0
+        """Of those in progress. A slow store delays them, and is no silence of the shards."""
+        self._shard_request_time = 0.0
+        self._run_limits: dict[bytes, _RunLimits] = {}
+        self._keyframes = SharedLimit[tuple[str, bytes]]()
         self._bucket = KeyframeBucket()
         self._keyframe_bytes_per_second = 0.0
 
-    def list_shards(self) -> tuple[ShardLease, ...]:
-        return tuple(member.lease for member in self._members.values())
+    def list_shards(
+        self, run_id: bytes | None = None, among: Iterable[ShardLease] | None = None
+    ) -> tuple[ShardLease, ...]:
+        """Return all shards, or those that serve a run or have yet to report, with its loads."""
+        members = (
+            self._members.values() if among is None else (self._members[item.shard_id] for item in among)
+        )
+        leases = (
+            member.run_leases.get(run_id) if run_id and member.report else member.lease for member in members
+        )
+        return tuple(filter(None, leases))
+
+    def count_phones(self) -> int:
+        """Count those that the shards serve or expect back. Thread-safe."""
+        reports = filter(None, (member.report for member in list(self._members.values())))
+        return sum(
+            run.phone_count + run.deferred_phone_count for report in reports for run in report.runs.values()
+        )
 
     def list_aggregators(self) -> tuple[AggregatorContact, ...]:
         return tuple(self._aggregator_times)
 
-    def build_membership(self) -> Membership:
-        return Membership(self.list_shards(), self.list_aggregators(), frozenset(self._unreported_ids))
+    def build_membership(self, report: ShardReport | None = None) -> Membership:
+        """Return the changes since the membership that `report` names, or else the whole list."""
+        shard_ids, removed_ids = list(self._members), None
+        change_count = self._membership_number - report.membership_number if report else -1
+        if report and 0 <= change_count <= len(self._changed_ids) and len(shard_ids) > MAX_LISTED_LOAD_COUNT:
+            changed_ids = frozenset(itertools.islice(self._changed_ids, change_count))
+            removed_ids = changed_ids.difference(self._members)
+            start_index = report.sequence_number * MAX_LISTED_LOAD_COUNT % len(shard_ids)
+            rotated_ids = (shard_ids * 2)[start_index : start_index + MAX_LISTED_LOAD_COUNT]
+            shard_ids = list((changed_ids - removed_ids).union(rotated_ids))
+        return Membership(
+            tuple(self._members[shard_id].lease for shard_id in shard_ids),
+            self.list_aggregators(),
+            frozenset(self._unreported_ids.intersection(shard_ids)),
+            self._membership_number,
+            removed_ids,
+        )
 
     def find_lease(self, shard_id: str) -> tuple[ShardLease, int] | None:
         member = self._members.get(shard_id)
@@ -73,20 +133,30 @@ class Fleet:
             self._unreported_ids.add(lease.shard_id)
 
     def remove_shard(self, shard_id: str) -> None:
-        """The keyframe bytes that the shard could still send count as sent."""
-        self._members.pop(shard_id, None)
+        if member := self._members.pop(shard_id, None):
+            self._release_shares(shard_id, member.run_leases)
         self._unreported_ids.discard(shard_id)
-        *_, keyframe_bytes = (limit.remove_shard(shard_id) for limit in self._limits)
-        self._record_keyframe_bytes(keyframe_bytes)
+        self._record_change(shard_id)
         self._next_plan_time = -math.inf
 
     def drain_shard(self, shard_id: str) -> None:
         member = self._members[shard_id]
+        self._record_change(shard_id)
         member.lease = dataclasses.replace(member.lease, is_draining=True)
+        for run_id, lease in member.run_leases.items():
+            member.run_leases[run_id] = dataclasses.replace(lease, is_draining=True)
 
     def renew_aggregator(self, contact: AggregatorContact, now: float) -> None:
         self._advance_clock(now)
         self._aggregator_times[contact] = self._time
+
+    def record_shard_request(self, now: float, *, has_ended: bool) -> None:
+        self._advance_clock(now)
+        self._shard_request_count += -1 if has_ended else 1
+        self._shard_request_time = self._time
+
+    def get_shard_silence_seconds(self) -> float:
+        return 0.0 if self._shard_request_count else self._time - self._shard_request_time
 
     def expire_leases(self, now: float) -> list[str]:
         """Call it periodically. Remove the leases that were not renewed, and return their shards' IDs."""
@@ -103,60 +173,107 @@ class Fleet:
     def record_report(self, report: ShardReport, now: float) -> bool:
         """Renew the lease of a shard that has one. Return False for a report that a later one overtook."""
         self._advance_clock(now)
-        shard_id = report.lease.shard_id
+        shard_id = report.shard_id
         member = self._members[shard_id]
-        previous = member.report
-        if previous is not None and report.sequence_number <= previous.sequence_number:
+        if member.report is not None and report.sequence_number <= member.report.sequence_number:
             return False
-        is_draining = member.lease.is_draining or report.lease.is_draining
-        member.lease = dataclasses.replace(report.lease, is_draining=is_draining)
-        member.report, member.renewal_time = report, self._time
-        if previous is None:
-            self._unreported_ids.discard(shard_id)
+        previous_runs = member.report.runs if member.report else {}
+        if report.runs.keys() != previous_runs.keys():
+            self._release_shares(shard_id, previous_runs.keys() - report.runs.keys())
             self._next_plan_time = -math.inf
-        elif report.keyframe_total_bytes > previous.keyframe_total_bytes:
-            self._record_keyframe_bytes(report.keyframe_total_bytes - previous.keyframe_total_bytes)
-        for limit, demand in zip(self._limits, report.demands, strict=True):
-            limit.record_holding(shard_id, demand.held_count)
+        is_draining = member.lease.is_draining or report.is_draining
+        has_changed = report.runs.keys() != previous_runs.keys() or is_draining != member.lease.is_draining
+        if has_changed or member.report is None:
+            self._record_change(shard_id)
+        member.lease = _build_lease(report, report.runs.values(), is_draining)
+        previous_leases = member.run_leases
+        member.run_leases = {
+            key: _build_lease(report, [run], is_draining or self._is_slow(shard_id, key))
+            for key, run in report.runs.items()
+        }
+        if any(
+            lease.is_draining != previous_leases.get(key, lease).is_draining
+            for key, lease in member.run_leases.items()
+        ):
+            self._record_change(shard_id)
+        member.report, member.renewal_time = report, self._time
+        self._unreported_ids.discard(shard_id)
+        for run_id, run in report.runs.items():
+            added_bytes = run.keyframe_total_bytes - previous_runs.get(run_id, run).keyframe_total_bytes
+            if added_bytes > 0:
+                self._record_keyframe_bytes(added_bytes)
+            limits = self._run_limits.get(run_id) or self._run_limits.setdefault(run_id, _RunLimits())
+            limits.tokens.record_holding(shard_id, run.demands[0].held_count)
+            limits.phones.record_holding(shard_id, run.demands[1].held_count)
+            self._keyframes.record_holding((shard_id, run_id), run.demands[2].held_count)
         return True
 
-    def grant_shares(self, report: ShardReport) -> Shares | None:
-        """Follows `record_report`. Return None if the shard must keep its shares as they are."""
-        if self._unreported_ids:
-            return None
+    def grant_shares(self, report: ShardReport) -> dict[bytes, Shares]:
+        """Follows `record_report`. Return none if the shard must keep its shares as they are."""
+        if self._unreported_ids or not report.runs:
+            return {}
         if self._time >= self._next_plan_time:
             self._plan_shares(report)
-        shard_id = report.lease.shard_id
-        token_count, phone_count, keyframe_bytes = (
-            limit.grant_share(shard_id, demand)
-            for limit, demand in zip(self._limits, report.demands, strict=True)
-        )
-        return Shares(self._fractions[shard_id], token_count, phone_count, keyframe_bytes)
+        shard_id, shares = report.shard_id, {}
+        for run_id, run in report.runs.items():
+            limits = self._run_limits[run_id]
+            shares[run_id] = Shares(
+                limits.fractions[shard_id],
+                limits.tokens.grant_share(shard_id, run.demands[0]),
+                limits.phones.grant_share(shard_id, run.demands[1]),
+                self._keyframes.grant_share((shard_id, run_id), run.demands[2]),
+                limits.queued_phone_count,
+            )
+        return shares
+
+    def _is_slow(self, shard_id: str, run_id: bytes) -> bool:
+        return run_id in self._run_limits and shard_id in self._run_limits[run_id].slow_shard_ids
+
+    def _record_change(self, shard_id: str) -> None:
+        self._membership_number += 1
+        self._changed_ids.appendleft(shard_id)
+
+    def _release_shares(self, shard_id: str, run_ids: Iterable[bytes]) -> None:
+        """The keyframe bytes that the shard could still send count as sent."""
+        for run_id in run_ids:
+            self._run_limits[run_id].tokens.remove_shard(shard_id)
+            self._run_limits[run_id].phones.remove_shard(shard_id)
+            self._record_keyframe_bytes(self._keyframes.remove_shard((shard_id, run_id)))
 
     def _plan_shares(self, latest: ShardReport) -> None:
-        reports: Mapping[str, ShardReport] = {
-            shard_id: member.report for shard_id, member in self._members.items() if member.report
+        reports = {
+            (shard_id, run_id): run
+            for shard_id, member in self._members.items()
+            for run_id, run in (member.report.runs.items() if member.report else ())
         }
-        fractions = self._fractions = compute_fractions(
-            {key: item.lease.load for key, item in reports.items()}
-        )
         elapsed_seconds, self._plan_time = self._time - self._plan_time, self._time
         self._next_plan_time = self._time + PLAN_SECONDS_PER_SHARD * len(reports)
-        tokens, phones, keyframes = self._limits
-
-        def collect_demands(index: int) -> dict[str, Demand]:
-            return {shard_id: report.demands[index] for shard_id, report in reports.items()}
-
-        tokens.plan_targets(latest.token_limit, collect_demands(0), fractions, elapsed_seconds)
-        phones.plan_targets(latest.phone_limit, collect_demands(1), fractions, elapsed_seconds)
-        rate = self._keyframe_bytes_per_second = min(
-            item.keyframe_bytes_per_second for item in reports.values()
-        )
+        reports_by_run: dict[bytes, dict[str, RunReport]] = defaultdict(dict)
+        for (shard_id, run_id), run in reports.items():
+            reports_by_run[run_id][shard_id] = run
+        self._run_limits = {run_id: self._run_limits[run_id] for run_id in reports_by_run}
+        for run_id, runs in reports_by_run.items():
+            limits, newest = self._run_limits[run_id], runs.get(latest.shard_id) or next(iter(runs.values()))
+            limits.queued_phone_count = sum(run.phone_count for run in runs.values())
+            limits.slow_shard_ids = select_slow_shards(
+                {key: run for key, run in runs.items() if not self._members[key].lease.is_draining},
+                limits.slow_shard_ids,
+            )
+            limits.fractions = compute_fractions(
+                {key: run.load * (key not in limits.slow_shard_ids) for key, run in runs.items()}
+            )
+            for index, (limit, count) in enumerate(
+                ((limits.tokens, newest.token_limit), (limits.phones, newest.phone_limit))
+            ):
+                demands = {key: run.demands[index] for key, run in runs.items()}
+                limit.plan_targets(count, demands, limits.fractions, elapsed_seconds)
+        rate = min(run.keyframe_bytes_per_second for run in reports.values())
+        self._keyframe_bytes_per_second = rate
         used_bytes = self._bucket.count_used_bytes(rate, self._time)
-        keyframes.plan_targets(
+        self._keyframes.plan_targets(
             max(int(KEYFRAME_WINDOW_SECONDS * rate) - used_bytes, 0),
-            collect_demands(2),
-            fractions,
+            {key: run.demands[2] for key, run in reports.items()},
+            compute_fractions({key: run.load for key, run in reports.items()}),
             elapsed_seconds,
             allows_oversized_step=not used_bytes,
         )
@@ -164,8 +281,19 @@ class Fleet:
     def _record_keyframe_bytes(self, byte_count: int) -> None:
         self._bucket.count_used_bytes(self._keyframe_bytes_per_second, self._time)
         self._bucket.record_bytes(byte_count, self._time)
-        self._limits[2].lower_limit(byte_count)
+        self._keyframes.lower_limit(byte_count)
 
     def _advance_clock(self, now: float) -> None:
         self._time += min(now - self._call_time, MAX_CLOCK_STEP_SECONDS)
         self._call_time = now
+
+
+def _build_lease(report: ShardReport, runs: Collection[RunReport], is_draining: bool) -> ShardLease:
+    return ShardLease(
+        shard_id=report.shard_id,
+        url=report.url,
+        load=sum(run.load for run in runs),
+        computing_token_count=sum(run.computing_token_count for run in runs),
+        admitted_token_count=sum(run.admitted_token_count for run in runs),
+        is_draining=is_draining,
+    )

@@ -1,49 +1,40 @@
 """What an aggregator does for as long as it leads: it grants leases, and commits the rounds."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import secrets
-import threading
 import time
-from collections import Counter
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NoReturn
 
 import msgspec
 
 from splittune.aggregator.fleet import Fleet
-from splittune.aggregator.retry_hints import RetryHints, SavedHints
-from splittune.aggregator.service import Aggregator
-from splittune.aggregator.version_feed import VersionFeed
-from splittune.commitlog import LogPosition
+from splittune.aggregator.run_leadership import RunLeadership
+from splittune.aggregator.served_run import ServedRun
 from splittune.errors import (
     ConfigurationError,
     FrameError,
     NotLeaderError,
-    ObjectLostError,
     StoreUnavailableError,
 )
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
-from splittune.ledger.node import LedgerNode
-from splittune.ledger.operations import OPERATIONS, enrolment, lifecycle
-from splittune.ledger.records import AdapterVersion, RunState, RunStatus, ShardLease, Stream
+from splittune.ledger.connection import NodeConnection
+from splittune.ledger.node import Call, LedgerNode
+from splittune.ledger.operations import OPERATIONS, Operation, OperationKind, deployment
+from splittune.ledger.records import RunStatus, ShardLease
 from splittune.ledger.state import LedgerState
-from splittune.ledger.vectors import DamagedWeightsError
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import AggregatorContact, Method, Renewal, ShardReport
-from splittune.rpc.watermark import Watermark
+from splittune.protocol.aggregation import AggregatorContact, AggregatorRenewal, Method, Renewal, ShardReport
+from splittune.rpc.watermark import LedgerPosition, Watermark
 
 TICK_SECONDS = 0.25
 LEASE_KEY_PREFIX = "lease/"
-HINTS_KEY = "retry-hints"
 
 logger = logging.getLogger(__name__)
-
-CreateCommitters = Callable[..., list[Aggregator]]
-"""Takes the `ledger` and the keyword-only arguments of `Aggregator`."""
 
 
 class Leadership:
@@ -52,12 +43,10 @@ class Leadership:
     def __init__(
         self,
         node: LedgerNode,
-        ledger: Ledger,
         contact: AggregatorContact,
         lease_seconds: float,
         watermark: Watermark,
-        feeds: Mapping[Stream, VersionFeed],
-        create_committers: CreateCommitters,
+        list_served_runs: Callable[[], Mapping[bytes, ServedRun]],
     ) -> None:
         self.contact_time = time.monotonic()
         """When the store last confirmed this leader."""
@@ -70,133 +59,155 @@ class Leadership:
             aggregation.RENEW_AGGREGATOR: self._renew_aggregator,
         }
         self._node = node
-        self._ledger = ledger
         self._watermark = watermark
-        self._has_lost_version = self._has_logged_halt = False
+        node.has_served_client = lambda: watermark.is_current
         self._contact = contact
-        self._feeds = feeds
-        self._loop = asyncio.get_running_loop()
-        self._shards: tuple[ShardLease, ...] = ()
-        """A copy of the fleet's list, for the threads that commit rounds."""
-        metadata = node.state.deployment.metadata
-        for key, value in metadata.items():
+        self._list_served_runs = list_served_runs
+        self._runs: dict[RunLeadership, asyncio.Task[None]] = {}
+        self.max_stall_seconds = 0.0
+        """Of the rounds, once `run` has ended."""
+        for key, value in node.state.deployment.metadata.items():
             if key.startswith(LEASE_KEY_PREFIX):
                 lease, number = msgspec.msgpack.decode(value, type=tuple[ShardLease, int])
                 self.fleet.add_shard(lease, number, is_inherited=True)
                 node.state.lease_numbers[lease.shard_id] = number
-        saved = (
-            msgspec.msgpack.decode(metadata[HINTS_KEY], type=SavedHints) if HINTS_KEY in metadata else None
-        )
-        self._hints = RetryHints(saved, time.time())
         self.fleet.renew_aggregator(contact, time.monotonic())
         self.check_watermark(watermark.position)
-        self.committers = create_committers(
-            ledger,
-            publish_version=self._publish_version,
-            list_shards=lambda: self._shards,
-            are_phones_waiting=lambda: self._hints.are_phones_waiting(time.time()),
-        )
 
     @property
     def has_lost_object(self) -> bool:
-        return self._has_lost_version or any(committer.has_lost_object for committer in self.committers)
-
-    def collect_metrics(self) -> dict[str, float]:
-        metrics: Counter[str] = Counter()
-        for committer in self.committers:
-            metrics.update(committer.collect_metrics())
-        return dict(metrics)
+        return any(run.has_lost_object for run in list(self._runs))
 
     async def run(self, stall_timeout_seconds: float) -> None:
         """Raise once this process no longer leads, and its threads have ended.
 
         If its rounds stall for `stall_timeout_seconds`, it leaves the log to another aggregator.
         """
-        stop = threading.Event()
-        executor = ThreadPoolExecutor(len(Stream), "rounds")
         try:
             await run_until_first_ends(
-                self._node.run_leader(),
-                self._tick_periodically(),
-                self._watch_rounds(stall_timeout_seconds),
-                self._commit_rounds(executor, stop),
+                self._node.run_leader(), self._tick_periodically(), self._watch_runs(stall_timeout_seconds)
             )
         finally:
-            stop.set()
+            for task in self._runs.values():
+                task.cancel()
             await self._node.resign()
-            await asyncio.to_thread(executor.shutdown)
+            for run in list(self._runs):
+                await self._remove_run(run)
 
-    def check_watermark(self, position: LogPosition | None) -> None:
-        """Halt the run if the log lacks `position`. A deposed leader cannot commit that."""
-        node = self._node
-        if not node.is_leader:
-            raise NotLeaderError("this aggregator no longer leads")
+    def check_watermark(self, position: LedgerPosition | None) -> None:
+        """Halt the deployment if the log lacks `position`. A deposed leader cannot commit that."""
+        node = self._require_leading_node()
         if position is not None and not node.contains_position(position):
             reason = (
                 f"the store lacks entry {position.index} of epoch {position.epoch}, which it had confirmed"
             )
-            node.apply(lifecycle.halt_run, reason)
+            node.apply(deployment.halt_generation, position.generation, reason)
 
-    def advance_watermark(self) -> LogPosition | None:
-        """A halted log may be an old copy. Its positions would halt the intact one, should that return."""
-        node = self._node
-        if not node.is_leader:
-            raise NotLeaderError("this aggregator no longer leads")
-        if node.state.run.lifecycle.state is RunState.HALTED:
+    def advance_watermark(self, answered_path: str = "") -> LedgerPosition | None:
+        """Return None for a log that may be an old copy, since its positions would halt the intact one."""
+        node = self._require_leading_node()
+        if node.may_be_old_copy(is_serving_client=_is_client_request(answered_path)):
             return None
-        self._watermark.record_position(node.position)
-        return node.position
+        generation = node.state.deployment.status.generation
+        position = LedgerPosition(**msgspec.structs.asdict(node.position), generation=generation)
+        self._watermark.record_position(position)
+        return position
+
+    @contextlib.contextmanager
+    def track_shard_request(self) -> Iterator[None]:
+        self.fleet.record_shard_request(time.monotonic(), has_ended=False)
+        try:
+            yield
+        finally:
+            self.fleet.record_shard_request(time.monotonic(), has_ended=True)
 
     async def answer_request(self, path: str, body: bytes) -> bytes:
         node = self._node
         if operation := OPERATIONS.get(path.removeprefix(aggregation.LEDGER_PATH)):
-            result = await node.call(operation, *operation.decode_arguments(body))
-            if isinstance(result, RunStatus):
-                result = dataclasses.replace(result, shards=self.fleet.list_shards())
-            return operation.encode_result(result)
+            run_id, arguments = operation.decode_arguments(body)
+            if operation.is_for_run and operation.kind is not OperationKind.COMMAND:
+                # An archived run's tables would stall the leader while they load, and fill its memory.
+                await self._require_live_run(run_id)
+            return self._encode_result(
+                operation, run_id, await node.call(operation, *arguments, run_id=run_id)
+            )
         if (method := aggregation.METHODS.get(path)) is None:
             raise FrameError(f"an aggregator has no method {path}; all servers need the same release")
         request = aggregation.decode_message(body, method.request_type)
+        if method is aggregation.CALL_OPERATIONS:
+            return aggregation.encode_message(await self._call_operations(request))
         if method is aggregation.READ_BLOBS:
-            return aggregation.encode_message(await asyncio.gather(*map(node.read_blob, request)))
+            return aggregation.encode_message(await node.read_blobs(request))
         if method is aggregation.WRITE_BLOBS:
-            return aggregation.encode_message(await asyncio.gather(*map(node.write_blob, request)))
+            return aggregation.encode_message(await node.write_blobs(request))
         return aggregation.encode_message(await node.call(self._handlers[method], request))
 
-    async def _commit_rounds(self, executor: ThreadPoolExecutor, stop: threading.Event) -> None:
-        loop = self._loop
-        for stream, feed in self._feeds.items():
-            while feed.number < self._node.state.version_numbers[stream]:
-                try:
-                    feed.publish_version(
-                        await loop.run_in_executor(executor, self._ledger.read_version, stream)
-                    )
-                    self._has_lost_version = False
-                except (StoreUnavailableError, DamagedWeightsError) as error:
-                    if (
-                        isinstance(error, ObjectLostError | DamagedWeightsError)
-                        and not self._has_lost_version
-                    ):
-                        logger.error("the latest %s version is lost: %s", stream, error)
-                        self._has_lost_version = True
-                    await asyncio.sleep(TICK_SECONDS)
-        await asyncio.gather(*(loop.run_in_executor(executor, item.run, stop) for item in self.committers))
-        # The run has ended, but shards still need their leader.
-        await asyncio.Future()
+    async def _call_operations(self, encoded_calls: list[aggregation.EncodedCall]) -> list[bytes | None]:
+        """Return None for a call that fails. Its client repeats it alone, and then gets the error."""
+        calls: dict[int, Call] = {}
+        live_runs = self._node.state.live_runs
+        for index, (name, body) in enumerate(encoded_calls):
+            with contextlib.suppress(KeyError, FrameError):
+                run_id, arguments = OPERATIONS[name].decode_arguments(body)
+                if run_id in live_runs or not OPERATIONS[name].is_for_run:
+                    calls[index] = (OPERATIONS[name], run_id, arguments)
+        replies: list[bytes | None] = [None] * len(encoded_calls)
+        for index, result in zip(calls, await self._node.call_batch(list(calls.values())), strict=True):
+            if not isinstance(result, BaseException):
+                replies[index] = self._encode_result(calls[index][0], calls[index][1], result)
+        return replies
 
-    async def _watch_rounds(self, timeout_seconds: float) -> NoReturn:
-        while True:
-            await asyncio.sleep(TICK_SECONDS)
+    def _encode_result(self, operation: Operation[..., Any], run_id: bytes, result: object) -> bytes:
+        if isinstance(result, RunStatus):
+            result = dataclasses.replace(result, shards=self.fleet.list_shards(run_id))
+        return operation.encode_result(result)
+
+    async def _require_live_run(self, run_id: bytes) -> None:
+        """A deposed leader may not know the run, so only a confirmed one says that it is missing."""
+        if run_id not in self._node.state.live_runs:
+            await self._node.call(lambda state: state.get_run(run_id, is_live=True))
+
+    def _require_leading_node(self) -> LedgerNode:
+        if not self._node.is_leader:
+            raise NotLeaderError("this aggregator no longer leads")
+        return self._node
+
+    async def _watch_runs(self, timeout_seconds: float) -> None:
+        node = self._node
+        connection = NodeConnection(node, asyncio.get_running_loop())
+        while node.is_leader:
+            served_runs = dict(self._list_served_runs())
+            for run in list(self._runs):
+                if served_runs.pop(run.served.run_id, None) is not run.served:
+                    await self._remove_run(run)
+            for run_id, served in served_runs.items():
+                if state := node.state.runs.get(run_id):
+                    run = RunLeadership(state, Ledger(connection, run_id), served)
+                    self._runs[run] = asyncio.create_task(run.run())
             min_time = time.monotonic() - timeout_seconds
-            has_stalled = any(committer.progress_time < min_time for committer in self.committers)
-            if has_stalled and len(self.fleet.list_aggregators()) > 1:
+            committers = (
+                item for run in self._runs if not run.served.has_failed for item in run.served.committers
+            )
+            if (
+                any(item.progress_time < min_time for item in committers)
+                and len(self.fleet.list_aggregators()) > 1
+            ):
                 logger.warning(
                     "the aggregator resigns, because a round has stalled for %.0f s", timeout_seconds
                 )
                 raise NotLeaderError("its rounds have stalled")
+            await asyncio.sleep(TICK_SECONDS)
+        # `run_leader` has the reason.
+        await asyncio.Future()
 
-    def _publish_version(self, version: AdapterVersion) -> None:
-        self._loop.call_soon_threadsafe(self._feeds[version.stream].publish_version, version)
+    async def _remove_run(self, run: RunLeadership) -> None:
+        self._runs[run].cancel()
+        committers = run.served.committers
+        await run.wait_for_threads()
+        del self._runs[run]
+        self.max_stall_seconds = max(
+            [self.max_stall_seconds, *(item.max_stall_seconds for item in committers)]
+        )
 
     async def _tick_periodically(self) -> NoReturn:
         while True:
@@ -216,32 +227,31 @@ class Leadership:
         self.fleet.renew_aggregator(self._contact, time.monotonic())
         for shard_id in self.fleet.expire_leases(time.monotonic()):
             self._save_lease(state, shard_id)
-        self._shards = self.fleet.list_shards()
+        for run in self._runs:
+            run.shards = self.fleet.list_shards(run.served.run_id)
 
     def _record_contact(self, state: LedgerState) -> None:
-        run_state = state.run.lifecycle.state
-        if run_state is RunState.HALTED and not self._has_logged_halt:
-            logger.error("ledger_rollback: %s", state.run.lifecycle.halt_reason)
-            self._has_logged_halt = True
-        saved = self._hints.record_contact(run_state is RunState.PAUSED, time.time())
-        if saved is not None and run_state in (RunState.OPEN, RunState.PAUSED):
-            enrolment.write_metadata(state, HINTS_KEY, msgspec.msgpack.encode(saved))
+        for run in self._runs:
+            run.record_contact(state)
 
     def _renew_shard(self, state: LedgerState, report: ShardReport | None) -> Renewal:
-        lease_number, shares = 0, None
+        lease_number, shares = 0, {}
         if report is not None:
-            shard_id = report.lease.shard_id
+            shard_id = report.shard_id
             if state.lease_numbers.get(shard_id) != report.lease_number:
-                self.fleet.add_shard(report.lease, secrets.randbits(62) + 1)
+                lease = ShardLease(shard_id=shard_id, url=report.url, load=0, is_draining=report.is_draining)
+                self.fleet.add_shard(lease, secrets.randbits(62) + 1)
                 self._save_lease(state, shard_id)
             lease_number = state.lease_numbers[shard_id]
             if self.fleet.record_report(report, time.monotonic()):
                 shares = self.fleet.grant_shares(report)
-        membership = self.fleet.build_membership()
-        return Renewal(lifecycle.read_view(state), membership, lease_number, shares)
+        view = deployment.read_deployment_view(state)
+        membership = self.fleet.build_membership(report)
+        run_shards = {run_id: self.fleet.list_shards(run_id, membership.shards) for run_id in view.runs}
+        return Renewal(view, membership, lease_number, run_shards, shares)
 
     def _release_shard(self, state: LedgerState, report: ShardReport) -> None:
-        shard_id = report.lease.shard_id
+        shard_id = report.shard_id
         if state.lease_numbers.get(shard_id) == report.lease_number:
             self.fleet.record_report(report, time.monotonic())
             self.fleet.remove_shard(shard_id)
@@ -250,14 +260,14 @@ class Leadership:
     def _drain_shard(self, state: LedgerState, shard_id: str) -> None:
         if shard_id not in state.lease_numbers:
             raise ConfigurationError(
-                f"shard_id is {shard_id!r}; the run's shards are {sorted(state.lease_numbers)}"
+                f"shard_id is {shard_id!r}; the deployment's shards are {sorted(state.lease_numbers)}"
             )
         self.fleet.drain_shard(shard_id)
         self._save_lease(state, shard_id)
 
-    def _renew_aggregator(self, state: LedgerState, contact: AggregatorContact) -> int:
+    def _renew_aggregator(self, state: LedgerState, contact: AggregatorContact) -> AggregatorRenewal:
         self.fleet.renew_aggregator(contact, time.monotonic())
-        return len(self.fleet.list_aggregators())
+        return AggregatorRenewal(len(self.fleet.list_aggregators()), self.fleet.get_shard_silence_seconds())
 
     def _save_lease(self, state: LedgerState, shard_id: str) -> None:
         """Make the ledger agree with the fleet."""
@@ -266,4 +276,10 @@ class Leadership:
             del state.lease_numbers[shard_id]
         else:
             state.lease_numbers[shard_id] = found[1]
-        enrolment.write_metadata(state, LEASE_KEY_PREFIX + shard_id, found and msgspec.msgpack.encode(found))
+        deployment.write_metadata(state, LEASE_KEY_PREFIX + shard_id, found and msgspec.msgpack.encode(found))
+
+
+def _is_client_request(path: str) -> bool:
+    if operation := OPERATIONS.get(path.removeprefix(aggregation.LEDGER_PATH)):
+        return operation.kind is OperationKind.COMMAND
+    return path in (aggregation.RENEW_SHARD.path, aggregation.COMMIT_PATH)

@@ -15,7 +15,7 @@ from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import OptimizerStep, RoundSum, StreamOptimizer
 
 MAX_GROUP_COUNT = 20_000
-"""Keeps the claiming statement within the parameter limits of SQLite and PostgreSQL."""
+"""Bounds the record of a round."""
 MIN_PENDING_AVERAGE_VALUE_COUNT = 2**18
 AVERAGE_INTERVAL_ROUND_COUNT = 4
 """A larger stream stores its average this often. It must be at most `RECENT_VERSION_COUNT`."""
@@ -37,6 +37,8 @@ class OpenRound:
 
     def __init__(self, parent: StreamHead) -> None:
         self.parent = parent
+        self.noise_seed = secrets.token_bytes(NOISE_SEED_BYTES)
+        """It is never stored, so no one can subtract the noise of a private round."""
         self.groups: dict[bytes, GroupRecord] = {}
         self._gradient_sum = np.zeros(parent.version.weights.size, np.float64)
 
@@ -63,7 +65,7 @@ class OpenRound:
             mean_staleness=parent.number - sum(group.version_sum for group in groups) / update_count,
         )
         if noise is not None:
-            values = derive_noise(self.parent.noise_seed, self.groups, self._gradient_sum.size)
+            values = derive_noise(self.noise_seed, self.groups, self._gradient_sum.size)
             total = add_noise(total, noise.deviation * values, noise.round_token_count)
         step = optimizer.apply_round(parent.weights, self.parent.optimizer, total, progress)
         canonical = quantize(step.weights, parent.canonical) if parent.stream is Stream.PHONE else b""
@@ -81,7 +83,6 @@ class OpenRound:
             head=StreamHead(
                 version=version,
                 optimizer=step.state,
-                noise_seed=secrets.token_bytes(NOISE_SEED_BYTES),
                 pending_average_weights=self._list_pending_average_weights(step),
             ),
             groups=groups,

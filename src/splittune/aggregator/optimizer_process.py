@@ -1,12 +1,14 @@
-"""Runs a large stream's optimizer in a child process.
+"""Runs the optimizers of large streams in child processes.
 
-In a thread, its thousands of short array operations would each exchange the GIL with the threads that serve
+In a thread, their thousands of short array operations would each exchange the GIL with the threads that serve
 shards, which slows both several times (journal/commit-path.md).
 """
 
+import functools
 import itertools
 import mmap
 import pickle
+import queue
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -18,6 +20,9 @@ from splittune.training.stream_optimizer import StreamOptimizer
 
 MIN_VALUE_COUNT = 2**18
 MAX_THREAD_COUNT = 4
+MAX_PROCESS_COUNT = 8
+SHARED_MEMORY_BYTES = 2**30
+"""For each process. Only the pages that a round uses take memory."""
 MAX_VECTOR_COUNT = 16
 """Bounds a round's arguments and result, apart from the covariances, in multiples of the weights."""
 
@@ -25,31 +30,48 @@ _SharedValue = tuple[bytes, list[int]]
 """A pickle without its arrays, and their offsets in the shared memory."""
 
 
-def move_to_child_process(optimizer: StreamOptimizer) -> None:
-    """Make a large `optimizer` compute in a stateless child, which exits with this process.
+class OptimizerProcesses:
+    """Stateless children for all runs, which exit with this process.
 
-    Call it before any thread starts or any socket is open, because it forks.
+    Construct it before any thread starts or any socket is open, because it forks.
     """
-    if optimizer.value_count < MIN_VALUE_COUNT:
-        return
-    # The pool starts its threads on first use, which is after the fork.
-    thread_count = min(max(count_usable_cores() // 2, 1), MAX_THREAD_COUNT)
-    optimizer.map_matrices = ThreadPoolExecutor(thread_count, "optimizer").map
-    state_value_count = optimizer.covariance_value_count + MAX_VECTOR_COUNT * optimizer.value_count
-    # A socket takes as long to copy a round's 90 MB at the 1B shape as the optimizer takes to compute.
-    memory = np.frombuffer(mmap.mmap(-1, 4 * state_value_count), np.uint8)
 
-    def serve_round(arguments: _SharedValue) -> _SharedValue:
-        return _share_value(StreamOptimizer.apply_round(optimizer, *_copy_value(arguments, memory)), memory)
+    def __init__(self) -> None:
+        core_count = count_usable_cores()
+        process_count = min(max(core_count // MAX_THREAD_COUNT, 2), MAX_PROCESS_COUNT)
+        # The pool starts its threads on first use, which is after the fork.
+        self._executor = ThreadPoolExecutor(min(max(core_count // 2, 1), MAX_THREAD_COUNT), "optimizer")
+        # A socket takes as long to copy a round's 90 MB at the 1B shape as the optimizer takes to compute.
+        self._memories = [
+            np.frombuffer(mmap.mmap(-1, SHARED_MEMORY_BYTES), np.uint8) for _ in range(process_count)
+        ]
+        self._free_indices = queue.LifoQueue[int]()
+        for index in range(process_count):
+            self._free_indices.put(index)
+        self._workers = ForkedWorkers([self._serve_round], process_count)
 
-    def request_round(*arguments: Any) -> Any:
+    def attach_optimizer(self, optimizer: StreamOptimizer) -> None:
+        """Make `optimizer` compute in a child, if it is large and its rounds fit the shared memory."""
+        byte_count = 4 * (optimizer.covariance_value_count + MAX_VECTOR_COUNT * optimizer.value_count)
+        if optimizer.value_count >= MIN_VALUE_COUNT and byte_count <= SHARED_MEMORY_BYTES:
+            pickled = pickle.dumps(optimizer)
+            optimizer.apply_round = functools.partial(self._request_round, optimizer, pickled)  # type: ignore[method-assign]
+
+    def _request_round(self, optimizer: StreamOptimizer, pickled: bytes, *arguments: Any) -> Any:
+        index = self._free_indices.get()
         try:
-            return _copy_value(workers.call_function(serve_round, _share_value(arguments, memory)), memory)
+            shared = _share_value(arguments, self._memories[index])
+            result = self._workers.call_function(self._serve_round, pickled, index, shared)
+            return _copy_value(result, self._memories[index])
         except WorkerExitError:
             return StreamOptimizer.apply_round(optimizer, *arguments)
+        finally:
+            self._free_indices.put(index)
 
-    workers = ForkedWorkers([serve_round], 1)
-    optimizer.apply_round = request_round  # type: ignore[assignment]
+    def _serve_round(self, pickled: bytes, index: int, arguments: _SharedValue) -> _SharedValue:
+        optimizer, memory = pickle.loads(pickled), self._memories[index]
+        optimizer.map_matrices = self._executor.map
+        return _share_value(optimizer.apply_round(*_copy_value(arguments, memory)), memory)
 
 
 def _share_value(value: object, memory: np.ndarray) -> _SharedValue:

@@ -2,40 +2,45 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import random
 import time
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from splittune.aggregator.api import AggregatorApi
-from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.following import Following
-from splittune.aggregator.leadership import CreateCommitters, Leadership
-from splittune.aggregator.service import BACKLOG_METRIC_NAMES, COUNTER_NAMES
-from splittune.aggregator.version_feed import VersionFeed
-from splittune.commitlog import LogPosition
+from splittune.aggregator.leadership import Leadership
+from splittune.aggregator.resumption import Resumption
+from splittune.aggregator.served_run import LoadRun, ServedRun
 from splittune.errors import LedgerRollbackError, NotLeaderError, ObjectLostError, StoreUnavailableError
 from splittune.futures import run_until_first_ends
-from splittune.ledger.client import GroupCommit, Ledger
+from splittune.ledger.client import Ledger
 from splittune.ledger.connection import NodeConnection
+from splittune.ledger.deployment_state import DeploymentState
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations import Operation, lifecycle
-from splittune.ledger.records import Stream
+from splittune.ledger.records import RunState
 from splittune.ledger.submissions import Submission, require_valid_submission
-from splittune.objects.opening import find_local_address
+from splittune.monitoring import add_run_label
+from splittune.objects.cache import CacheStore
+from splittune.objects.opening import find_local_address, open_cache_stores
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact
 from splittune.rpc.access import RunAccess
+from splittune.rpc.batching import CallBatcher
 from splittune.rpc.leader import LeaderClient
-from splittune.rpc.watermark import Watermark
+from splittune.rpc.watermark import LedgerPosition, Watermark
+from splittune.run.reference_sweep import ReferenceSweep
 
 RETRY_SECONDS = 0.25
-ENTRY_CHECK_SECONDS = 1.0
+BUSY_WRITER_SECONDS = 2.0
 MAX_CONTACT_AGE_SECONDS = 2.5
 PROBE_HOLD_SECONDS = 1.0
+RELAY_SENDER_COUNT = 3
+RELAY_INTERVAL_SECONDS = 0.1
 MIN_STALL_TIMEOUT_SECONDS = 10.0
 MAX_STALL_TIMEOUT_SECONDS = 600.0
 STALL_TIMEOUT_RATIO = 4
@@ -52,6 +57,8 @@ class AggregatorAddress:
     """Default: a free port."""
     listen_host: str | None = None
     """Default: `host`."""
+    fallback_port: int | None = None
+    """Where it answers phones while no shard runs, on `listen_host` or else on all addresses."""
 
 
 class _RoutedConnection(NodeConnection):
@@ -61,40 +68,42 @@ class _RoutedConnection(NodeConnection):
         super().__init__(node, asyncio.get_running_loop())
         self._leader = leader
 
-    async def call_operation(self, operation: Operation[..., Any], args: Sequence[Any]) -> Any:
+    async def call_operation(self, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]) -> Any:
         if self.node.is_leader:
             with contextlib.suppress(NotLeaderError):
-                return await self.node.call(operation, *args)
-        return await self._leader.call_operation(operation, *args)
+                return await self.node.call(operation, *args, run_id=run_id)
+        return await self._leader.call_operation(operation, run_id, *args)
 
 
 class AggregatorServer:
     """Construct it inside the event loop that runs `serve`."""
 
-    def __init__(self, access: RunAccess, watermark: Watermark, create_committers: CreateCommitters) -> None:
+    def __init__(self, access: RunAccess, watermark: Watermark, load_run: LoadRun) -> None:
         self.leadership: Leadership | None = None
         self._is_leading = asyncio.Event()
         self._access = access
         self._watermark = watermark
-        self._create_committers = create_committers
+        self._load_run = load_run
         self._stores = access.open_stores()
-        self._leader = access.create_leader_client(watermark)
+        self._leader = access.create_leader_client(watermark, is_shard=False)
         self._connection = _RoutedConnection(self._create_node(), self._leader)
-        self._ledger = Ledger(self._connection, access.run_id)
-        self._feeds = {stream: VersionFeed() for stream in Stream}
-        self._combiner = CommitCombiner(
-            self._ledger, access.store, self._announce_groups, self._count_aggregators
-        )
-        self._following = Following(self._leader, self._feeds, random.Random())
+        self._runs: dict[bytes, ServedRun] = {}
+        self._run_tasks: dict[ServedRun, asyncio.Task[None]] = {}
+        send_batch = functools.partial(self._leader.call_method, aggregation.CALL_OPERATIONS)
+        self._relay = CallBatcher(send_batch, RELAY_SENDER_COUNT, RELAY_INTERVAL_SECONDS)
+        self._following = Following(self._leader, random.Random())
+        self._resumption = Resumption(self._stores, watermark)
         self._loss: Exception | None = None
         """Why the log cannot be loaded, if it is missing or damaged."""
-        self._unchecked_name: str | None = None
         self._stall_timeout_seconds = MIN_STALL_TIMEOUT_SECONDS
-        self._counters = Counter(dict.fromkeys([*COUNTER_NAMES, "elections_won_total"], 0))
+        self._election_count = 0
 
     @property
     def _node(self) -> LedgerNode:
         return self._connection.node
+
+    def get_deployment(self) -> DeploymentState:
+        return self._node.state.deployment
 
     def has_store_contact(self) -> bool:
         contact_time = (self.leadership or self._following).contact_time
@@ -102,26 +111,22 @@ class AggregatorServer:
 
     def collect_metrics(self) -> dict[str, float]:
         """Thread-safe."""
-        leadership = self.leadership
-        metrics = Counter(dict.fromkeys(BACKLOG_METRIC_NAMES.values(), 0))
-        for counters in (
-            self._counters,
-            self._combiner.counters,
-            leadership.collect_metrics() if leadership else {},
-        ):
-            metrics.update(dict(counters))
-        versions = self._node.state.version_numbers if self._node.has_state else dict.fromkeys(Stream, 0)
+        leadership, states = self.leadership, self._node.state.runs
+        metrics: dict[str, float] = {}
+        for run_id, run in list(self._runs.items()):
+            metrics |= add_run_label(run.collect_metrics(states.get(run_id)), run_id)
+        has_lost_object = bool(self._node.lost_names or (leadership and leadership.has_lost_object))
         return {
             **metrics,
-            "version": versions[Stream.SHARD],
-            "phone_version": versions[Stream.PHONE],
+            "demand_phones": leadership.fleet.count_phones() if leadership else 0,
+            "elections_won_total": self._election_count,
             "is_standby": float(leadership is None),
             "store_contact": float(self.has_store_contact()),
-            "store_damaged": float(self._loss is not None or bool(leadership and leadership.has_lost_object)),
+            "store_damaged": float(self._loss is not None or has_lost_object),
         }
 
     async def serve(self, address: AggregatorAddress) -> None:
-        """Serve until cancelled. Shards need an aggregator also once the run is sealed or halted."""
+        """Serve until cancelled. Shards need an aggregator also once a run is sealed or halted."""
         api = AggregatorApi(self._handle_request, self._access.store.timeout_seconds)
         host = address.host or await asyncio.to_thread(find_local_address, self._access.store)
         async with contextlib.AsyncExitStack() as stack:
@@ -131,7 +136,21 @@ class AggregatorServer:
                 api.serve_clients(host, address.port, address.listen_host, self._access.signing_key)
             )
             logger.info("the aggregator serves at %s", contact.url)
-            await run_until_first_ends(self._hold_role(contact), self._combiner.run())
+            sweeps = map(self._sweep_references, open_cache_stores(self._access.store))
+            resumption = self._resumption.run(self._lacks_position)
+            await run_until_first_ends(self._hold_role(contact), self._serve_runs(), resumption, *sweeps)
+
+    async def _sweep_references(self, store: CacheStore) -> None:
+        """The leader does it, because shards may not run for many hours."""
+
+        async def call_operation(operation: Operation[..., Any], run_id: bytes, *arguments: Any) -> Any:
+            return await self._node.call(operation, *arguments, run_id=run_id)
+
+        sweep = ReferenceSweep(store, self._access.log_id, call_operation)
+        try:
+            await sweep.sweep_forever(lambda: self.leadership is not None)
+        finally:
+            await store.close()
 
     async def _hold_role(self, contact: AggregatorContact) -> NoReturn:
         last_failure = ""
@@ -139,7 +158,10 @@ class AggregatorServer:
             try:
                 await self._node.catch_up()
                 self._loss, last_failure = None, ""
-                await run_until_first_ends(self._follow_then_lead(contact), self._check_entries())
+                await self._following.wait_for_failure(self._node, contact)
+                address = aggregation.encode_address(contact)
+                await self._node.claim_leadership(address, self._node.follower.tip.epoch)
+                await self._lead(contact)
             except NotLeaderError as error:
                 logger.info("the aggregator follows: %s", error)
                 continue
@@ -152,50 +174,18 @@ class AggregatorServer:
                 if isinstance(error, LedgerRollbackError):
                     # A node without watermarks loads whatever is left, in which `_lead` records the halt.
                     self._connection.node = self._create_node()
+                elif is_loss:
+                    with contextlib.suppress(StoreUnavailableError):
+                        if await self._node.follower.is_behind_snapshot():
+                            self._connection.node = self._create_node()
             await asyncio.sleep(RETRY_SECONDS)
-
-    async def _follow_then_lead(self, contact: AggregatorContact) -> None:
-        await self._following.wait_for_failure(self._node, contact)
-        # The previous leader may have stopped at a gap, which this follower's memory would hide.
-        await self._require_entry(self._node.follower.get_parent_name())
-        await self._node.claim_leadership(aggregation.encode_address(contact))
-        await self._lead(contact)
-
-    async def _check_entries(self) -> NoReturn:
-        """Raise LedgerRollbackError if an entry that was recent at the previous check is lost.
-
-        A commit reads only names, which a replica lists from memory, and a follower only new entries. Without
-        this check, a run would continue on a log that no restarted aggregator can load.
-        """
-        while True:
-            node = self._node
-            next_name = (node.leader or node.follower).get_parent_name() if node.has_state else None
-            try:
-                await self._require_entry(self._unchecked_name)
-                self._unchecked_name = next_name
-            except LedgerRollbackError:
-                self._unchecked_name = None
-                raise
-            except StoreUnavailableError:
-                pass
-            await asyncio.sleep(ENTRY_CHECK_SECONDS)
-
-    async def _require_entry(self, name: str | None) -> None:
-        try:
-            if name:
-                await self._stores.read_object(name)
-        except ObjectLostError as error:
-            raise LedgerRollbackError(str(error)) from None
 
     async def _lead(self, contact: AggregatorContact) -> None:
         node = self._node
-        ledger = Ledger(NodeConnection(node, asyncio.get_running_loop()), self._access.run_id)
         lease_seconds = self._access.store.lease_seconds
-        leadership = Leadership(
-            node, ledger, contact, lease_seconds, self._watermark, self._feeds, self._create_committers
-        )
+        leadership = Leadership(node, contact, lease_seconds, self._watermark, self._update_runs)
         logger.info("the aggregator leads from entry %d", node.position.index)
-        self._counters["elections_won_total"] += 1
+        self._election_count += 1
         self.leadership = leadership
         self._is_leading.set()
         try:
@@ -203,22 +193,76 @@ class AggregatorServer:
         finally:
             self.leadership = None
             self._is_leading.clear()
-            for committer in leadership.committers:
-                timeout_seconds = min(
-                    STALL_TIMEOUT_RATIO * committer.max_stall_seconds, MAX_STALL_TIMEOUT_SECONDS
+            stall_seconds = min(STALL_TIMEOUT_RATIO * leadership.max_stall_seconds, MAX_STALL_TIMEOUT_SECONDS)
+            self._stall_timeout_seconds = max(self._stall_timeout_seconds, stall_seconds)
+
+    async def _serve_runs(self) -> NoReturn:
+        try:
+            while True:
+                self._update_runs()
+                for task in self._run_tasks.values():
+                    if task.done():
+                        task.result()
+                await asyncio.sleep(RETRY_SECONDS)
+        finally:
+            for task in self._run_tasks.values():
+                task.cancel()
+            await asyncio.gather(*self._run_tasks.values(), return_exceptions=True)
+
+    def _update_runs(self) -> dict[bytes, ServedRun]:
+        """Serve the runs that are not archived."""
+        if self._node.has_state:
+            states = self._node.state.live_runs
+            for run_id in self._runs.keys() - states.keys():
+                self._run_tasks.pop(self._runs.pop(run_id)).cancel()
+            for run_id in states.keys() - self._runs.keys():
+                run = ServedRun(
+                    Ledger(self._connection, run_id),
+                    self._access.store,
+                    self._count_writers,
+                    self._count_aggregators,
                 )
-                self._stall_timeout_seconds = max(self._stall_timeout_seconds, timeout_seconds)
-            self._counters.update({name: leadership.collect_metrics().get(name, 0) for name in COUNTER_NAMES})
+                # A run that is halted in an old copy of the store continues if the intact one returns.
+                summary = states[run_id].run
+                header = None if summary.lifecycle.state is RunState.SEALED else summary.header
+                serving = run.serve(header, self._load_run, self._leader.transport, self._get_other_leader)
+                self._runs[run_id], self._run_tasks[run] = run, asyncio.create_task(serving)
+        return self._runs
+
+    async def _find_run(self, run_id: bytes) -> ServedRun:
+        if self._node.has_state and (run := self._update_runs().get(run_id)):
+            return run
+        if self._node.is_leader:
+            await self._node.call(lambda state: state.get_run(run_id, is_live=True))
+        raise StoreUnavailableError(f"the aggregator has not loaded run {run_id.hex()}")
+
+    def _lacks_position(self, position: LedgerPosition) -> bool:
+        """Whether this process cannot load the log, or leads a halted one without `position`."""
+        node = self._node
+        if node.is_leader:
+            return bool(node.state.deployment.status.halt_reason) and not node.contains_position(position)
+        return self._loss is not None
+
+    def _get_other_leader(self) -> AggregatorContact | None:
+        return None if self.leadership else self._following.verified_contact
 
     async def _handle_request(
-        self, path: str, body: bytes, position: LogPosition | None
-    ) -> tuple[bytes, LogPosition | None]:
+        self, path: str, body: bytes, position: LedgerPosition | None, is_from_shard: bool
+    ) -> tuple[bytes, LedgerPosition | None]:
         if path == aggregation.CONFIRM_LEADERSHIP.path:
             # Every shard probes during an election, and fast refusals would take the time that it needs.
-            with contextlib.suppress(TimeoutError):
+            try:
                 await asyncio.wait_for(self._is_leading.wait(), PROBE_HOLD_SECONDS)
+            except TimeoutError:
+                if is_from_shard:
+                    self._following.refused_probe_time = time.monotonic()
+        self._resumption.record_watermark(position)
         leadership = self.leadership
-        is_for_leader = path not in (aggregation.COMMIT_PATH, aggregation.VERSION_PATH)
+        is_for_leader = path not in (
+            aggregation.COMMIT_PATH,
+            aggregation.VERSION_PATH,
+            aggregation.CALL_OPERATIONS.path,
+        )
         if leadership is not None:
             leadership.check_watermark(position)
         elif self._loss is not None:
@@ -229,33 +273,36 @@ class AggregatorServer:
             self._following.adopt_watermark(position)
         if path == aggregation.COMMIT_PATH:
             reply = await self._commit_submission(aggregation.decode_message(body, Submission))
+        elif path == aggregation.CALL_OPERATIONS.path and leadership is None:
+            calls = aggregation.decode_message(body, list[aggregation.EncodedCall])
+            reply = aggregation.encode_message(await asyncio.gather(*map(self._relay.send_call, calls)))
         elif path == aggregation.VERSION_PATH:
             request = aggregation.decode_message(body, aggregation.VersionRequest)
-            reply = await self._feeds[request.stream].wait_for_version(request)
+            reply = (
+                await (await self._find_run(request.run_id)).feeds[request.stream].wait_for_version(request)
+            )
         else:
             assert leadership is not None
-            reply = await leadership.answer_request(path, body)
+            with leadership.track_shard_request() if is_from_shard else contextlib.nullcontext():
+                reply = await leadership.answer_request(path, body)
         if leadership := self.leadership:
-            return reply, leadership.advance_watermark()
+            return reply, leadership.advance_watermark(path)
         return reply, self._watermark.position
 
     async def _commit_submission(self, submission: Submission) -> bytes:
-        if not self._node.has_state:
-            raise StoreUnavailableError("the aggregator is loading the ledger")
-        require_valid_submission(lifecycle.read_run_constants(self._node.state), submission)
-        return aggregation.encode_outcomes(await self._combiner.commit_submission(submission))
+        run = await self._find_run(submission.run_id)
+        require_valid_submission(lifecycle.read_run_constants(self._node.state.runs[run.run_id]), submission)
+        return aggregation.encode_outcomes(await run.combiner.commit_submission(submission))
 
     def _create_node(self) -> LedgerNode:
         access = self._access
         return LedgerNode(self._stores, access.run_id, access.manifest, (), access.store.timeout_seconds)
 
     def _count_aggregators(self) -> int:
-        return (
-            len(self.leadership.fleet.list_aggregators())
-            if self.leadership
-            else self._following.aggregator_count
-        )
+        leadership = self.leadership
+        return len(leadership.fleet.list_aggregators()) if leadership else self._following.aggregator_count
 
-    def _announce_groups(self, commit: GroupCommit) -> None:
-        for committer in self.leadership.committers if self.leadership else ():
-            committer.receive_groups(commit.groups)
+    def _count_writers(self) -> int:
+        min_time = time.monotonic() - BUSY_WRITER_SECONDS
+        busy_count = sum(run.combiner.commit_time > min_time for run in self._runs.values())
+        return self._count_aggregators() * busy_count

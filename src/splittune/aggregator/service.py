@@ -47,7 +47,6 @@ LAST_UPDATE_TIMEOUT_SECONDS = 15.0
 """After the cool-down, the run drains once no update has come for this long. Some phones are offline."""
 LAST_ROUND_TIMEOUT_SECONDS = 2.0
 """The idle timeout of a private round after the cool-down."""
-BACKLOG_METRIC_NAMES = {Stream.SHARD: "unclaimed_tokens", Stream.PHONE: "phone_unclaimed_tokens"}
 COUNTER_NAMES = ("committed_rounds_total", "round_conflicts_total", "store_errors_total")
 
 
@@ -138,7 +137,7 @@ class Aggregator:
         self.max_stall_seconds = 0.0
         self.has_lost_object = False
         """Whether rounds have stopped because the store has lost a sum or a version."""
-        self._metrics = create_counters([*COUNTER_NAMES, *BACKLOG_METRIC_NAMES.values()])
+        self._metrics = create_counters(COUNTER_NAMES)
 
     def collect_metrics(self) -> dict[str, float]:
         return dict(self._metrics)
@@ -254,11 +253,13 @@ class Aggregator:
 
     def _update_round_sizes(self, backlog: Backlog) -> None:
         leases = self._list_shards()
+        phone_optimizer = self._optimizers.get(Stream.PHONE)
         plan = plan_rounds(
             self._settings,
             backlog.progress,
             sum(lease.computing_token_count for lease in leases),
             sum(lease.admitted_token_count for lease in leases),
+            phone_optimizer.compute_step_fraction(backlog.progress) if phone_optimizer else 1.0,
         )
         self._round_token_counts = {
             Stream.SHARD: plan.shard_round_token_count,
@@ -271,7 +272,6 @@ class Aggregator:
         for stream in self._optimizers:
             groups = backlog.groups[stream]
             token_count = sum(group.token_count for group in groups)
-            self._metrics[BACKLOG_METRIC_NAMES[stream]] = token_count
             if token_count >= self._round_token_counts[stream]:
                 full_streams.add(stream)
             if self._round_timers[stream].has_lasted(bool(groups), self._settings.round_timeout_seconds):

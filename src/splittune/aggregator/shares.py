@@ -3,6 +3,7 @@
 import collections
 import statistics
 from collections.abc import Mapping
+from typing import Generic, TypeVar
 
 from splittune.protocol.aggregation import Demand
 
@@ -15,7 +16,11 @@ TURN_SECONDS = 0.5
 KEYFRAME_WINDOW_SECONDS = 10.0
 
 
-def compute_fractions(loads: Mapping[str, float]) -> dict[str, float]:
+Key = TypeVar("Key")
+"""Names a shard, or a shard's part in one run."""
+
+
+def compute_fractions(loads: Mapping[Key, float]) -> dict[Key, float]:
     """Return shares in proportion to the loads, with which all shards finish together."""
     positive_loads = [load for load in loads.values() if load > 0]
     if not positive_loads:
@@ -29,7 +34,7 @@ def compute_fractions(loads: Mapping[str, float]) -> dict[str, float]:
     }
 
 
-class SharedLimit:
+class SharedLimit(Generic[Key]):
     """One limit on the sum over all shards.
 
     Invariant: a grant rises only into what no other shard may be using. A shard may use its previous grant
@@ -38,17 +43,17 @@ class SharedLimit:
 
     def __init__(self) -> None:
         self._limit = 0
-        self._targets: dict[str, int] = {}
-        self._held_counts: dict[str, int] = {}
+        self._targets: dict[Key, int] = {}
+        self._held_counts: dict[Key, int] = {}
         self._held_total = 0
-        self._virtual_times: dict[str, float] = {}
+        self._virtual_times: dict[Key, float] = {}
         """The integral over time of what each shard has held, divided by its fraction."""
 
     def plan_targets(
         self,
         limit: int,
-        demands: Mapping[str, Demand],
-        fractions: Mapping[str, float],
+        demands: Mapping[Key, Demand],
+        fractions: Mapping[Key, float],
         elapsed_seconds: float,
         *,
         allows_oversized_step: bool = True,
@@ -59,7 +64,7 @@ class SharedLimit:
         `allows_oversized_step`, the first in that order gets its step even if that exceeds `limit`.
         """
         order = self._rank_shards(demands, fractions, elapsed_seconds)
-        steps: dict[str, int] = {}
+        steps: dict[Key, int] = {}
         remaining_count = limit
         for shard_id in order:
             step_size = demands[shard_id].step_size
@@ -78,7 +83,7 @@ class SharedLimit:
         for shard_id in list(steps)[: max(self._limit - sum(self._targets.values()), 0)]:
             self._targets[shard_id] += 1
 
-    def grant_share(self, shard_id: str, demand: Demand) -> int:
+    def grant_share(self, shard_id: Key, demand: Demand) -> int:
         self.record_holding(shard_id, 0)
         granted_count = max(min(self._targets.get(shard_id, 0), self._limit - self._held_total), 0)
         if demand.max_count is not None:
@@ -90,19 +95,19 @@ class SharedLimit:
         """Applies until the next plan."""
         self._limit -= count
 
-    def record_holding(self, shard_id: str, held_count: int) -> None:
+    def record_holding(self, shard_id: Key, held_count: int) -> None:
         self._held_total += held_count - self._held_counts.get(shard_id, 0)
         self._held_counts[shard_id] = held_count
 
-    def remove_shard(self, shard_id: str) -> int:
+    def remove_shard(self, shard_id: Key) -> int:
         """Return what the shard held."""
         held_count = self._held_counts.pop(shard_id, 0)
         self._held_total -= held_count
         return held_count
 
     def _rank_shards(
-        self, demands: Mapping[str, Demand], fractions: Mapping[str, float], elapsed_seconds: float
-    ) -> list[str]:
+        self, demands: Mapping[Key, Demand], fractions: Mapping[Key, float], elapsed_seconds: float
+    ) -> list[Key]:
         times = {
             shard_id: self._virtual_times.get(shard_id, 0.0)
             + elapsed_seconds * self._held_counts.get(shard_id, 0) / fractions[shard_id]
@@ -114,7 +119,7 @@ class SharedLimit:
             key: times[key] - start_time if demand.is_active else 0.0 for key, demand in demands.items()
         }
 
-        def rank_shard(shard_id: str) -> tuple[bool, bool, float]:
+        def rank_shard(shard_id: Key) -> tuple[bool, bool, float]:
             demand = demands[shard_id]
             has_turn = self._targets.get(shard_id, 0) >= demand.step_size
             bonus = has_turn * TURN_SECONDS * demand.step_size * len(demands)

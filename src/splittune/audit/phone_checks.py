@@ -11,11 +11,13 @@ from splittune.audit.findings import Check, Findings
 from splittune.config.run import RunSettings
 from splittune.errors import RefusalCode
 from splittune.ledger.reader import LedgerReader
-from splittune.ledger.records import SavedStep, Stream
+from splittune.ledger.records import SavedStep, ShardUpdateRecord, Stream
 from splittune.ledger.update_rows import PhoneRows
 from splittune.phone import history
 from splittune.protocol.attempt_ids import is_valid_attempt_id
 from splittune.protocol.refusals import REFUSAL_RULES
+
+AnyStep = SavedStep | ShardUpdateRecord
 
 HINTED_CODES = frozenset(code for code, rule in REFUSAL_RULES.items() if rule.is_temporary)
 
@@ -23,8 +25,6 @@ HINTED_CODES = frozenset(code for code, rule in REFUSAL_RULES.items() if rule.is
 @dataclass(kw_only=True)
 class _RecordedAttempt:
     grant: history.GrantEvent
-    format_version: int
-    """In format 1, the attempt carried the updates of both streams."""
     min_shard_version_number: int
     """The highest that the phone had seen when the attempt was granted."""
 
@@ -47,7 +47,6 @@ class PhoneChecker:
     _sent_updates: dict[str, history.PhoneUpdateEvent] = field(default_factory=dict)
     _acknowledged_steps: set[tuple[int, str]] = field(default_factory=set)
     _acknowledged_update_ids: set[str] = field(default_factory=set)
-    _format_version: int = history.HISTORY_FORMAT_VERSION
     _highest_numbers: Counter[Stream] = field(default_factory=Counter)
     _join: history.JoinEvent | None = None
     _dataset: history.DatasetEvent | None = None
@@ -71,7 +70,7 @@ class PhoneChecker:
         """Return the updates in gaps, or None without a `join`. `rows` were read before the histories."""
         if self._join is None:
             return None
-        steps: dict[int, SavedStep] = {step.step_index: step for step in rows.steps}
+        steps: dict[int, AnyStep] = {step.step_index: step for step in rows.steps}
         if self._join.saved_step_count > len(steps) or dict(self._acknowledged_steps).keys() - steps.keys():
             # In a run that is still training, steps may have been saved after `rows` were read.
             steps = {step.step_index: step for step in self.ledger.list_saved_steps(self.phone_id)}
@@ -95,8 +94,7 @@ class PhoneChecker:
             case history.StartEvent():
                 if event.format_version > history.HISTORY_FORMAT_VERSION:
                     raise ValueError(f"format version {event.format_version}; upgrade splittune")
-                self._format_version = event.format_version
-                self._is_dataset_current = event.format_version == 1
+                self._is_dataset_current = self._dataset is None
             case history.DatasetEvent():
                 self._is_dataset_current = True
                 self._dataset = event
@@ -138,9 +136,6 @@ class PhoneChecker:
             event.saved_step_count >= known_count,
             f"it resumed with {event.saved_step_count} saved steps, after {known_count} were acknowledged",
         )
-        if event.version_number is not None:
-            min_number = self._highest_numbers[Stream.PHONE]
-            self._check_version(Stream.PHONE, event.version_number, event.version_digest, min_number)
         self._acknowledged_steps.update(event.saved_steps)
         self._join = event
 
@@ -148,9 +143,7 @@ class PhoneChecker:
         min_number = self._highest_numbers[Stream.PHONE]
         self._check_version(Stream.PHONE, event.version_number, event.version_digest, min_number)
         self._attempts[event.attempt_id] = _RecordedAttempt(
-            grant=event,
-            format_version=self._format_version,
-            min_shard_version_number=self._highest_numbers[Stream.SHARD],
+            grant=event, min_shard_version_number=self._highest_numbers[Stream.SHARD]
         )
 
     def _check_commit(self, event: history.CommitEvent) -> None:
@@ -201,7 +194,7 @@ class PhoneChecker:
             self._record_result(Check.AUDITS_PASSED, False, "a shard's audit refused one of its steps")
         self._is_run_closed |= event.code == RefusalCode.RUN_CLOSED
 
-    def _check_acknowledgements(self, steps: Mapping[int, SavedStep], rows: PhoneRows) -> None:
+    def _check_acknowledgements(self, steps: Mapping[int, AnyStep], rows: PhoneRows) -> None:
         for step_index, attempt_id in self._acknowledged_steps:
             saved_id = steps[step_index].attempt_id.hex() if step_index in steps else "no such step"
             self._record_result(
@@ -281,15 +274,8 @@ class PhoneChecker:
         }
         for update in rows.phone_updates:
             update_id = update.attempt_id.hex()
-            attempt = self._attempts.get(update_id)
             if sent := self._sent_updates.get(update_id):
                 sent_fields = (min(sent.step_indexes), sent.token_count, sent.version_number)
-            elif attempt and update_id in self._commits and attempt.format_version == 1:
-                sent_fields = (
-                    attempt.grant.step_index,
-                    self._commits[update_id].token_count,
-                    attempt.grant.version_number,
-                )
             else:
                 fields = (update.step_index, update.token_count, update.version_number)
                 is_contradicted = update.step_index in covered_indexes or self._lacks_proof(
@@ -310,7 +296,7 @@ class PhoneChecker:
             violation = f"{field_name} of {update_name} is {saved} in the ledger; the phone had {sent}"
             self._record_result(Check.SAVED_WAS_SENT, saved == sent, violation)
 
-    def _check_completeness(self, join: history.JoinEvent, steps: Collection[SavedStep]) -> None:
+    def _check_completeness(self, join: history.JoinEvent, steps: Collection[AnyStep]) -> None:
         """A finished phone must have every epoch of every batch that it still holds."""
         for epoch_index in range(self.settings.training.epochs):
             epoch = [step for step in steps if step.epoch_index == epoch_index]

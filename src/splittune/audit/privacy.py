@@ -148,7 +148,7 @@ def measure_set_recovery(spec: ModelSpec, uplinks: Sequence[Uplink], matrix_inde
     probe = AdapterGradientProbe(spec, matrix_index)
     token_count = recovered_count = control_count = 0
     for unrelated, uplink in itertools.pairwise([uplinks[-1], *uplinks]):
-        token_ids = uplink.batch.input_ids[1:].unique()
+        token_ids = torch.from_numpy(uplink.batch.input_ids[1:]).unique()
         recovered_ids, control_ids = (
             probe.predict_token_set(source.adapter_gradient, len(token_ids)) for source in (uplink, unrelated)
         )
@@ -185,14 +185,14 @@ def measure_token_recovery(
             compute_activation_prototypes(observer.phone, observer.phone_adapters),
             fit_uplinks,
             test_uplinks,
-            lambda uplink: (uplink.cut_activation, uplink.batch.input_ids[1:]),
+            lambda uplink: (uplink.cut_activation, torch.from_numpy(uplink.batch.input_ids[1:])),
         ),
         measure_row_recovery(
             "head gradient",
             load_head_prototypes(observer.phone.spec),
             fit_uplinks,
             test_uplinks,
-            lambda uplink: (uplink.label_rows, uplink.batch.labels),
+            lambda uplink: (uplink.label_rows, torch.from_numpy(uplink.batch.labels)),
         ),
     ]
     if (matrix_index := find_probed_matrix(observer.phone.spec)) is not None:

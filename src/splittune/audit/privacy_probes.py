@@ -9,6 +9,7 @@ from splittune.model.checkpoint import Checkpoint
 from splittune.model.layers import load_optional_norm
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import ModelSpec
+from splittune.model.torch_operations import TorchOperations
 
 CHUNK_ROW_COUNT = 512
 COVARIANCE_SHRINKAGE = 0.05
@@ -79,8 +80,8 @@ class AdapterGradientProbe:
         if names.position_embedding:
             positions = 1 + torch.arange(len(embeddings)) % min(POSITION_COUNT, spec.max_position_count - 1)
             embeddings = embeddings + checkpoint.map_tensor(f"{names.position_embedding}.weight")[positions]
-        backend = select_backend(ComputeSettings())
-        normalize = load_optional_norm(checkpoint, f"{names.blocks}.0.", names.attention_norm, backend)
+        operations = TorchOperations(checkpoint, select_backend(ComputeSettings()))
+        normalize = load_optional_norm(operations, f"{names.blocks}.0.", names.attention_norm)
         inputs, _ = normalize(spec.architecture.embedding_scale * embeddings)
         self._layout = spec.phone_layout
         self._matrix_index = matrix_index

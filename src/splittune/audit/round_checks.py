@@ -18,6 +18,7 @@ from splittune.ledger.vectors import (
     DamagedWeightsError,
     compute_content_digest,
     compute_version_digest,
+    decode_vector,
 )
 
 SKETCH_TOLERANCE = 1e-5
@@ -25,6 +26,8 @@ SKETCH_TOLERANCE = 1e-5
 MIN_SKETCH_TOLERANCE = 1e-30
 """The rounding error of denormal values is absolute."""
 COUNT_NAMES = ("update_count", "sample_count", "token_count")
+BATCH_UPDATE_COUNT = 512
+"""The NumPy calls for one phone would cost more than all its other checks."""
 _GROUP_ID_TYPE = f"S{GROUP_ID_BYTES}"
 
 
@@ -38,10 +41,11 @@ class RoundChecker:
     def __init__(self, ledger: LedgerReader, stream: Stream, findings: Findings) -> None:
         self._ledger = ledger
         self._stream = stream
-        self._joint_version_count = ledger.read_joint_version_count()
+        self._joint_version_count = ledger.read_header().joint_version_count
         self._findings = findings
         self._digests: dict[int, bytes | None] = {}
         self._next_number = 0
+        self._pending_updates: list[UpdateRecord] = []
         # A target is a round, or a group that awaits one: a sum that its updates must add up to.
         self._target_names: list[str] = []
         self._expected_counts: list[list[int]] = []
@@ -62,27 +66,47 @@ class RoundChecker:
             self._digests[version_number] = self._ledger.read_version_digest(self._stream, version_number)
         return self._digests[version_number]
 
-    def add_updates(self, updates: Sequence[UpdateRecord]) -> list[str]:
+    def add_updates(self, updates: Sequence[UpdateRecord]) -> None:
+        self._pending_updates += updates
+        if len(self._pending_updates) >= BATCH_UPDATE_COUNT:
+            self._sum_pending_updates()
+
+    def list_target_names(self, updates: Sequence[UpdateRecord]) -> list[str]:
         """Return the name of the round or unclaimed group of each update that was in one at the start."""
-        self._findings.update_counts[self._stream] += len(updates)
-        self._findings.item_counts[Check.ONE_ROUND] += len(updates)
+        return [self._target_names[target] for target in self._find_targets(updates)[1]]
+
+    def _find_targets(self, updates: Sequence[UpdateRecord]) -> tuple[np.ndarray, np.ndarray]:
+        """Return whether each update has a target, and the targets of those that have."""
         group_ids = np.array([update.group_id for update in updates], _GROUP_ID_TYPE)
         indices = np.searchsorted(self._group_ids, group_ids)
-        is_known = np.searchsorted(self._group_ids, group_ids, side="right") > indices
-        for update in itertools.compress(updates, ~is_known):
+        is_known = indices < len(self._group_ids)
+        is_known[is_known] = self._group_ids[indices[is_known]] == group_ids[is_known]
+        return is_known, self._group_targets[indices[is_known]]
+
+    def _sum_pending_updates(self) -> None:
+        updates, self._pending_updates = self._pending_updates, []
+        self._findings.update_counts[self._stream] += len(updates)
+        self._findings.item_counts[Check.ONE_ROUND] += len(updates)
+        is_known, targets = self._find_targets(updates)
+        for update in itertools.compress(updates, (~is_known).tolist()):
             self._unknown_groups[update.group_id] = (
                 f"the {self._stream} update of step {update.step_index} of phone {update.phone_id.hex()}"
             )
-        targets = self._group_targets[indices[is_known]]
-        if known := list(itertools.compress(updates, is_known)):
+        if known := list(itertools.compress(updates, is_known.tolist())):
             self._findings.item_counts[Check.SKETCHES_MATCH] += len(known)
-            sketches = np.array([update.sketch for update in known], np.float64)
-            np.add.at(self._counts, targets, [(1, item.sample_count, item.token_count) for item in known])
+            values = decode_vector(b"".join([update.encoded_sketch for update in known]))
+            sketches = values.reshape(len(known), SKETCH_SIZE).astype(np.float64)
+            counts = [
+                [1] * len(known),
+                [item.sample_count for item in known],
+                [item.token_count for item in known],
+            ]
+            np.add.at(self._counts, targets, np.transpose(counts))
             np.add.at(self._sketch_sums, targets, sketches)
             np.add.at(self._sketch_norm_sums, targets, np.linalg.norm(sketches, axis=1))
-        return [self._target_names[target] for target in targets]
 
     def check_sums(self) -> None:
+        self._sum_pending_updates()
         add_violation = self._findings.add_violation
         for target, name in enumerate(self._target_names):
             counts = self._counts[target].tolist()

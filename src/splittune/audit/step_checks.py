@@ -11,6 +11,10 @@ from splittune.ledger.update_rows import PhoneRows
 def check_visits(rows: PhoneRows, epoch_count: int, findings: Findings) -> None:
     """No step may be saved twice, and no batch twice in an epoch, or in one that the run lacks."""
     findings.item_counts[Check.ONCE_PER_EPOCH] += len(rows.steps)
+    index_count = len({step.step_index for step in rows.steps})
+    visits = {(step.batch_id, step.epoch_index) for step in rows.steps if step.epoch_index < epoch_count}
+    if index_count == len(visits) == len(rows.steps):
+        return
     for step_index, count in Counter(step.step_index for step in rows.steps).items():
         if count > 1:
             description = f"phone {rows.phone_id.hex()}: step {step_index} is saved {count} times"

@@ -87,7 +87,7 @@ def verify_run(
         return checker.check_updates(rows)
 
     def check_histories(rows: PhoneRows, paths: list[Path]) -> None:
-        sequences = (paths, *([copy] for path in paths for copy in older_copies[path]))
+        sequences = (paths, *([copy] for path in paths for copy in older_copies[path])) if paths else ()
         gaps = [gap for sequence in sequences if (gap := check_sequence(rows, sequence)) is not None]
         findings.unrecorded_update_count += len(set.intersection(*gaps)) if gaps else 0
         if rows.phone_id:
@@ -97,8 +97,9 @@ def verify_run(
 
     for rows in ledger.iterate_phone_rows():
         for stream, updates in ((Stream.SHARD, rows.steps), (Stream.PHONE, rows.phone_updates)):
-            round_names = round_checkers[stream].add_updates(updates)
+            round_checkers[stream].add_updates(updates)
             if privacy.is_enabled:
+                round_names = round_checkers[stream].list_target_names(updates)
                 check_participation(updates, round_names, privacy.max_phone_token_count, findings)
         check_visits(rows, settings.training.epochs, findings)
         check_coverage(rows, findings)

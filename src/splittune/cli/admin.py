@@ -1,15 +1,17 @@
-"""Control a run: pause, resume, finish, drain a shard, revoke a phone, rotate a secret."""
+"""Control a run or its deployment: finish, delete, drain a shard, revoke a phone, rotate a secret."""
 
 import argparse
+import contextlib
 import dataclasses
+import re
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splittune.cli import options
-from splittune.cli.output import print_warnings
+from splittune.cli.output import print_json, print_warnings
 from splittune.config.store_url import FILE_PREFIX, resolve_store_url
-from splittune.errors import ConfigurationError, ShardUnreachableError
+from splittune.errors import ConfigurationError, RunNotFoundError, ShardUnreachableError
 
 if TYPE_CHECKING:
     from splittune.config.store import StoreSettings
@@ -19,7 +21,7 @@ SHARD_ACTIONS = {
     "pause": ("refuse new steps until `resume`", None),
     "resume": ("accept steps again", None),
     "finish": ("end training after a short cool-down, and seal the run", None),
-    "announce-next-run": ("tell phones the location of the next run's enrolment file", "URL"),
+    "announce-next-run": ("tell phones the enrolment file of a deployment that replaces this one", "URL"),
     "drain-shard": ("move a shard's phones to the others, and stop it", "SHARD_ID"),
     "revoke-phone": ("refuse a phone from now on, and delete its references", "PHONE_ID"),
     "delete-references": ("delete a phone's references on all shards", "PHONE_ID"),
@@ -36,6 +38,9 @@ DISTRIBUTED_SECRETS = ("enrolment-secret", "token-key")
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_run_directory_argument(parser)
+    parser.add_argument(
+        "--run-id", type=_parse_run_id, metavar="ID", help="another run of the deployment, as in `list-runs`"
+    )
     subparsers = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
     for action, (description, target_name) in SHARD_ACTIONS.items():
         subparser = subparsers.add_parser(action, help=description)
@@ -44,6 +49,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             subparser.add_argument("target", metavar=target_name)
         subparser.set_defaults(run_action=_send_action)
 
+    subparser = subparsers.add_parser("list-runs", help="print all runs of the deployment")
+    options.add_json_option(subparser)
+    subparser.set_defaults(run_action=_list_runs)
+    for action, description in (
+        ("archive", "stop serving a run that has ended; it can still be exported and verified"),
+        ("delete", "remove a run that has ended from the store, with its adapters"),
+    ):
+        subparsers.add_parser(action, help=description).set_defaults(run_action=_remove_run)
+    subparser = subparsers.add_parser(
+        "recover", help="accept a lost or old store, so that new runs can start"
+    )
+    subparser.add_argument(
+        "other_runs",
+        nargs="*",
+        type=Path,
+        metavar="RUN",
+        help="other directories with records of revocations",
+    )
+    subparser.add_argument(
+        "--discard-entries", action="store_true", help="if the log has a gap, give up all that follows it"
+    )
+    subparser.set_defaults(run_action=_recover)
     subparser = subparsers.add_parser("renew-certificate", help="issue a new certificate for the shards")
     subparser.add_argument("hosts", nargs="+", metavar="HOST", help="every host that runs a shard")
     subparser.set_defaults(run_action=_renew_certificate)
@@ -51,7 +78,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparser = subparsers.add_parser("update-enrolment", help="write enrolment.json from an edited phone/")
     subparser.set_defaults(run_action=_update_enrolment)
 
-    subparser = subparsers.add_parser("backup", help="copy the ledger, also while servers run")
+    subparser = subparsers.add_parser("backup", help="copy the ledger of all runs, also while servers run")
     subparser.add_argument("location", metavar="LOCATION", help="a new directory, or a store's URL")
     subparser.set_defaults(run_action=_back_up)
 
@@ -104,7 +131,8 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.run.admin_actions import DRAIN_ACTION, select_operation
     from splittune.run.revocation_records import PHONE_KIND, record_revoked_values
 
-    request = AdminRequest(arguments.action, getattr(arguments, "target", ""))
+    run_id = arguments.run_id or run.bundle.run_id
+    request = AdminRequest(arguments.action, getattr(arguments, "target", ""), run_id)
     try:
         send_admin_request(
             [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,
@@ -123,10 +151,64 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
         operation, values = select_operation(request)
         run.upgrade_store()
         with run.open_ledger() as ledger:
-            ledger.connection.call(operation, *values)
+            ledger.connection.call(operation, run_id, *values)
     if arguments.action == "revoke-phone":
         record_revoked_values(run, PHONE_KIND, [bytes.fromhex(arguments.target)])
     print(f"{arguments.action}: done")
+
+
+def _parse_run_id(text: str) -> bytes:
+    if not re.fullmatch("[0-9a-fA-F]{32}", text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a run ID of 32 hexadecimal digits")
+    return bytes.fromhex(text)
+
+
+def _list_runs(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    with run.open_ledger() as ledger:
+        runs = ledger.list_runs()
+    if arguments.json:
+        print_json({"runs": [dataclasses.asdict(item) | {"run_id": item.run_id.hex()} for item in runs]})
+        return
+    for item in runs:
+        status = item.status
+        print(
+            f"{item.run_id.hex()}  {status.state}{', archived' * status.is_archived}; {item.audience}; "
+            f"{status.token_count:,} tokens from {status.phone_count:,} phones"
+            + (f"; needs {status.lost_object_count} lost objects" if status.lost_object_count else "")
+            + (f"  ({run.path})" if item.run_id == run.bundle.run_id else "")
+        )
+
+
+def _remove_run(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.ledger.client import Ledger
+
+    run.upgrade_store()
+    with run.open_ledger() as ledger:
+        selected = Ledger(ledger.connection, arguments.run_id or ledger.run_id)
+        if arguments.action == "archive":
+            selected.archive_run()
+        else:
+            if all(item.run_id != selected.run_id for item in ledger.list_runs()):
+                raise ConfigurationError(
+                    f"the deployment has no run {selected.run_id.hex()}; see `list-runs`"
+                )
+            # If the reply is lost, the repeated operation finds no run.
+            with contextlib.suppress(RunNotFoundError):
+                selected.delete_run()
+    print(f"{arguments.action}: done")
+
+
+def _recover(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.directory import RunDirectory
+    from splittune.run.recovery import recover_deployment
+
+    change_count = recover_deployment(
+        [run, *map(RunDirectory, arguments.other_runs)], may_discard_entries=arguments.discard_entries
+    )
+    print(
+        f"recover: done, with {change_count} lost revocations and rotations. Halted runs stay halted; "
+        "start new ones with `init --after` or `init --deployment`"
+    )
 
 
 def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> None:
@@ -193,7 +275,7 @@ def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
 def _change_secret(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.ledger.rotations import SecretKind
     from splittune.run.rotation import require_tokens, retire_previous_values, rotate_secret
-    from splittune.shard.run_tracker import MAX_VIEW_AGE_SECONDS
+    from splittune.shard.deployment_tracker import MAX_VIEW_AGE_SECONDS
 
     run.upgrade_store()
     kind = SecretKind(arguments.secret)
@@ -208,6 +290,9 @@ def _change_secret(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     # A shard that has not read the change by then refuses to enrol phones and to admit steps.
     time.sleep(MAX_VIEW_AGE_SECONDS)
     print(f"{arguments.action}: done. {message}")
+    with run.open_ledger() as ledger:
+        if kind is not SecretKind.SIGNING_KEY and len(ledger.list_runs()) > 1:
+            print("The other runs' directories keep the previous value. Create new runs from this one")
 
 
 def _list_tokens(run: "RunDirectory", arguments: argparse.Namespace) -> None:

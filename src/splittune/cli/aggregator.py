@@ -18,6 +18,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--listen", metavar="HOST", help="default: the host of the address")
     parser.add_argument(
+        "--fallback-port",
+        type=int,
+        metavar="PORT",
+        help="answer phones there with a hint while no shard runs, and count them for an autoscaler",
+    )
+    parser.add_argument(
         "--state-dir",
         type=Path,
         metavar="DIRECTORY",
@@ -32,7 +38,9 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.run.directory import RunDirectory
 
     host, port = arguments.address
-    address = AggregatorAddress(host=host.strip("[]"), port=port, listen_host=arguments.listen)
+    address = AggregatorAddress(
+        host=host.strip("[]"), port=port, listen_host=arguments.listen, fallback_port=arguments.fallback_port
+    )
     run_aggregator(
         RunDirectory(arguments.run_directory),
         arguments.model,

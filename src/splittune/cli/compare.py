@@ -16,9 +16,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
+    from splittune.report.group_table import build_group_comparison
+
     results = list(map(read_run_result, arguments.run_directories))
     if arguments.json:
         print_json(results)
     else:
         print_table(build_comparison(results))
+        if rows := build_group_comparison(results):
+            print()
+            print_table(rows)
     print_warnings(list_comparison_warnings(results))

@@ -1,11 +1,15 @@
 """Write a version as a PEFT adapter, or merged into the base model."""
 
 import argparse
+import contextlib
+import os
+from collections.abc import Iterator
 from pathlib import Path
 
 from splittune.cli import options
 from splittune.cli.output import print_warnings
 from splittune.errors import ConfigurationError
+from splittune.files import lock_descriptor, sync_directory
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -66,15 +70,16 @@ def run_command(arguments: argparse.Namespace) -> None:
             f"--output-dir {arguments.output_dir} is the base model; choose another directory"
         )
     check_export_directory(arguments.output_dir)
-    guarantee = export_selection(
-        run,
-        spec,
-        selection,
-        verdicts,
-        arguments.output_dir,
-        is_merged=arguments.merged,
-        tokenizer_target=arguments.tokenizer_target,
-    )
+    with _write_directory(arguments.output_dir):
+        guarantee = export_selection(
+            run,
+            spec,
+            selection,
+            verdicts,
+            arguments.output_dir,
+            is_merged=arguments.merged,
+            tokenizer_target=arguments.tokenizer_target,
+        )
     print(f"Exported {selection.describe_version()} to {arguments.output_dir}")
     if guarantee:
         print(f"Differential privacy: {guarantee}")
@@ -83,3 +88,18 @@ def run_command(arguments: argparse.Namespace) -> None:
         selection.list_warnings() or [text for text in reported if text != PENDING_EVALUATION_WARNING]
     )
     print_warnings(list_verdict_warnings(selection, verdicts))
+
+
+@contextlib.contextmanager
+def _write_directory(directory: Path) -> Iterator[None]:
+    """Exclude other exports, and flush the files, which are the only copy after `admin delete`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        lock_descriptor(descriptor, f"another export writes to --output-dir {directory}; wait for it")
+        yield
+        for path in (*filter(Path.is_file, directory.iterdir()), directory, directory.resolve().parent):
+            if os.access(path, os.R_OK):
+                sync_directory(path)
+    finally:
+        os.close(descriptor)

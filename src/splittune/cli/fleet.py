@@ -2,6 +2,7 @@
 
 import argparse
 import dataclasses
+import functools
 from pathlib import Path
 
 from splittune.cli import options
@@ -49,15 +50,17 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package
-    from splittune.phone.runtime import load_phone_runtime
+    from splittune.phone.runtime import load_phone_runtime, read_bundle
     from splittune.simulation.assignment import assign_phones, lock_assignment
     from splittune.simulation.corpus import Corpus, read_corpus
     from splittune.simulation.fleet import Fleet
     from splittune.simulation.simulated_phone import SessionEnd
 
+    accepts_locale = functools.cache(read_bundle(arguments.bundle_directory).manifest.audience.accepts_locale)
+
     def read_users(path: Path) -> Corpus:
         try:
-            return read_corpus(path, settings.data, LogObserver().report_task)
+            return read_corpus(path, settings.data, LogObserver().report_task, accepts_locale)
         except NoMessagesError as error:
             if not arguments.replace_users:
                 raise NoMessagesError(f"{error}; to erase its former users, pass --replace-users") from None

@@ -6,19 +6,18 @@ import gc
 import importlib
 import io
 import logging
-import os
-import signal
 import sys
-import threading
 from collections.abc import Sequence
 from typing import NoReturn
 
 from splittune import __version__
+from splittune.cli.interrupts import interrupt_on_signals
 from splittune.errors import SplittuneError, explain_missing_dependency
 from splittune.processes import configure_library_threads
 
 COMMAND_NAMES = (
     "simulate",
+    "plan",
     "status",
     "export",
     "evaluate",
@@ -38,7 +37,6 @@ COMMAND_NAMES = (
 """Each has a module with a docstring, `add_arguments(parser)` and `run_command(arguments)`."""
 USAGE_ERROR_STATUS = 2
 INTERRUPTED_STATUS = 130
-INTERRUPT_RETRY_SECONDS = 0.1
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -53,16 +51,6 @@ def build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def _repeat_ignored_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
-    """Python ignores a KeyboardInterrupt in a finalizer or a weak reference's callback."""
-    if isinstance(unraisable.exc_value, KeyboardInterrupt):
-        timer = threading.Timer(INTERRUPT_RETRY_SECONDS, os.kill, (os.getpid(), signal.SIGTERM))
-        timer.daemon = True
-        timer.start()
-    else:
-        sys.__unraisablehook__(unraisable)
-
-
 def main(argv: Sequence[str] | None = None) -> NoReturn:
     arguments = build_parser().parse_args(argv)
     configure_library_threads(arguments.command_name)
@@ -73,10 +61,8 @@ def main(argv: Sequence[str] | None = None) -> NoReturn:
         sys.stdout.reconfigure(errors="backslashreplace")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("splittune").setLevel(logging.INFO)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    sys.unraisablehook = _repeat_ignored_interrupt
     try:
-        with explain_missing_dependency():
+        with interrupt_on_signals(), explain_missing_dependency():
             sys.exit(arguments.run_command(arguments))
     except (SplittuneError, OSError) as error:
         print(f"splittune: error: {error}", file=sys.stderr)

@@ -52,6 +52,7 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
     "--shards": ("cluster.shards", {"type": int, "help": "shard processes"}),
     "--user-column": ("data.user_column", {"help": "column that names the author", "metavar": "NAME"}),
     "--text-column": ("data.text_column", {"help": "column that holds the message", "metavar": "NAME"}),
+    "--locale-column": ("data.locale_column", {"help": "column that holds the locale", "metavar": "NAME"}),
     "--backslash-escapes": (
         "data.backslash_escapes",
         {
@@ -64,6 +65,7 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
         "shard.worker_count",
         {"type": int, "help": "steps computed at once (default: one per core)"},
     ),
+    "--rank": ("model.lora_rank", {"type": int, "help": "rank of the adapters"}),
     "--planned-tokens": (
         "training.planned_token_count",
         {
@@ -90,7 +92,7 @@ RUN_OPTIONS = (
     "--store",
 )
 FLEET_OPTIONS = ("--phones", "--active-phones", "--link")
-COLUMN_OPTIONS = ("--user-column", "--text-column", "--backslash-escapes")
+COLUMN_OPTIONS = ("--user-column", "--text-column", "--locale-column", "--backslash-escapes")
 
 
 def add_setting_options(parser: argparse.ArgumentParser, *flags: str) -> None:
@@ -154,7 +156,6 @@ def add_histories_option(parser: argparse.ArgumentParser) -> None:
 
 
 def add_evaluation_options(parser: argparse.ArgumentParser) -> None:
-    add_run_directory_argument(parser)
     parser.add_argument(
         "--eval-data", type=Path, metavar="FILE", help="held-out text (default: what `simulate` used)"
     )

@@ -6,7 +6,7 @@ import functools
 import hashlib
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -18,6 +18,7 @@ from splittune.processes import configure_allocator
 
 if TYPE_CHECKING:
     from splittune.phone.client.transport import Link
+    from splittune.simulation.corpus import Corpus, PackedMessages
 
 PACKAGE_DIRECTORY_NAME = "package"
 _SOURCE_DESCRIPTION = "the `phone` directory written by `init`, or its `enrolment.json`"
@@ -52,11 +53,12 @@ def _record_user(state_directory: Path, user: str) -> None:
 
 def _read_user_messages(
     arguments: argparse.Namespace, settings: DataFileSettings
-) -> tuple[str, dict[str, list[str]]]:
+) -> tuple[str, Mapping[str, "PackedMessages"]]:
     """Return the phone's user, who may have no row left, and the messages of all users."""
-    from splittune.phone.data.reader import normalize_user, read_messages
+    from splittune.phone.data.reader import normalize_user
     from splittune.phone.state.files import USER_FILE_NAME, has_phone_files
     from splittune.phone.storage import report_storage_errors
+    from splittune.simulation.corpus import read_corpus
 
     user = normalize_user(arguments.user or "")
     path = arguments.state_dir / USER_FILE_NAME
@@ -65,7 +67,7 @@ def _read_user_messages(
         stored_digest = path.read_bytes() if has_state and path.exists() else None
     is_stored_user = has_state and stored_digest in (None, _digest_user(user))
     try:
-        messages = read_messages(arguments.data, settings)
+        messages = read_corpus(arguments.data, settings, lambda task, fraction: None)
     except NoMessagesError:
         if is_stored_user or (has_state and not user):
             return user, {}
@@ -90,7 +92,7 @@ def _build_owner_error(arguments: argparse.Namespace, owner: str) -> DataError:
 
 
 def _erase_deleted_rows(
-    arguments: argparse.Namespace, user: str, messages_by_user: dict[str, list[str]], directory: Path
+    arguments: argparse.Namespace, user: str, messages_by_user: "Corpus", directory: Path
 ) -> None:
     """Erase, unless the state is another user's, or unrelated to the run of the package in `directory`."""
     from splittune.phone.data.batches import encode_messages
@@ -110,8 +112,8 @@ def _erase_deleted_rows(
     records = (state_directory / name for name in (USER_FILE_NAME, FAILED_ERASURE_FILE_NAME))
     if user not in messages_by_user and not any(map(Path.exists, records)):
         # Without rows or a record of `user`, another user with most stored tokens shows a mistyped `--user`.
-        with open_state(state_directory, None, load_runtime, bundle) as opened:
-            run = opened.state.run
+        with open_state(state_directory, None, load_runtime, bundle) as state:
+            run = state.run
             texts = (
                 [run.read_text(key) for key, batch in run.batches.items() if batch.has_text] if run else []
             )
@@ -121,7 +123,7 @@ def _erase_deleted_rows(
             encoded = encode_messages(messages, runtime.tokenizer, runtime.spec, runtime.settings.samples)
             if 2 * sum(map(len, stored.intersection(map(tuple, encoded)))) > sum(map(len, stored)):
                 raise _build_owner_error(arguments, owner)
-    erase_unlisted_messages(load_runtime, messages_by_user.get(user, []), state_directory, bundle)
+    erase_unlisted_messages(load_runtime, list(messages_by_user.get(user, ())), state_directory, bundle)
 
 
 def _prepare_package(
@@ -129,8 +131,7 @@ def _prepare_package(
 ) -> Path:
     """Return the package's directory. Call `erase_rows` as soon as any package's tokenizer is available."""
     from splittune.phone.download import download_phone_package
-    from splittune.phone.session.erasure import read_phone_run_id
-    from splittune.phone.state.phone_state import require_related_run
+    from splittune.phone.session.erasure import require_directory_of_deployment
     from splittune.protocol.enrolment_file import read_enrolment_file
 
     source: Path = arguments.bundle_directory
@@ -152,8 +153,7 @@ def _prepare_package(
     except (SplittuneError, OSError):
         try_erasure()
         raise
-    run_id = bytes.fromhex(read_phone_run_id(arguments.state_dir) or "")
-    require_related_run(run_id, enrolment.create_bundle(directory), arguments.state_dir)
+    require_directory_of_deployment(arguments.state_dir, enrolment.create_bundle(directory))
     is_erased = try_erasure()
     download = download_phone_package(enrolment, directory, timeout_seconds=timeout_seconds, link=link)
     if not is_erased:
@@ -171,12 +171,15 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     import random
 
-    from splittune.phone.runtime import DECODED_DIRECTORY_NAME, load_phone_runtime
+    from splittune.codec.decoded_file import DECODED_DIRECTORY_NAME
+    from splittune.phone.data.dataset import ParsedMessage
+    from splittune.phone.runtime import load_phone_runtime
     from splittune.phone.session.trainer import train_phone
     from splittune.simulation.link import create_link
 
     user, messages_by_user = _read_user_messages(arguments, settings.data)
-    messages = messages_by_user.get(user, [])
+    rows = messages_by_user[user].iterate_with_locales() if user in messages_by_user else ()
+    messages = [ParsedMessage(None, text, locale) for text, locale in rows]
     link = create_link(settings.fleet.link, random.Random())
     bundle_directory = _prepare_package(
         arguments,
@@ -200,7 +203,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     )
     if messages:
         _record_user(arguments.state_dir, user)
-    result = run_session(messages)
+    result = run_session(messages)  # type: ignore[arg-type]  # The public types have no locale without an ID.
     if result.is_evaluating:
         print("This phone evaluates each new version until the run ends, and does not train", flush=True)
     while result.retry_after_seconds is not None:

@@ -4,8 +4,10 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
+from typing import TYPE_CHECKING
 
+import numpy as np
 from rich.console import Console
 from rich.live import Live
 from rich.progress_bar import ProgressBar
@@ -14,10 +16,12 @@ from rich.table import Table
 from rich.text import Text
 
 from splittune.cli.federated import SHARE_LABELS, describe_federated_results
+from splittune.cli.overall_progress import TRAINING_TASK, OverallProgress
 from splittune.phone.observer import ProgressObserver, TrainingProgress
-from splittune.report.quality import PERPLEXITY_LABELS
-from splittune.report.summary import Summary
 from splittune.report.units import format_bytes, format_duration, format_perplexity, format_saving
+
+if TYPE_CHECKING:
+    from splittune.report.summary import Summary
 
 LOG_INTERVAL_SECONDS = 10.0
 BAR_WIDTH = 36
@@ -54,32 +58,44 @@ def describe_training(progress: TrainingProgress) -> dict[str, str]:
     return rows
 
 
-class LogObserver(ProgressObserver):
-    def __init__(self) -> None:
-        self._task = ""
-        self._next_log_time = 0.0
+class _Display(ProgressObserver):
+    def __init__(self, task_weights: Mapping[str, float] | None = None) -> None:
+        """With `task_weights`, as for `OverallProgress`, all tasks share one bar."""
+        self._overall = OverallProgress(task_weights) if task_weights else None
+
+    def _measure_overall_fraction(self, task: str, fraction: float) -> float:
+        return self._overall.advance_task(task, fraction) if self._overall else fraction
+
+
+class LogObserver(_Display):
+    _task = ""
+    _next_log_time = 0.0
 
     def report_task(self, task: str, fraction: float) -> None:
-        self._log_line(task, f"{fraction:.0%}")
+        self._log_line(task, fraction, f"{fraction:.0%}")
 
     def report_training(self, progress: TrainingProgress) -> None:
         rows = describe_training(progress)
         self._log_line(
-            "Training",
+            TRAINING_TASK,
+            progress.token_count / progress.planned_token_count,
             "; ".join(
                 f"{label if label.isupper() else label.lower()} {text}" for label, text in rows.items()
             ),
         )
 
-    def _log_line(self, task: str, text: str) -> None:
+    def _log_line(self, task: str, fraction: float, text: str) -> None:
+        if self._overall:
+            text += f"; overall {self._measure_overall_fraction(task, fraction):.0%}"
         if task != self._task or time.monotonic() >= self._next_log_time:
             self._task = task
             self._next_log_time = time.monotonic() + LOG_INTERVAL_SECONDS
             logger.info("%s: %s", task, text)
 
 
-class LiveObserver(ProgressObserver):
-    def __init__(self, live: Live) -> None:
+class LiveObserver(_Display):
+    def __init__(self, live: Live, task_weights: Mapping[str, float] | None = None) -> None:
+        super().__init__(task_weights)
         self._live = live
         self._spinner = Spinner("dots", style="cyan")
         self._training_rows: dict[str, str] = {}
@@ -89,14 +105,15 @@ class LiveObserver(ProgressObserver):
 
     def report_training(self, progress: TrainingProgress) -> None:
         self._training_rows = describe_training(progress)
-        self._update_display("Training", progress.token_count / progress.planned_token_count)
+        self._update_display(TRAINING_TASK, progress.token_count / progress.planned_token_count)
 
     def _update_display(self, task: str, fraction: float) -> None:
+        fraction = self._measure_overall_fraction(task, fraction)
         heading = Table.grid(padding=(0, 1))
         rows = Table.grid(padding=(0, 2))
         display = Table.grid()
         bar = ProgressBar(total=1, completed=fraction, width=BAR_WIDTH, complete_style="cyan")
-        heading.add_row(self._spinner, Text(task, "bold"), bar, f"{fraction:.0%}")
+        heading.add_row(self._spinner, bar, f"{fraction:.0%}", Text(task, "bold"))
         for label, text in self._training_rows.items():
             rows.add_row(
                 Text(f"  {label:<{LABEL_WIDTH}}", "dim"), Text(text, "bold red" if label == "WARNING" else "")
@@ -109,19 +126,37 @@ class LiveObserver(ProgressObserver):
 
 
 @contextlib.contextmanager
-def open_progress_display() -> Iterator[ProgressObserver]:
+def open_progress_display(task_weights: Mapping[str, float] | None = None) -> Iterator[ProgressObserver]:
     console = Console(stderr=True)
     if not console.is_interactive:
-        yield LogObserver()
+        yield LogObserver(task_weights)
         return
     live = Live(console=console, refresh_per_second=8, transient=True, redirect_stdout=False)
     try:
-        yield LiveObserver(live)
+        yield LiveObserver(live, task_weights)
     finally:
         live.stop()
 
 
-def describe_summary(summary: Summary) -> dict[str, str]:
+def describe_locales(summaries: Mapping[str, "Summary"]) -> dict[str, str]:
+    """Each summary has figures for held-out text."""
+
+    def describe_runs(items: Collection["Summary"]) -> str:
+        token_counts = [item.evaluation_token_count for item in items]
+        losses = np.log(np.array([(item.initial_perplexity, item.perplexity) for item in items], float))
+        before, after = map(format_perplexity, np.exp(np.average(losses, 0, token_counts)))
+        return (
+            f"perplexity {before} before, {after} after; {sum(item.phone_count for item in items):,} phones"
+        )
+
+    rows = {locale: describe_runs([summary]) for locale, summary in summaries.items()}
+    return rows | {"All locales": describe_runs(summaries.values())}
+
+
+def describe_summary(summary: "Summary") -> dict[str, str]:
+    # Imported here because it needs torch, which a fleet does not load.
+    from splittune.report.quality import PERPLEXITY_LABELS
+
     rows = {}
     if summary.initial_perplexity is None or summary.perplexity is None:
         rows["Evaluation"] = "too few evaluating phones have scored these adapters; wait, or pass --eval-data"

@@ -12,6 +12,7 @@ from splittune.report.comparison import SUMMARY_FILE_NAME
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_histories_option(parser)
     parser.add_argument("--output-dir", type=Path, metavar="DIRECTORY", help="default: the run's directory")
+    options.add_run_directory_argument(parser)
     options.add_evaluation_options(parser)
 
 
@@ -21,12 +22,15 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.cli.progress import describe_summary, open_progress_display
     from splittune.report.held_out import read_held_out
     from splittune.report.results import REPORT_FILE_NAME, write_report
+    from splittune.report.user_sums import USER_SUMS_FILE_NAME
     from splittune.run.directory import RunDirectory
 
     run = RunDirectory(arguments.run_directory)
     spec = run.bundle.inspect_model(arguments.model)
     output_directory = arguments.output_dir or run.path
-    output_paths = [output_directory / REPORT_FILE_NAME, output_directory / SUMMARY_FILE_NAME]
+    output_paths = [
+        output_directory / name for name in (REPORT_FILE_NAME, SUMMARY_FILE_NAME, USER_SUMS_FILE_NAME)
+    ]
     require_separate_paths([arguments.eval_data, arguments.config], output_paths)
     with open_progress_display() as observer:
         summary = write_report(

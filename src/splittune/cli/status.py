@@ -4,7 +4,7 @@ import argparse
 import dataclasses
 
 from splittune.cli import options
-from splittune.cli.output import print_json, print_rows
+from splittune.cli.output import print_json, print_rows, print_table
 
 STATUS_FORMAT_VERSION = 1
 
@@ -19,6 +19,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     from splittune.evaluation.results import read_federated_results
     from splittune.ledger.phone_state import ACTIVE_WINDOW_SECONDS
     from splittune.ledger.records import RunState
+    from splittune.report.group_table import build_group_table
     from splittune.report.units import format_duration
     from splittune.run.directory import RunDirectory
     from splittune.run.privacy_guarantee import read_privacy_guarantee
@@ -29,8 +30,10 @@ def run_command(arguments: argparse.Namespace) -> None:
     with run.open_ledger() as ledger:
         status = ledger.read_status()
         activity = ledger.read_activity()
+        deployment = ledger.read_deployment_view()
         retained_versions = ledger.list_exportable_versions()
         federated = read_federated_results(ledger, run.bundle.manifest.settings.evaluation)
+    groups = federated.compare_groups(federated.latest) if federated.latest else ()
     guarantee = read_privacy_guarantee(run)
     manifest = run.bundle.manifest
     settings = manifest.settings
@@ -49,6 +52,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         description = {
             "format_version": STATUS_FORMAT_VERSION,
             "run_id": manifest.run_id,
+            "audience": dataclasses.asdict(manifest.audience),
+            "deployment_halt_reason": deployment.halt_reason,
             "model": settings.model.name,
             "codec": settings.codec.name,
             "planned_token_count": settings.training.planned_token_count,
@@ -57,6 +62,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             "retained_versions": retained_versions,
             "evaluation": {
                 "results": [dataclasses.asdict(result) for result in federated.results],
+                "groups": list(map(dataclasses.asdict, groups)),
                 "best_candidate_index": federated.best_candidate_index,
             },
             "differential_privacy": guarantee and dataclasses.asdict(guarantee),
@@ -69,6 +75,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         source = "planned" if estimated_token_count == settings.training.planned_token_count else "estimated"
         tokens += f" of {estimated_token_count:,} {source} ({status.token_count / estimated_token_count:.0%})"
     state = f"{status.state}: {status.halt_reason}" if status.halt_reason else str(status.state)
+    if status.lost_object_count:
+        state += f", but the store has lost {status.lost_object_count} objects; see `admin restore`"
     if status.state is RunState.OPEN and status.progress.cool_down_start_token_count is not None:
         state += f", in the cool-down after `admin finish` ({status.progress.cool_down_fraction:.0%} done)"
     time_left = "none" if status.state in (RunState.DRAINING, RunState.SEALED) else "unknown"
@@ -76,7 +84,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         time_left = f"about {format_duration(remaining_seconds)}"
     rows = {
         "Run": f"{manifest.run_id} ({settings.model.name}, codec {settings.codec.name})",
-        "State": state,
+        "State": state + ", archived" * status.is_archived,
+        "Audience": str(manifest.audience),
         "Phones": f"{activity.phone_count:,} enrolled to train; "
         f"{activity.evaluating_phone_count:,} evaluating, "
         f"{activity.withdrawn_phone_count:,} withdrawn, {activity.revoked_phone_count:,} revoked",
@@ -103,8 +112,15 @@ def run_command(arguments: argparse.Namespace) -> None:
         rows["Privacy"] = str(guarantee)
     if round_limit_message:
         rows["Round limit"] = round_limit_message
+    if other_ids := deployment.runs.keys() - {run.bundle.run_id}:
+        rows["Other runs"] = f"{len(other_ids)}; `admin list-runs` prints them"
+    if deployment.halt_reason:
+        rows["Deployment"] = "halted; `admin recover` allows new runs"
     rows["Shards"] = f"{len(status.shards)} running"
     for shard in status.shards:
         suffix = ", draining" if shard.is_draining else ""
         rows[f"  {shard.shard_id}"] = f"{shard.url}, {shard.load:,.0f} remaining tokens per worker{suffix}"
     print_rows(rows)
+    if groups:
+        print()
+        print_table(build_group_table(groups))

@@ -3,7 +3,7 @@
 import argparse
 
 from splittune.cli import options
-from splittune.errors import ConfigurationError, LedgerRollbackError
+from splittune.errors import ConfigurationError, LedgerRollbackError, RunNotFoundError
 
 VIOLATION_STATUS = 1
 
@@ -18,17 +18,18 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.run.directory import RunDirectory
 
     run = RunDirectory(arguments.run_directory)
-    directories = arguments.histories
+    directories, manifest = arguments.histories, run.bundle.manifest
     try:
         with run.open_ledger() as ledger:
             findings = verify_run(
                 ledger,
-                run.bundle.manifest.settings,
+                manifest.settings,
                 directories or [run.path],
                 allows_subset=bool(directories),
-                has_previous_run=bool(run.bundle.manifest.previous_runs),
+                has_previous_run=len(ledger.list_runs()) > 1
+                or manifest.get_deployment_id() != manifest.run_id,
             )
-    except LedgerRollbackError as error:
+    except (LedgerRollbackError, RunNotFoundError) as error:
         print(f"FAILED  {error}")
         return VIOLATION_STATUS
     print(findings.format_report())

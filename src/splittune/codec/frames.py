@@ -1,8 +1,8 @@
 """The frame format that all codecs share. Integers are little-endian.
 
-    1 byte    format version (bits 4 to 7), residual flag (bit 3), kind (bits 0 to 2)
-    2 bytes   reference version, in a residual frame only
-    8 bytes   prefix of the reference digest, in a residual frame only
+    1 byte    format version (bits 4 to 7), reference flag (bit 3), kind (bits 0 to 2)
+    2 bytes   with the flag: the reference's version, or 0 in a keyframe that uses the dictionary
+    8 bytes   with the flag: prefix of the digest of that reference or dictionary
     ...       the codec's payload
     4 bytes   CRC-32 of all preceding bytes
 
@@ -15,12 +15,12 @@ import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from splittune.codec.interface import Reference, TensorKind
+from splittune.codec.interface import Dictionary, Reference, TensorKind
 from splittune.errors import FrameError, ReferenceMismatchError
 
 FORMAT_VERSION = 1
 DIGEST_PREFIX_BYTES = 8
-_RESIDUAL_FLAG = 0x08
+_REFERENCE_FLAG = 0x08
 _REFERENCE_NAME = struct.Struct(f"<H{DIGEST_PREFIX_BYTES}s")
 _UINT32 = struct.Struct("<I")
 
@@ -42,7 +42,7 @@ class FrameHeader:
     reference_version: int
     """0 in a keyframe."""
     digest_prefix: bytes
-    """Empty in a keyframe."""
+    """Empty in a keyframe that does not use the dictionary."""
 
     @property
     def is_keyframe(self) -> bool:
@@ -54,14 +54,14 @@ def get_max_frame_bytes(row_count: int, hidden_size: int) -> int:
     return 4 * row_count * hidden_size + 1024
 
 
-def build_frame(kind: FrameKind, payload: bytes, reference: Reference | None = None) -> bytes:
-    """Return a residual frame that names `reference`, or a keyframe if `reference` is None or empty."""
+def build_frame(kind: FrameKind, payload: bytes, reference: Reference | Dictionary | None = None) -> bytes:
+    """Return a frame that names `reference`, or a plain keyframe if that is None or an empty reference."""
     first_byte = FORMAT_VERSION << 4 | kind
-    if reference is None or reference.version == 0:
+    if reference is None or (isinstance(reference, Reference) and reference.version == 0):
         header = bytes([first_byte])
     else:
         name = _REFERENCE_NAME.pack(reference.version, reference.digest)
-        header = bytes([first_byte | _RESIDUAL_FLAG]) + name
+        header = bytes([first_byte | _REFERENCE_FLAG]) + name
     return b"".join((header, payload, _UINT32.pack(zlib.crc32(payload, zlib.crc32(header)))))
 
 
@@ -75,14 +75,11 @@ def read_frame_header(frame: bytes) -> FrameHeader:
         raise FrameError(f"frame format version is {format_version}; expected {FORMAT_VERSION}")
     if kind_index >= len(_KINDS):
         raise FrameError(f"frame kind {kind_index} is unknown")
-    if not frame[0] & _RESIDUAL_FLAG:
+    if not frame[0] & _REFERENCE_FLAG:
         return FrameHeader(_KINDS[kind_index], 0, b"")
     if len(frame) < 1 + _REFERENCE_NAME.size + _UINT32.size:
         raise FrameError(f"residual frame of {len(frame)} bytes is truncated")
-    reference_version, digest_prefix = _REFERENCE_NAME.unpack_from(frame, 1)
-    if reference_version == 0:
-        raise FrameError("residual frame names reference version 0")
-    return FrameHeader(_KINDS[kind_index], reference_version, digest_prefix)
+    return FrameHeader(_KINDS[kind_index], *_REFERENCE_NAME.unpack_from(frame, 1))
 
 
 def split_frame(frame: bytes, kind: FrameKind) -> tuple[FrameHeader, bytes]:
@@ -96,23 +93,26 @@ def split_frame(frame: bytes, kind: FrameKind) -> tuple[FrameHeader, bytes]:
         raise FrameError(f"checksum of the {kind.name} frame does not match its {len(frame)} bytes")
     if header.kind != kind:
         raise FrameError(f"frame kind is {header.kind.name}; expected {kind.name}")
-    return header, bytes(body[1 if header.is_keyframe else 1 + _REFERENCE_NAME.size :])
+    return header, bytes(body[1 + _REFERENCE_NAME.size if header.digest_prefix else 1 :])
 
 
 def open_frame(
-    frame: bytes, kind: FrameKind, reference: Reference | None = None
+    frame: bytes, kind: FrameKind, reference: Reference | None = None, dictionary: Dictionary | None = None
 ) -> tuple[FrameHeader, bytes]:
-    """Like `split_frame`, but raise ReferenceMismatchError for a residual frame of another reference."""
+    """Like `split_frame`, but raise ReferenceMismatchError if it names another reference or dictionary."""
     header, payload = split_frame(frame, kind)
-    if not header.is_keyframe:
-        reference = reference or Reference()
-        digest_prefix = reference.digest[:DIGEST_PREFIX_BYTES].ljust(DIGEST_PREFIX_BYTES, b"\0")
-        if (header.reference_version, header.digest_prefix) != (reference.version, digest_prefix):
-            raise ReferenceMismatchError(
-                f"{kind.name} frame names reference version {header.reference_version}, digest "
-                f"{header.digest_prefix.hex()}; the decoder holds version {reference.version}, digest "
-                f"{digest_prefix.hex()}"
-            )
+    held = dictionary if header.is_keyframe else reference or Reference()
+    version, digest_prefix = 0, b""
+    if held is not None:
+        version, digest_prefix = (
+            held.version,
+            held.digest[:DIGEST_PREFIX_BYTES].ljust(DIGEST_PREFIX_BYTES, b"\0"),
+        )
+    if (header.reference_version, header.digest_prefix) != (version, digest_prefix):
+        raise ReferenceMismatchError(
+            f"{kind.name} frame names reference version {header.reference_version}, digest "
+            f"{header.digest_prefix.hex()}; the decoder holds version {version}, digest {digest_prefix.hex()}"
+        )
     return header, payload
 
 

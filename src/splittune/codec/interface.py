@@ -6,10 +6,11 @@ Tensors are float32 NumPy arrays. A codec never mutates an argument, and the cal
 import enum
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, ClassVar, NamedTuple, Protocol
 
 import numpy as np
 
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 from splittune.config.codec import CodecSettings
 from splittune.config.model import ComputeSettings
 from splittune.config.training import NOMINAL_STEP_TOKEN_COUNT
@@ -40,21 +41,44 @@ class Reference:
     digest: bytes = b""
     """Hash chain over `links`, bound to the run, codec profile, phone and batch."""
     derived: bytes = b""
-    """Local data computed from the first link, which saves recomputation. Never sent; may be empty."""
+    """What only this side keeps of the first visit. It is never sent."""
 
     @property
     def version(self) -> int:
         return len(self.links)
 
 
+@dataclass(frozen=True)
+class Dictionary:
+    """What both sides hold of the phone's other batches, from which a first visit may be predicted."""
+
+    pages: tuple[tuple[bytes, ...], ...]
+    """Results of `StepCoder.build_page`, the oldest first."""
+    digest: bytes
+    """Covers `pages` and `merges_pages`, and is bound to the run, codec profile, phone and batch."""
+    merges_pages: bool = False
+    """Whether this attempt's page also holds `pages`, which it then replaces."""
+    version: ClassVar[int] = 0
+    """The reference version in a frame that names a dictionary."""
+
+
+class LabelTerm(NamedTuple):
+    """The part of a batch's head gradient that is equal in all visits (see `head_correction`)."""
+
+    rows: np.ndarray
+    is_plausible: bool
+
+
 @dataclass(frozen=True, kw_only=True)
 class StepContext:
-    """Inputs of one attempt. `layout` and `reference` must be equal on both sides."""
+    """Inputs of one attempt. `layout`, `reference` and `dictionary` must be equal on both sides."""
 
     layout: BatchLayout
     reference: Reference
     epoch_index: int
     random_generator: np.random.Generator
+    dictionary: Dictionary | None = None
+    """Only with an empty `reference`. If None, the attempt builds no page."""
     run_progress: float = 0.0
     """The completed fraction of the schedule of the phone's adapters, from 0 to 1. Only encoders read it."""
     gradient_noise_factor: float = 1.0
@@ -84,16 +108,19 @@ class StepCoder(Protocol):
         """Return the tensor of a frame. Raises ReferenceMismatchError or FrameError."""
 
     def decode_latest(self, kind: TensorKind) -> np.ndarray:
-        """Decode this attempt's frame of `kind` again, or the reference's if the attempt exchanges none."""
+        """Decode this attempt's frame of `kind` again."""
 
-    def store_derived_rows(self, rows: np.ndarray) -> None:
-        """Keep `rows` in `Reference.derived`, with less noise than the head gradient that was just decoded.
+    def store_label_term(self, term: LabelTerm) -> None:
+        """Keep `term` in `Reference.derived`, with less noise than the head gradient that was just decoded.
 
         A codec that exchanges the head tensors in every attempt keeps nothing.
         """
 
-    def load_derived_rows(self) -> np.ndarray | None:
-        """Return the rows that an earlier visit stored, or None if the reference holds none."""
+    def load_label_term(self) -> LabelTerm:
+        """Return what the first visit stored. Called only if the attempt exchanges no head tensors."""
+
+    def build_page(self) -> tuple[bytes, ...]:
+        """Return what this attempt adds to the phone's dictionary, which may be nothing."""
 
     def build_link(self) -> tuple[bytes, bytes] | None:
         """Return this visit's link and the new `Reference.derived`, or None if no reference is kept."""
@@ -145,6 +172,8 @@ class CodecInputs:
     compute: ComputeSettings | None
     """None on a phone, where a codec must not import torch."""
     adapters: AdapterCodec
+    products: Products = NUMPY_PRODUCTS
+    """For the large matrix products, unless `compute` selects torch."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -4,38 +4,47 @@ Phones multiply with NumPy. Shards substitute `TorchProducts`, which has bfloat1
 bits of a product depend on the library and the processor, so no hash and no parser may read one.
 """
 
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
 
 
 class RowProduct(Protocol):
+    energy: float
+    """The sum of the squares of the entries of `matrix`."""
+
     def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
         """Return `rows @ matrix` as a new C-contiguous array."""
 
 
 class Products(Protocol):
-    def bind_matrix(self, matrix: np.ndarray) -> RowProduct:
-        """Return the product with a fixed `matrix`, which it may retain."""
+    def bind_matrix(self, build_matrix: Callable[[], np.ndarray], name: str) -> RowProduct:
+        """Return the product with a fixed matrix. `name` identifies that among those of a profile."""
 
     def compute_gram(self, rows: np.ndarray) -> np.ndarray:
         """Return `rows @ rows.T` in float32 arithmetic."""
 
     def require_float32(self) -> "Products":
-        """Return products that do not round their operands to bfloat16."""
+        """Return products that do not round their operands to 16 bits."""
+
+
+def compute_energy(matrix: np.ndarray) -> float:
+    return float(np.einsum("ij,ij->", matrix, matrix, dtype=np.float64))
 
 
 class _NumpyRowProduct:
     def __init__(self, matrix: np.ndarray) -> None:
         self._matrix = matrix
+        self.energy = compute_energy(matrix)
 
     def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
         return rows @ self._matrix
 
 
 class NumpyProducts:
-    def bind_matrix(self, matrix: np.ndarray) -> RowProduct:
-        return _NumpyRowProduct(matrix)
+    def bind_matrix(self, build_matrix: Callable[[], np.ndarray], name: str) -> RowProduct:
+        return _NumpyRowProduct(build_matrix())
 
     def compute_gram(self, rows: np.ndarray) -> np.ndarray:
         return rows @ rows.T

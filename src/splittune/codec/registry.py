@@ -6,6 +6,7 @@ A codec's module is imported on first use, because its kernels take time and mem
 from typing import TYPE_CHECKING
 
 from splittune.codec.interface import AdapterCodec, Codec, CodecInputs, CodecProvider, ProgressCallback
+from splittune.codec.products import NUMPY_PRODUCTS, Products
 from splittune.config.codec import CodecSettings, find_codec_entry_point
 from splittune.config.model import ComputeSettings
 from splittune.config.training import TrainingSettings
@@ -35,6 +36,7 @@ def create_codec(
     profile: bytes,
     training: TrainingSettings,
     compute: ComputeSettings | None = None,
+    products: Products = NUMPY_PRODUCTS,
 ) -> Codec:
     """With `compute`, large matrix products run in torch, on its device and in its precision."""
     inputs = CodecInputs(
@@ -43,6 +45,7 @@ def create_codec(
         profile=profile,
         epoch_count=training.epochs,
         compute=compute,
+        products=products,
         adapters=create_adapter_codec(settings, spec),
     )
     return _load_provider(settings).create_codec(inputs)

@@ -6,7 +6,7 @@ import numpy as np
 
 from splittune.codec.error_bound import compute_sample_errors, require_finite
 from splittune.codec.frames import build_frame, open_frame
-from splittune.codec.interface import StepContext, TensorKind
+from splittune.codec.interface import Dictionary, LabelTerm, StepContext, TensorKind
 
 
 class FramingCoder(abc.ABC):
@@ -31,6 +31,10 @@ class FramingCoder(abc.ABC):
     @abc.abstractmethod
     def decode_payload(self, kind: TensorKind, payload: bytes, is_keyframe: bool) -> np.ndarray: ...
 
+    def get_dictionary(self, kind: TensorKind) -> Dictionary | None:
+        """Return the dictionary that a keyframe of `kind` names in this attempt."""
+        return None
+
     @np.errstate(all="ignore")
     def encode(self, kind: TensorKind, tensor: np.ndarray) -> bytes:
         assert tensor.shape == self.shape, f"{kind.name} has shape {tensor.shape}; expected {self.shape}"
@@ -43,12 +47,13 @@ class FramingCoder(abc.ABC):
             if isinstance(decoded, np.ndarray):
                 decoded = compute_sample_errors(decoded, tensor, self.context.layout).max()
             self.max_activation_error = float(decoded)
-        self.frames[kind] = build_frame(kind, payload, None if is_keyframe else self.context.reference)
+        source = self.get_dictionary(kind) if is_keyframe else self.context.reference
+        self.frames[kind] = build_frame(kind, payload, source)
         return self.frames[kind]
 
     @np.errstate(all="ignore")
     def decode(self, kind: TensorKind, frame: bytes) -> np.ndarray:
-        header, payload = open_frame(frame, kind, self.context.reference)
+        header, payload = open_frame(frame, kind, self.context.reference, self.get_dictionary(kind))
         tensor = self.decode_payload(kind, payload, header.is_keyframe)
         self.frames[kind] = frame
         return tensor
@@ -62,11 +67,14 @@ class FourTensorCoder(FramingCoder):
 
     exchanges_head_tensors = True
 
-    def store_derived_rows(self, rows: np.ndarray) -> None:
+    def store_label_term(self, term: LabelTerm) -> None:
         pass
 
-    def load_derived_rows(self) -> np.ndarray | None:
-        return None
+    def load_label_term(self) -> LabelTerm:
+        raise AssertionError("every attempt exchanges the head tensors")
+
+    def build_page(self) -> tuple[bytes, ...]:
+        return ()
 
     def build_link(self) -> tuple[bytes, bytes] | None:
         return None

@@ -1,13 +1,16 @@
 """Products of float32 arrays on the model's device and kernels, for shards and calibrations."""
 
 import dataclasses
+from collections.abc import Callable
 
 import numpy as np
 import torch
 
+from splittune.codec.products import compute_energy
 from splittune.config.model import ComputeSettings
 from splittune.model.backend import Backend, download_tensor, select_backend
-from splittune.model.linear import FrozenLinear, pad_rows, round_up
+from splittune.model.linear import FrozenLinear, pad_rows
+from splittune.model.operations import round_up
 
 FLOAT32_BACKEND = select_backend(ComputeSettings(precision="float32"))
 _ROW_MULTIPLE = 16
@@ -19,6 +22,7 @@ class FixedProduct:
 
     def __init__(self, matrix: np.ndarray, backend: Backend) -> None:
         self.backend = backend
+        self.energy = compute_energy(matrix)
         self._linear = _create_linear(torch.from_numpy(matrix).T.contiguous(), backend)
 
     def multiply_rows(self, rows: np.ndarray) -> np.ndarray:
@@ -41,8 +45,8 @@ class TorchProducts:
 
     backend: Backend
 
-    def bind_matrix(self, matrix: np.ndarray) -> FixedProduct:
-        return FixedProduct(matrix, self.backend)
+    def bind_matrix(self, build_matrix: Callable[[], np.ndarray], name: str) -> FixedProduct:
+        return FixedProduct(build_matrix(), self.backend)
 
     def compute_gram(self, rows: np.ndarray) -> np.ndarray:
         return multiply_transposed(rows, rows, self.require_float32().backend)

@@ -1,4 +1,4 @@
-"""A single-writer log of immutable objects. docs/reference/commit-log.md describes the protocol."""
+"""A single-writer log of immutable objects. docs/reference/ledger.md describes the protocol."""
 
 from splittune.commitlog.blobs import read_blob, write_blob
 from splittune.commitlog.copying import copy_log, repair_log

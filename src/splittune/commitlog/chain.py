@@ -4,17 +4,32 @@ import asyncio
 import bisect
 import collections
 import contextlib
+import copy
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import msgspec
 
-from splittune.commitlog.format import EncodedEntry, Entry, LogPosition, decode_object, format_entry_name
+from splittune.commitlog.foreign_epochs import is_foreign_epoch
+from splittune.commitlog.format import (
+    ENTRY_SUFFIX,
+    PARTIAL_SUFFIX,
+    EncodedEntry,
+    Entry,
+    LogPosition,
+    format_entry_name,
+    format_pack_name,
+    parse_index,
+    parse_pack_epoch,
+    parse_pack_indices,
+)
+from splittune.commitlog.packs import list_packs, read_pack, read_unpacked_entry
 from splittune.commitlog.store_set import StoreSet
-from splittune.errors import LedgerRollbackError
+from splittune.errors import LedgerRollbackError, ObjectLostError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
 
 ENTRY_PREFETCH_COUNT = 32
+PACK_PREFETCH_COUNT = 3
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -28,13 +43,35 @@ class Chain(msgspec.Struct):
     position: LogPosition | None = None
     epoch_starts: EpochStarts = []
     live_blobs: set[str] = set()
+    """With the packs."""
+    lost_names: set[str] = set()
+    unpacked_entries: list[bytes] = []
+    """The contents of the last entries, so that a leader can pack them even if the stores lose them."""
 
     @property
     def next_index(self) -> int:
         return self.position.index + 1 if self.position else 0
 
+    @property
+    def packed_count(self) -> int:
+        return self.next_index - len(self.unpacked_entries)
+
     def copy(self) -> "Chain":
-        return Chain(self.position, list(self.epoch_starts), set(self.live_blobs))
+        return Chain(*map(copy.copy, msgspec.structs.astuple(self)))
+
+    def get_entry_name(self, index: int) -> str:
+        return format_entry_name(find_epoch(self.epoch_starts, index), index)
+
+    def find_unpacked_entry(self, name: str) -> bytes | None:
+        index = parse_index(name) if name.endswith(ENTRY_SUFFIX) else -1
+        if self.packed_count <= index < self.next_index and name == self.get_entry_name(index):
+            return self.unpacked_entries[index - self.packed_count]
+        return None
+
+    def encode_partial_pack(self) -> tuple[str, bytes]:
+        """Return the name and the content of a pack with all unpacked entries."""
+        name = format_pack_name(range(self.packed_count, self.next_index), self.epoch_starts[-1][1])
+        return name + PARTIAL_SUFFIX, msgspec.msgpack.encode(self.unpacked_entries)
 
     def contains_position(self, position: LogPosition) -> bool:
         return is_in_chain(position, self.epoch_starts, self.next_index - 1)
@@ -43,7 +80,11 @@ class Chain(msgspec.Struct):
         entry = encoded.entry
         if entry.index == entry.first_epoch_index:
             self.epoch_starts.append((entry.index, entry.epoch))
-        update_live_blobs(self.live_blobs, entry.blob_changes)
+        update_names(self.live_blobs, entry.blob_changes)
+        update_names(self.lost_names, entry.loss_changes)
+        self.lost_names &= self.live_blobs
+        del self.unpacked_entries[: entry.packed_count - self.packed_count]
+        self.unpacked_entries.append(encoded.content)
         self.position = encoded.position
 
 
@@ -64,29 +105,34 @@ class ChainReader:
         """Whether `position` is at or before `self.position`, in the same history."""
         return self.chain.contains_position(position)
 
-    def get_parent_name(self) -> str:
-        """Return the name of the entry before `position`, which no leader writes again if it is lost."""
-        index = max(self.position.index - 1, 0)
-        return format_entry_name(find_epoch(self.chain.epoch_starts, index), index)
+    @property
+    def lost_names(self) -> set[str]:
+        """The live blobs and packs of which a leader has found no intact copy, until one returns.
+
+        The set is updated in place.
+        """
+        return self.chain.lost_names
 
     async def iterate_entries(
         self, first_index: int = 0
     ) -> AsyncGenerator[tuple[LogPosition, list[bytes]], None]:
         """Yield the records of each entry up to the current position, and check the hash chain."""
-        indices = range(first_index, self.chain.next_index)
-        async with contextlib.aclosing(
-            read_entries(self.stores, self.chain.epoch_starts, indices)
-        ) as entries:
+        chain = self.chain.copy()
+        indices = range(first_index, chain.packed_count)
+        async with contextlib.aclosing(read_entries(self.stores, chain.epoch_starts, indices)) as entries:
             async for encoded in entries:
                 yield encoded.position, encoded.entry.records
+        for content in chain.unpacked_entries[max(first_index - chain.packed_count, 0) :]:
+            encoded = EncodedEntry(msgspec.msgpack.decode(content, type=Entry), content)
+            yield encoded.position, encoded.entry.records
 
 
-def update_live_blobs(live_blobs: set[str], blob_changes: dict[str, bool]) -> None:
-    for name, is_live in blob_changes.items():
-        if is_live:
-            live_blobs.add(name)
+def update_names(names: set[str], changes: dict[str, bool]) -> None:
+    for name, is_included in changes.items():
+        if is_included:
+            names.add(name)
         else:
-            live_blobs.discard(name)
+            names.discard(name)
 
 
 def find_epoch(epoch_starts: EpochStarts, index: int) -> str:
@@ -98,23 +144,65 @@ def is_in_chain(position: LogPosition, epoch_starts: EpochStarts, last_index: in
     return 0 <= position.index <= last_index and find_epoch(epoch_starts, position.index) == position.epoch
 
 
-async def read_entry(stores: StoreSet, name: str) -> EncodedEntry:
-    content = await stores.read_object(name)
-    return EncodedEntry(decode_object(name, content, Entry), content)
-
-
 async def read_entries(
     stores: StoreSet, epoch_starts: EpochStarts, indices: range
 ) -> AsyncGenerator[EncodedEntry, None]:
-    names = (format_entry_name(find_epoch(epoch_starts, index), index) for index in indices)
     previous = None
-    entries = map_concurrently(lambda name: read_entry(stores, name), names, ENTRY_PREFETCH_COUNT)
-    async with contextlib.aclosing(entries):
-        async for encoded in entries:
-            if previous:
-                require_parent(encoded, previous.position)
-            yield encoded
-            previous = encoded
+    lost_packs: dict[str, ObjectLostError] = {}
+    while indices:
+        entries = _read_first_entries(stores, epoch_starts, indices, lost_packs)
+        async with contextlib.aclosing(entries):
+            async for encoded in entries:
+                if previous:
+                    require_parent(encoded, previous.position)
+                yield encoded
+                previous, indices = encoded, indices[1:]
+
+
+async def _read_first_entries(
+    stores: StoreSet, epoch_starts: EpochStarts, indices: range, lost_packs: dict[str, ObjectLostError]
+) -> AsyncGenerator[EncodedEntry, None]:
+    """Yield the entries that have their own objects, and then those of consecutive packs.
+
+    It yields at least one, or extends `lost_packs`, so that the next call tries another pack.
+    """
+    names = (format_entry_name(find_epoch(epoch_starts, index), index) for index in indices)
+    entries = map_concurrently(lambda name: read_unpacked_entry(stores, name), names, ENTRY_PREFETCH_COUNT)
+    try:
+        async with contextlib.aclosing(entries):
+            async for encoded in entries:
+                yield encoded
+                indices = indices[1:]
+        return
+    except StoreUnavailableError as entry_error:
+        pack_names, next_index, error = [], indices.start, entry_error
+        for name in await list_packs(stores, next_index):
+            packed = parse_pack_indices(name)
+            # A pack of another history remains after an interrupted creation. One that ends after
+            # `indices` may have an epoch that began after `epoch_starts` was read.
+            is_own = parse_pack_epoch(name) == find_epoch(epoch_starts, packed[-1])
+            is_newer = parse_pack_epoch(name) > epoch_starts[-1][1]
+            if next_index not in packed or next_index not in indices:
+                continue
+            if name in lost_packs:
+                error = lost_packs[name] if isinstance(error, ObjectLostError) else error
+            elif is_own or (is_newer and not await is_foreign_epoch(stores, parse_pack_epoch(name))):
+                pack_names.append(name)
+                next_index = packed.stop
+        if not pack_names:
+            raise error from None
+    packs = map_concurrently(lambda name: read_pack(stores, name), pack_names, PACK_PREFETCH_COUNT)
+    async with contextlib.aclosing(packs):
+        for name in pack_names:
+            try:
+                pack = await anext(packs)
+            except ObjectLostError as pack_error:
+                lost_packs[name] = pack_error
+                return
+            for encoded in pack:
+                if indices and encoded.entry.index == indices.start:
+                    yield encoded
+                    indices = indices[1:]
 
 
 def require_parent(encoded: EncodedEntry, parent: LogPosition | None) -> None:

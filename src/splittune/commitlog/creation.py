@@ -7,11 +7,11 @@ from splittune.commitlog import quorum
 from splittune.commitlog.chain import Chain
 from splittune.commitlog.claiming import claim_epoch
 from splittune.commitlog.follower import LogFollower
-from splittune.commitlog.format import Claim, EncodedEntry, Entry
+from splittune.commitlog.format import EncodedEntry, Entry
 from splittune.commitlog.leader import LogLeader
 from splittune.commitlog.snapshots import find_listing_start
 from splittune.commitlog.store_set import StoreSet
-from splittune.commitlog.tail import find_tail
+from splittune.commitlog.tail import find_tail, list_packed_tails
 from splittune.errors import LogExistsError
 
 
@@ -25,7 +25,7 @@ async def create_log(stores: StoreSet) -> AsyncIterator[LogLeader]:
     if await has_log(stores):
         raise _create_exists_error(stores)
     view = await quorum.list_quorum(stores, "")
-    epoch, tail = await claim_epoch(stores, Claim("", None), view.find_highest_epoch(), "")
+    epoch, _, tail = await claim_epoch(stores, "", view.find_highest_epoch(), Chain())
     if _is_published(tail):
         # A concurrent creation has won. Until an entry follows this claim, readers cannot decide its tail.
         await (await LogFollower(stores).claim()).close()
@@ -45,7 +45,9 @@ async def has_log(stores: StoreSet) -> bool:
     """Return whether a log's creation was completed, without replaying it."""
     if await find_listing_start(stores):
         return True
-    return _is_published(await find_tail(stores, await quorum.list_quorum(stores, ""), ""))
+    view = await quorum.list_quorum(stores, "")
+    # Only a published log has partial packs.
+    return _is_published(await find_tail(stores, view, "")) or bool(await list_packed_tails(stores, view))
 
 
 def _create_exists_error(stores: StoreSet) -> LogExistsError:

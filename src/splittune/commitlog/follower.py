@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Iterable
 from typing import Protocol
 
@@ -18,6 +19,7 @@ from splittune.commitlog.chain import (
     require_parent,
 )
 from splittune.commitlog.claiming import claim_epoch
+from splittune.commitlog.foreign_epochs import remove_foreign_tail, require_own_epoch
 from splittune.commitlog.format import (
     ENTRY_SUFFIX,
     Claim,
@@ -25,15 +27,21 @@ from splittune.commitlog.format import (
     LogPosition,
     decode_object,
     format_claim_name,
+    format_entry_name,
     format_listing_start,
+    parse_epoch,
     parse_index,
 )
 from splittune.commitlog.leader import COLLECTION_INTERVAL_SECONDS, LogLeader, create_successor
+from splittune.commitlog.scrubber import check_after_rollback, check_unapplied_entries, find_missing_blobs
 from splittune.commitlog.store_set import StoreSet
-from splittune.commitlog.tail import find_tail, trace_epochs
-from splittune.errors import LogNotFoundError, ObjectLostError, StoreUnavailableError
+from splittune.commitlog.tail import find_packed_tail, find_tail, list_packed_tails, trace_epochs
+from splittune.errors import LogNotFoundError, NotLeaderError, ObjectLostError, StoreUnavailableError
+from splittune.futures import suppress_exception_log
 
 UNDECIDED_RETRY_DELAYS_SECONDS = (0.01, 0.05, 0.2)
+
+logger = logging.getLogger(__name__)
 
 
 class StateMachine(Protocol):
@@ -73,8 +81,11 @@ class LogFollower(ChainReader):
         self._state_machine = state_machine
         self._watermarks = list(watermarks)
         self._is_state_dirty = False
+        self._has_loaded = False
         self._has_claimed = False
         self._tail: EncodedEntry | None = None
+        self._highest_packed_epoch = ""
+        """Of the listed partial packs. A claim must exceed it, even if `log/` has no object of it."""
         self._claim: tuple[str, Claim] | None = None
 
     def add_watermark(self, position: LogPosition) -> None:
@@ -97,26 +108,66 @@ class LogFollower(ChainReader):
             raise StoreUnavailableError("the entry that completes the log's creation has not committed yet")
         return self.chain.next_index > tail_index
 
+    async def is_behind_snapshot(self) -> bool:
+        """Return whether a new follower would skip entries that this one has yet to read."""
+        name = await snapshots.find_newest_manifest(self.stores)
+        return bool(name) and parse_index(name) >= self.chain.next_index
+
     async def claim(
-        self, address: str = "", collection_interval_seconds: float = COLLECTION_INTERVAL_SECONDS
+        self,
+        address: str = "",
+        collection_interval_seconds: float | None = COLLECTION_INTERVAL_SECONDS,
+        recovery_floor: str = "",
+        failed_epoch: str | None = None,
     ) -> LogLeader:
         """Fence all earlier leaders, apply their entries, and hand the state machine to a new leader.
 
-        It is safe at any time. After a `StoreUnavailableError`, the follower remains usable.
+        It is safe at any time. After a `StoreUnavailableError`, the follower remains usable. With
+        `recovery_floor`, which the store need not list, the new epoch is above that and is a recovery.
+        With `failed_epoch`, it raises `NotLeaderError` instead of fencing a later claim that it sees.
         """
         await self._follow_log()
-        watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
-        claim = Claim(address, self.chain.position)
-        epoch, tail = await claim_epoch(self.stores, claim, self.tip.epoch, start_after)
-        tail, epoch_starts = await self._trace_chain(tail, watermarks)
-        # The tail may be on one store only, and the new entry commits it.
-        await self.stores.write_object(tail.name, tail.content)
-        first = EncodedEntry(create_successor(tail, epoch))
-        await quorum.commit_object(
+        if failed_epoch is not None and self.tip.epoch > failed_epoch:
+            raise NotLeaderError(f"the epoch {self.tip.epoch} has already replaced {failed_epoch}")
+        # A scrubber writes lost entries again, but not their blobs. The search precedes the claim, since an
+        # aggregator soon replaces a claimant that commits no entry.
+        loss_changes = await find_missing_blobs(self.stores, self.chain.live_blobs) if recovery_floor else {}
+        watermarks = list(self._watermarks)
+        highest_epoch = max(self.tip.epoch, recovery_floor)
+        epoch, view, listed_tail = await claim_epoch(self.stores, address, highest_epoch, self.chain)
+        packed_tail = await self._find_packed_tail(view, listed_tail)
+        if self._highest_packed_epoch > epoch:
+            raise NotLeaderError(f"the epoch {self._highest_packed_epoch} is above this process's {epoch}")
+        tail, epoch_starts = await self._trace_chain(packed_tail or listed_tail, watermarks)
+        check = suppress_exception_log(
+            asyncio.create_task(
+                check_unapplied_entries(self.stores, self.chain, tail, epoch_starts)
+                if recovery_floor
+                else check_after_rollback(self.stores, self.chain, tail, epoch)
+            )
+        )
+        try:
+            # The tail may be on one replica or in a partial pack only, and the new entry commits it.
+            if len(self.stores.members) > 1 or tail is not listed_tail:
+                await self.stores.write_object(tail.name, tail.content)
+            first = EncodedEntry(
+                msgspec.structs.replace(
+                    create_successor(tail, epoch),
+                    loss_changes=loss_changes | await check,
+                    recovery_epoch=epoch if recovery_floor else tail.entry.recovery_epoch,
+                )
+            )
+        finally:
+            check.cancel()
+        view = await quorum.commit_object(
             self.stores, first.name, first.content, format_listing_start(tail.position)
         )
+        if format_claim_name(epoch) not in view.list_names():
+            await require_own_epoch(self.stores, epoch)
         await self._apply_entries(tail, epoch_starts, tail.entry.index)
         self.chain.append_entry(first)
+        for name in sorted(self.lost_names & first.entry.loss_changes.keys()):
+            logger.error("%s", self.stores.create_loss_error(name))
         self._has_claimed = True
         return LogLeader(self.stores, self.chain, first, collection_interval_seconds)
 
@@ -128,24 +179,44 @@ class LogFollower(ChainReader):
         # A watermark that arrives after the listing has begun may be missing from it.
         watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
         view = await quorum.list_quorum(self.stores, start_after)
+        epoch = max(self.tip.epoch, view.find_highest_epoch())
+        # While the store has the last applied entry and no later epoch, only `claim` spends a request on it.
+        names = view.list_names()
+        if start_after + ENTRY_SUFFIX not in names or parse_epoch(names[-1]) != parse_epoch(start_after):
+            view = await remove_foreign_tail(self.stores, view, self.chain.position, self.contains_position)
         tail = await find_tail(self.stores, view, start_after, cached=self._tail)
-        tail, epoch_starts = await self._trace_chain(tail, watermarks)
+        # Polls save the request for the partial packs, unless a committed entry is missing.
+        required_names = (
+            format_entry_name(position.epoch, position.index)
+            for position in filter(None, [self.chain.position, *watermarks])
+        )
+        is_tail_current = self._has_loaded and tail and all(name <= tail.name for name in required_names)
+        packed_tail = None if is_tail_current else await self._find_packed_tail(view, tail)
+        tail, epoch_starts = await self._trace_chain(packed_tail or tail, watermarks)
         self._tail, entry = tail, tail.entry
 
-        epoch = max(self.tip.epoch, view.find_highest_epoch())
+        epoch = max(epoch, self._highest_packed_epoch)
         claim = await self._read_claim(epoch)
         self.tip = LogTip(epoch, claim.address, max(self.tip.index, entry.index))
 
         indices = [position.index for position in watermarks]
         if claim.committed_position and is_in_chain(claim.committed_position, epoch_starts, entry.index):
             indices.append(claim.committed_position.index)
-        if quorum.is_committed(self.stores, view, tail.name):
+        if packed_tail or quorum.is_committed(self.stores, view, tail.name):
             indices.append(entry.index)
         committed_index = max([_infer_committed_index(epoch_starts, entry.index), *indices])
         if entry.publication_index is not None and committed_index >= entry.publication_index:
             await self._apply_entries(tail, epoch_starts, committed_index)
             del self._watermarks[: len(watermarks)]
+            self._has_loaded = True
         return entry.index
+
+    async def _find_packed_tail(
+        self, view: quorum.QuorumView, listed_tail: EncodedEntry | None
+    ) -> EncodedEntry | None:
+        names = await list_packed_tails(self.stores, view, max(self.chain.next_index - 1, 0))
+        self._highest_packed_epoch = max([self._highest_packed_epoch, *map(parse_epoch, names)])
+        return await find_packed_tail(self.stores, names, listed_tail)
 
     async def _restore_state(self) -> None:
         async def restore_parts(part_names: list[str]) -> None:
@@ -201,13 +272,18 @@ class LogFollower(ChainReader):
         return self._claim[1]
 
 
-async def read_tip(stores: StoreSet) -> LogTip:
-    """Find the leader in three requests, without reading any entry."""
+async def read_tip(stores: StoreSet, *, include_packs: bool = False) -> LogTip:
+    """Find the leader in four requests, without reading any entry.
+
+    With `include_packs`, one more request makes the index cover entries that only a partial pack has.
+    """
     view = await quorum.list_quorum(stores, await snapshots.find_listing_start(stores))
     entry_names = [name for name in view.list_names() if name.endswith(ENTRY_SUFFIX)]
+    if include_packs or not entry_names:
+        entry_names = sorted(entry_names + await list_packed_tails(stores, view))
     if not entry_names:
         raise _create_not_found_error(stores)
-    epoch = view.find_highest_epoch()
+    epoch = max(view.find_highest_epoch(), parse_epoch(entry_names[-1]))
     return LogTip(epoch, (await _read_claim(stores, epoch)).address, parse_index(entry_names[-1]))
 
 
@@ -216,7 +292,6 @@ async def _read_claim(stores: StoreSet, epoch: str) -> Claim:
     try:
         return decode_object(name, await stores.read_object(name), Claim)
     except ObjectLostError:
-        # A copy of a log has no claims.
         return Claim("", None)
 
 

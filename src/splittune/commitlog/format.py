@@ -5,6 +5,9 @@
     snapshots/EPOCH-INDEX-RANDOM.NUMBER     a part of the state after that entry
     snapshots/EPOCH-INDEX-RANDOM.manifest   written after all parts
     blobs/INDEX-RANDOM                      INDEX is the last log index that its writer knew
+    packs/LAST-FIRST-EPOCH                  the entries with these indices; EPOCH is that of the last
+    packs/LAST-FIRST-EPOCH.partial          a second copy of the entries that do not fill a pack yet
+    markers/EPOCH                           written before the commit that precedes the first partial pack
 
 Names under `log/` sort by epoch and then by index, so one LIST shows both later entries and later claims.
 """
@@ -22,12 +25,16 @@ FORMAT_VERSION = 1
 LOG_PREFIX = "log/"
 SNAPSHOT_PREFIX = "snapshots/"
 BLOB_PREFIX = "blobs/"
+PACK_PREFIX = "packs/"
+CLAIM_SUFFIX = ".claim"
 ENTRY_SUFFIX = ".entry"
 MANIFEST_SUFFIX = ".manifest"
+PARTIAL_SUFFIX = ".partial"
 NAME_PATTERN = re.compile(
     r"log/\d{10}-\w{16}-\d{12}\.(claim|entry)"
     r"|snapshots/\d{10}-\w{16}-\d{12}-\w{16}\.(\d{6}|manifest)"
     r"|blobs/\d{12}-\w{24}"
+    r"|packs/\d{12}-\d{12}-\d{10}-\w{16}(\.partial)?"
 )
 
 
@@ -63,8 +70,14 @@ class Entry(StoredObject):
     replay_size_bytes: int
     """The size of the entries between the last snapshot and this one."""
     snapshot_size_bytes: int
+    packed_count: int = 0
+    """The entries with a lower index are in packs."""
+    recovery_epoch: str = ""
+    """The epoch of the last recovery, which gave up every other history."""
     blob_changes: dict[str, bool] = {}
-    """True adds a blob to the live set, and False removes it."""
+    """True adds a blob or a pack to the live set, and False removes it."""
+    loss_changes: dict[str, bool] = {}
+    """The same for the set of live objects that no store has intact."""
     records: list[bytes] = []
 
     @property
@@ -101,7 +114,11 @@ def create_epoch(highest_epoch: str) -> str:
 
 
 def format_claim_name(epoch: str) -> str:
-    return f"{LOG_PREFIX}{epoch}-{0:012}.claim"
+    return f"{LOG_PREFIX}{epoch}-{0:012}{CLAIM_SUFFIX}"
+
+
+def format_marker_name(epoch: str) -> str:
+    return f"markers/{epoch}"
 
 
 def format_entry_name(epoch: str, index: int) -> str:
@@ -121,14 +138,42 @@ def create_blob_name(position_index: int) -> str:
     return f"{BLOB_PREFIX}{position_index:012}-{secrets.token_hex(12)}"
 
 
+def format_pack_name(indices: range, last_epoch: str) -> str:
+    return f"{PACK_PREFIX}{indices[-1]:012}-{indices[0]:012}-{last_epoch}"
+
+
+def parse_pack_indices(name: str) -> range:
+    last_index, first_index, _ = name.removeprefix(PACK_PREFIX).split("-", 2)
+    return range(int(first_index), int(last_index) + 1)
+
+
+def parse_pack_epoch(name: str) -> str:
+    return name.split("-", 2)[2].removesuffix(PARTIAL_SUFFIX)
+
+
+def parse_last_entry_name(pack_name: str) -> str:
+    return format_entry_name(parse_pack_epoch(pack_name), parse_pack_indices(pack_name)[-1])
+
+
 def parse_epoch(name: str) -> str:
     """Return the epoch in the name of a claim, an entry or a snapshot."""
     return "-".join(name.partition("/")[2].split("-")[:2])
 
 
+def find_history_epoch(name: str) -> str:
+    """Return the epoch of an entry, a pack or a snapshot, or "" for any other name."""
+    match = re.search(r"(?<!\d)\d{10}-\w{16}", name)
+    return match[0] if match and not name.endswith(CLAIM_SUFFIX) else ""
+
+
 def parse_index(name: str) -> int:
     """Return the index in the name of an entry or a snapshot."""
     return int(name.split("-")[2].removesuffix(ENTRY_SUFFIX))
+
+
+def parse_position(name: str) -> LogPosition:
+    """Return the position in the name of an entry, without its digest."""
+    return LogPosition(parse_index(name), parse_epoch(name), b"")
 
 
 def parse_blob_index(name: str) -> int:

@@ -1,15 +1,146 @@
-"""Finds and deletes the blobs and snapshots that no committed state will need."""
+"""Packs old entries, and deletes the entries, blobs and snapshots that no committed state will need."""
 
 import asyncio
 import contextlib
+from typing import TYPE_CHECKING
 
+import msgspec
+
+from splittune.commitlog import packs, snapshots
+from splittune.commitlog.chain import find_epoch
+from splittune.commitlog.format import (
+    BLOB_PREFIX,
+    ENTRY_SUFFIX,
+    LOG_PREFIX,
+    PACK_PREFIX,
+    PARTIAL_SUFFIX,
+    SNAPSHOT_PREFIX,
+    find_history_epoch,
+    format_claim_name,
+    format_pack_name,
+    parse_blob_index,
+    parse_last_entry_name,
+    parse_position,
+)
 from splittune.commitlog.store_set import Member, StoreSet
 from splittune.errors import StoreUnavailableError
+
+if TYPE_CHECKING:
+    from splittune.commitlog.leader import LogLeader
+
+PACKING_INTERVAL_SECONDS = 0.5
 
 Inventory = dict[Member, set[str]]
 
 
-async def list_inventory(stores: StoreSet, prefix: str) -> Inventory:
+class GarbageCollector:
+    def __init__(self, leader: "LogLeader") -> None:
+        self._leader = leader
+        self._stores = leader.stores
+        self._chain = leader.chain
+        self._previous_unreferenced_blobs: set[str] = set()
+        self._previous_index = 0
+        self._previous_packed_count = 0
+        self._previous_partial_packs: set[str] = set()
+
+    async def pack_periodically(self) -> None:
+        chain, packed_count = self._chain, self._chain.packed_count
+        while True:
+            await asyncio.sleep(PACKING_INTERVAL_SECONDS)
+            with contextlib.suppress(StoreUnavailableError):
+                while contents := packs.select_full_pack(
+                    chain.unpacked_entries[packed_count - chain.packed_count :]
+                ):
+                    indices = range(packed_count, packed_count + len(contents))
+                    name = format_pack_name(indices, find_epoch(chain.epoch_starts, indices[-1]))
+                    await self._stores.write_object(name, msgspec.msgpack.encode(contents))
+                    packed_count = indices.stop
+                    self._leader.submit_changes(blob_changes={name: True}, packed_count=packed_count)
+
+    async def collect_periodically(self, interval_seconds: float) -> None:
+        while True:
+            await asyncio.sleep(interval_seconds)
+            await self.collect_garbage(immediately=False)
+
+    async def collect_garbage(self, *, immediately: bool) -> bool:
+        is_complete = not self._leader.is_collection_restricted and await self._collect_blobs(immediately)
+        is_complete &= await self._collect_entries(immediately)
+        is_complete &= await self._collect_partial_packs(immediately)
+        inventory = await _list_inventory(self._stores, SNAPSHOT_PREFIX)
+        obsolete_names = snapshots.select_obsolete_names(_merge_names(inventory))
+        return await self._delete_garbage(inventory, obsolete_names) and is_complete
+
+    async def _collect_blobs(self, immediately: bool) -> bool:
+        leader = self._leader
+        expected_names = {name for name in self._chain.live_blobs if name.startswith(BLOB_PREFIX)}
+        inventory = await _list_inventory(self._stores, BLOB_PREFIX)
+        self._stores.suspect_names += sorted(expected_names - _merge_names(inventory))
+        if immediately:
+            await leader.commit()
+        unreferenced = _merge_names(inventory) - self._chain.live_blobs
+        if any(parse_blob_index(name) >= leader.blob_floor_index for name in unreferenced):
+            await leader.raise_blob_floor(self._chain.next_index if immediately else self._previous_index)
+        # No leader adds a blob below the committed floor, so even a deposed one may delete these.
+        unreferenced -= self._chain.live_blobs
+        deletable = {name for name in unreferenced if parse_blob_index(name) < leader.blob_floor_index}
+        if not immediately:
+            deletable &= self._previous_unreferenced_blobs
+        self._previous_unreferenced_blobs, self._previous_index = unreferenced, leader.position.index
+        return await self._delete_garbage(inventory, deletable) and self._stores.is_all(inventory)
+
+    async def _collect_entries(self, immediately: bool) -> bool:
+        """Followers have one interval to read an entry, which is cheaper than its pack."""
+        packed_count = self._chain.packed_count if immediately else self._previous_packed_count
+        self._previous_packed_count = self._chain.packed_count
+        if not packed_count:
+            return True
+        # The last packed entry may be the last entry's parent, which each commit lists.
+        end_name = self._chain.get_entry_name(packed_count - 1)
+        inventory = await _list_inventory(self._stores, LOG_PREFIX)
+        names = {name for name in _merge_names(inventory) if name < end_name and name.endswith(ENTRY_SUFFIX)}
+        return await self._delete_garbage(inventory, names)
+
+    async def _collect_partial_packs(self, immediately: bool) -> bool:
+        """A reader has one interval to read the one that it has listed.
+
+        The newest one may be a successor's or foreign, so the newest one of this chain is retained too.
+        """
+        inventory = await _list_inventory(self._stores, PACK_PREFIX)
+        names = {name for name in _merge_names(inventory) if name.endswith(PARTIAL_SUFFIX)}
+        own_names = {
+            name
+            for name in names
+            if self._chain.contains_position(parse_position(parse_last_entry_name(name)))
+        }
+        obsolete = names - {max(group, key=parse_last_entry_name, default="") for group in (names, own_names)}
+        deletable = obsolete if immediately else obsolete & self._previous_partial_packs
+        self._previous_partial_packs = obsolete
+        return await self._delete_garbage(inventory, deletable)
+
+    async def _delete_garbage(self, inventory: Inventory, garbage_names: set[str]) -> bool:
+        """Return whether each store of `inventory` has deleted its part of `garbage_names`."""
+        if self._leader.is_collection_restricted:
+            epoch = self._leader.position.epoch
+            garbage_names = {name for name in garbage_names if find_history_epoch(name) == epoch}
+        # A request may reach a replacement of the store, in which these objects are live.
+        required_names = {self._leader.previous_name}
+        if len(self._stores.members) > 1:
+            # A replica with a full disk lacks the entries.
+            required_names.add(format_claim_name(self._leader.position.epoch))
+
+        async def delete_from_member(member: Member) -> bool:
+            try:
+                if names := inventory[member] & garbage_names:
+                    for required_name in sorted(required_names):
+                        await member.delete_objects(names, required_name)
+            except StoreUnavailableError:
+                return False
+            return True
+
+        return all(await asyncio.gather(*map(delete_from_member, inventory)))
+
+
+async def _list_inventory(stores: StoreSet, prefix: str) -> Inventory:
     """Return the names on each reachable store. The others keep their garbage until a later pass."""
     inventory: Inventory = {}
 
@@ -21,19 +152,5 @@ async def list_inventory(stores: StoreSet, prefix: str) -> Inventory:
     return inventory
 
 
-def merge_names(inventory: Inventory) -> set[str]:
+def _merge_names(inventory: Inventory) -> set[str]:
     return set().union(*inventory.values())
-
-
-async def delete_garbage(inventory: Inventory, garbage_names: set[str]) -> bool:
-    """Return whether each store of `inventory` has deleted its part of `garbage_names`."""
-
-    async def delete_from_member(member: Member) -> bool:
-        try:
-            if names := inventory[member] & garbage_names:
-                await member.delete_objects(names)
-        except StoreUnavailableError:
-            return False
-        return True
-
-    return all(await asyncio.gather(*map(delete_from_member, inventory)))

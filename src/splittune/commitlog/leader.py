@@ -1,4 +1,4 @@
-"""The log's only writer: group commit, confirmation of restarted replicas, snapshots and collection."""
+"""The log's only writer: group commit, confirmation of restarted replicas, and snapshots."""
 
 import asyncio
 import collections
@@ -10,19 +10,21 @@ from typing import Any
 
 import msgspec
 
-from splittune.commitlog import garbage, quorum, snapshots
-from splittune.commitlog.chain import Chain, ChainReader, create_rollback_error, update_live_blobs
+from splittune.commitlog import quorum, snapshots
+from splittune.commitlog.chain import Chain, ChainReader, create_rollback_error, update_names
+from splittune.commitlog.foreign_epochs import require_own_epoch
 from splittune.commitlog.format import (
-    BLOB_PREFIX,
     LOG_PREFIX,
-    SNAPSHOT_PREFIX,
     EncodedEntry,
     Entry,
     LogPosition,
+    format_claim_name,
     format_entry_name,
     format_listing_start,
     parse_blob_index,
 )
+from splittune.commitlog.garbage import GarbageCollector
+from splittune.commitlog.scrubber import Scrubber
 from splittune.commitlog.store_set import Member, StoreSet
 from splittune.errors import NotLeaderError, StaleBlobError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
@@ -45,6 +47,7 @@ SNAPSHOT_TO_REPLAY_RATIO = 8
 class _Batch:
     records: list[bytes] = dataclasses.field(default_factory=list)
     blob_changes: dict[str, bool] = dataclasses.field(default_factory=dict)
+    loss_changes: dict[str, bool] = dataclasses.field(default_factory=dict)
     header_changes: dict[str, int] = dataclasses.field(default_factory=dict)
     """New values for fields of `Entry`, which later entries inherit."""
     size_bytes: int = 0
@@ -62,6 +65,8 @@ class LogLeader(ChainReader):
         self, stores: StoreSet, chain: Chain, head: EncodedEntry, collection_interval_seconds: float | None
     ) -> None:
         super().__init__(stores, chain)
+        self.is_collection_restricted = False
+        """Limits deletions to this epoch's entries, packs and snapshots, which no other history needs."""
         self._head = head
         self._batches = collections.deque([_Batch()])
         """Those whose commit has not begun. The last one takes new records."""
@@ -69,18 +74,54 @@ class LogLeader(ChainReader):
         self._submitted_live_blobs = set(chain.live_blobs)
         self._submitted_blob_floor_index = head.entry.blob_floor_index
         self._replay_size_bytes = head.entry.replay_size_bytes
-        self._snapshot_size_bytes = head.entry.snapshot_size_bytes
+        self.snapshot_size_bytes = head.entry.snapshot_size_bytes
         self._snapshot_lock = asyncio.Lock()
         self._unconfirmed_boot_ids: dict[Member, str] = {}
         self._confirmable_boot_ids: dict[Member, str] = {}
-        self._previous_unreferenced_blobs: set[str] = set()
-        self._previous_collection_index = 0
+        self._collector = GarbageCollector(self)
         self._task = suppress_exception_log(asyncio.create_task(self._run(collection_interval_seconds)))
 
     @property
     def is_snapshot_due(self) -> bool:
-        limit_bytes = max(MIN_SNAPSHOT_INTERVAL_BYTES, self._snapshot_size_bytes // SNAPSHOT_TO_REPLAY_RATIO)
-        return self._replay_size_bytes > limit_bytes and not self._snapshot_lock.locked()
+        return self._replay_size_bytes > self._max_replay_size_bytes and not self._snapshot_lock.locked()
+
+    @property
+    def blob_floor_index(self) -> int:
+        """The committed floor."""
+        return self._head.entry.blob_floor_index
+
+    @property
+    def previous_name(self) -> str:
+        """The epoch's object before the last entry. Unlike that entry, it reaches no replaced store."""
+        return _format_previous_name(self._head.entry.parent, self.position.epoch)
+
+    @property
+    def _max_replay_size_bytes(self) -> int:
+        return max(MIN_SNAPSHOT_INTERVAL_BYTES, self.snapshot_size_bytes // SNAPSHOT_TO_REPLAY_RATIO)
+
+    def request_snapshot(self) -> None:
+        """Make a snapshot due. The new entry lets successors know, and its name sort after all others."""
+        self._replay_size_bytes = max(self._replay_size_bytes, self._max_replay_size_bytes + 1)
+        self.submit_changes(replay_size_bytes=self._replay_size_bytes)
+
+    def submit_changes(
+        self,
+        blob_changes: dict[str, bool] | None = None,
+        loss_changes: dict[str, bool] | None = None,
+        **header_changes: int,
+    ) -> None:
+        """Queue changes of the log's own state. The arguments are fields of `Entry`."""
+        batch = self._batches[-1]
+        update_names(self._submitted_live_blobs, blob_changes or {})
+        batch.blob_changes |= blob_changes or {}
+        batch.loss_changes |= loss_changes or {}
+        batch.header_changes |= header_changes
+        self._has_work.set()
+
+    async def raise_blob_floor(self, index: int) -> None:
+        self._submitted_blob_floor_index = max(self._submitted_blob_floor_index, index)
+        self.submit_changes(blob_floor_index=self._submitted_blob_floor_index)
+        await self.commit()
 
     def check_blob(self, name: str) -> None:
         """Raise `StaleBlobError` unless `submit` would accept `name` now."""
@@ -98,15 +139,11 @@ class LogLeader(ChainReader):
         blob_changes = dict.fromkeys(added_blobs, True)
         for name in blob_changes:
             self.check_blob(name)
-        blob_changes |= dict.fromkeys(removed_blobs, False)
-        update_live_blobs(self._submitted_live_blobs, blob_changes)
         if self._batches[-1].size_bytes >= MAX_BATCH_SIZE_BYTES:
             self._batches.append(_Batch())
-        batch = self._batches[-1]
-        batch.records.append(record)
-        batch.blob_changes |= blob_changes
-        batch.size_bytes += len(record)
-        self._has_work.set()
+        self.submit_changes(blob_changes | dict.fromkeys(removed_blobs, False))
+        self._batches[-1].records.append(record)
+        self._batches[-1].size_bytes += len(record)
 
     async def commit(self) -> LogPosition:
         """Return once all submitted records are committed, and no other leader preceded this call.
@@ -131,32 +168,11 @@ class LogLeader(ChainReader):
         return self._write_snapshot(batch, parts)
 
     async def collect_garbage(self, *, immediately: bool = False) -> bool:
-        """Delete unreferenced blobs and old snapshots. Return whether every store took part.
+        """Delete unreferenced blobs, packed entries and old snapshots. Return whether all stores took part.
 
         With `immediately`, readers of removed blobs and writers of new ones get no grace period.
         """
-        inventory = await garbage.list_inventory(self.stores, BLOB_PREFIX)
-        if immediately:
-            await self.commit()
-        unreferenced = garbage.merge_names(inventory) - self.chain.live_blobs
-        if any(parse_blob_index(name) >= self._submitted_blob_floor_index for name in unreferenced):
-            floor_index = self.position.index + 1 if immediately else self._previous_collection_index
-            self._submitted_blob_floor_index = max(self._submitted_blob_floor_index, floor_index)
-            self._batches[-1].header_changes["blob_floor_index"] = self._submitted_blob_floor_index
-            await self.commit()
-        # No leader adds a blob below the committed floor, so even a deposed one may delete these.
-        unreferenced -= self.chain.live_blobs
-        deletable = {
-            name for name in unreferenced if parse_blob_index(name) < self._head.entry.blob_floor_index
-        }
-        if not immediately:
-            deletable &= self._previous_unreferenced_blobs
-        self._previous_unreferenced_blobs, self._previous_collection_index = unreferenced, self.position.index
-        is_complete = await garbage.delete_garbage(inventory, deletable) and self.stores.is_all(inventory)
-
-        inventory = await garbage.list_inventory(self.stores, SNAPSHOT_PREFIX)
-        obsolete = snapshots.select_obsolete_names(garbage.merge_names(inventory))
-        return await garbage.delete_garbage(inventory, obsolete) and is_complete
+        return await self._collector.collect_garbage(immediately=immediately)
 
     async def wait_until_stopped(self) -> None:
         """Raise `NotLeaderError` after a takeover or `close`, or `LedgerRollbackError`."""
@@ -180,25 +196,22 @@ class LogLeader(ChainReader):
         async with self._snapshot_lock:
             await self._wait_for_batch(batch)
             assert batch.snapshot_chain
-            self._snapshot_size_bytes = await snapshots.write_snapshot(
+            self.snapshot_size_bytes = await snapshots.write_snapshot(
                 self.stores, batch.snapshot_chain, parts
             )
             self._replay_size_bytes = max(self._replay_size_bytes - batch.snapshot_replay_size_bytes, 0)
 
     async def _run(self, collection_interval_seconds: float | None) -> None:
-        tasks = [asyncio.create_task(self._commit_batches())]
+        coroutines = [self._commit_batches(), self._collector.pack_periodically()]
         if collection_interval_seconds:
-            tasks.append(asyncio.create_task(self._collect_periodically(collection_interval_seconds)))
+            coroutines.append(self._collector.collect_periodically(collection_interval_seconds))
+            coroutines.append(Scrubber(self, collection_interval_seconds).run())
+        tasks = [suppress_exception_log(asyncio.create_task(coroutine)) for coroutine in coroutines]
         try:
             await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
-
-    async def _collect_periodically(self, interval_seconds: float) -> None:
-        while True:
-            await asyncio.sleep(interval_seconds)
-            await self.collect_garbage()
 
     async def _commit_batches(self) -> None:
         while True:
@@ -222,14 +235,17 @@ class LogLeader(ChainReader):
     async def _commit_batch(self, batch: _Batch) -> None:
         if batch.is_publication and self._head.entry.publication_index is None:
             batch.header_changes["publication_index"] = self.chain.next_index
-        if batch.records or batch.header_changes:
+        if batch.records or batch.header_changes or batch.blob_changes or batch.loss_changes:
+            sizes = {
+                "replay_size_bytes": self._replay_size_bytes,
+                "snapshot_size_bytes": self.snapshot_size_bytes,
+            }
             entry = msgspec.structs.replace(
                 create_successor(self._head, self._head.entry.epoch),
                 records=batch.records,
                 blob_changes=batch.blob_changes,
-                replay_size_bytes=self._replay_size_bytes,
-                snapshot_size_bytes=self._snapshot_size_bytes,
-                **batch.header_changes,
+                loss_changes=batch.loss_changes,
+                **batch.header_changes | sizes,
             )
             encoded = EncodedEntry(entry)
             await self._commit_entry(encoded)
@@ -243,7 +259,10 @@ class LogLeader(ChainReader):
             batch.snapshot_replay_size_bytes = self._replay_size_bytes
 
     async def _commit_entry(self, encoded: EncodedEntry) -> None:
-        """Retry until it succeeds, because a name must never get a second content."""
+        """Retry until it succeeds, because a name must never get a second content.
+
+        The leader of an unpublished log stops instead, since its creation is repeated in a new epoch.
+        """
         is_outage = False
         while True:
             try:
@@ -251,6 +270,8 @@ class LogLeader(ChainReader):
             except NotLeaderError:
                 raise
             except StoreUnavailableError as error:
+                if self._head.entry.publication_index is None:
+                    raise
                 if not is_outage:
                     logger.warning("The log cannot commit, and retries: %s", error)
                 is_outage = True
@@ -287,14 +308,30 @@ class LogLeader(ChainReader):
             is_new=encoded is not self._head,
             observe_listing=confirm_replica,
         )
-        if parent and self.stores.is_all(view.listings):
-            name = format_entry_name(parent.epoch, parent.index)
-            if (
-                name not in view.list_names()
-                and name not in (await quorum.list_all(self.stores, start_after)).list_names()
-            ):
-                raise create_rollback_error(parent)
+        if parent:
+            await self._require_same_store(view, parent)
         self._confirmable_boot_ids = seen_boot_ids
+
+    async def _require_same_store(self, view: quorum.QuorumView, parent: LogPosition) -> None:
+        """Stop after the first entry that was written to a replaced store."""
+        epoch, names = self.position.epoch, view.list_names()
+        parent_name = format_entry_name(parent.epoch, parent.index)
+        if _format_previous_name(parent, epoch) not in names or not quorum.is_confirmed_quorum(
+            self.stores, view.listings
+        ):
+            await require_own_epoch(self.stores, epoch, self.contains_position)
+        if self.stores.is_all(view.listings) and parent_name not in names:
+            view = await quorum.list_all(self.stores, format_listing_start(parent))
+            if parent_name not in view.list_names():
+                raise create_rollback_error(parent)
+
+
+def _format_previous_name(parent: LogPosition | None, epoch: str) -> str:
+    return (
+        format_entry_name(epoch, parent.index)
+        if parent and parent.epoch == epoch
+        else format_claim_name(epoch)
+    )
 
 
 def create_successor(parent: EncodedEntry, epoch: str) -> Entry:
@@ -306,5 +343,6 @@ def create_successor(parent: EncodedEntry, epoch: str) -> Entry:
         parent=parent.position,
         epoch_parent=parent.entry.epoch_parent if epoch == parent.entry.epoch else parent.position,
         blob_changes={},
+        loss_changes={},
         records=[],
     )

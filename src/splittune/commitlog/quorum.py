@@ -3,6 +3,8 @@
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+import msgspec
+
 from splittune.commitlog.format import ENTRY_SUFFIX, LOG_PREFIX, parse_epoch
 from splittune.commitlog.store_set import Member, StoreSet
 from splittune.errors import NotLeaderError, StoreUnavailableError
@@ -23,6 +25,15 @@ class QuorumView(NamedTuple):
 
     def find_highest_epoch(self) -> str:
         return max(map(_get_highest_epoch, self.listings.values()))
+
+    def remove_epoch(self, epoch: str) -> "QuorumView":
+        listings = {
+            member: msgspec.structs.replace(
+                listing, names=[name for name in listing.names if parse_epoch(name) != epoch]
+            )
+            for member, listing in self.listings.items()
+        }
+        return self._replace(listings=listings)
 
 
 def is_confirmed_quorum(stores: StoreSet, listings: Listings) -> bool:

@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from splittune.commitlog.chain import Chain, map_concurrently
+from splittune.commitlog.foreign_epochs import is_foreign_epoch
 from splittune.commitlog.format import (
     ENTRY_SUFFIX,
     MANIFEST_SUFFIX,
@@ -62,8 +63,7 @@ async def use_newest_snapshot(
     failed_names: set[str] = set()
     outage = None
     # The listing is repeated, because a leader may have replaced the snapshots meanwhile.
-    while names := set(await _list_manifests(stores)) - failed_names:
-        name = max(names)
+    while name := await find_newest_manifest(stores, failed_names):
         try:
             return await use_snapshot(decode_object(name, await stores.read_object(name), Manifest))
         except StoreUnavailableError as error:
@@ -75,9 +75,16 @@ async def use_newest_snapshot(
     return None
 
 
+async def find_newest_manifest(stores: StoreSet, excluded_names: Iterable[str] = ()) -> str:
+    for name in sorted(set(await _list_manifests(stores)).difference(excluded_names), reverse=True):
+        if not await is_foreign_epoch(stores, parse_epoch(name)):
+            return name
+    return ""
+
+
 async def find_listing_start(stores: StoreSet) -> str:
     """Return a `start_after` for `log/` that omits the entries before the newest snapshot."""
-    name = max(await _list_manifests(stores), default="")
+    name = await find_newest_manifest(stores)
     return name and format_entry_name(parse_epoch(name), parse_index(name)).removesuffix(ENTRY_SUFFIX)
 
 

@@ -1,12 +1,13 @@
 """Runs operations on the stores of one log, without waiting for a slow minority."""
 
 import asyncio
+import collections
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import Any, TypeVar
 
 import msgspec
 
-from splittune.commitlog.format import NAME_PATTERN
+from splittune.commitlog.format import NAME_PATTERN, find_history_epoch
 from splittune.errors import NotLeaderError, ObjectLostError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
 from splittune.objects.interface import Listing, ObjectStore, get_content, is_intact, seal_object
@@ -15,6 +16,7 @@ MAX_STRAGGLER_COUNT = 64
 """A store is skipped while it has this many operations that nobody awaits, which bounds their memory."""
 HEDGE_DELAY_SECONDS = 0.25
 CLOSE_TIMEOUT_SECONDS = 0.5
+MAX_SUSPECT_COUNT = 256
 
 Result = TypeVar("Result")
 
@@ -22,10 +24,11 @@ Result = TypeVar("Result")
 class Member:
     """One store, with names relative to the log's prefix."""
 
-    def __init__(self, store: ObjectStore, prefix: str) -> None:
+    def __init__(self, store: ObjectStore, prefix: str, hidden_epochs: Collection[str]) -> None:
         self.store = store
         self.stragglers: set[asyncio.Future[Any]] = set()
         self._prefix = prefix
+        self._hidden_epochs = hidden_epochs
 
     async def put_object(self, name: str, sealed: bytes) -> None:
         await self.store.put_object(self._prefix + name, sealed)
@@ -40,11 +43,15 @@ class Member:
             self._prefix + prefix, start_after and self._prefix + start_after
         )
         names = (name.removeprefix(self._prefix) for name in listing.names)
+        if self._hidden_epochs:
+            names = (name for name in names if find_history_epoch(name) not in self._hidden_epochs)
         # Other programs leave files, such as the partial ones of a copy, which must not pass for claims.
         return msgspec.structs.replace(listing, names=list(filter(NAME_PATTERN.fullmatch, names)))
 
-    async def delete_objects(self, names: Collection[str]) -> None:
-        await self.store.delete_objects([self._prefix + name for name in sorted(names)])
+    async def delete_objects(self, names: Collection[str], required_name: str = "") -> None:
+        await self.store.delete_objects(
+            [self._prefix + name for name in sorted(names)], required_name and self._prefix + required_name
+        )
 
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
         await self.store.confirm_boot(self._prefix + prefix, boot_id)
@@ -53,11 +60,16 @@ class Member:
 class StoreSet:
     """The independent stores that hold one log under `prefix`, which is empty or ends with `/`."""
 
-    def __init__(self, stores: Sequence[ObjectStore], prefix: str = "") -> None:
+    def __init__(
+        self, stores: Sequence[ObjectStore], prefix: str = "", hidden_epochs: Collection[str] = ()
+    ) -> None:
+        """Listings omit the entries, packs and snapshots of `hidden_epochs`."""
         assert stores and (not prefix or prefix.endswith("/"))
-        self.members = [Member(store, prefix) for store in stores]
+        self.members = [Member(store, prefix, hidden_epochs) for store in stores]
         self.prefix = prefix
         self.majority_count = len(stores) // 2 + 1
+        self.suspect_names: collections.deque[str] = collections.deque(maxlen=MAX_SUSPECT_COUNT)
+        """Objects that a read or a listing has missed. The leader's scrubber checks them first."""
         self._read_count = 0
 
     def is_majority(self, members: Collection[Member]) -> bool:
@@ -73,15 +85,19 @@ class StoreSet:
         self,
         operation: Callable[[Member], Awaitable[Result]],
         is_sufficient: Callable[[dict[Member, Result]], bool],
+        *,
+        is_bulk: bool = False,
     ) -> dict[Member, Result]:
         """Run `operation` on each member, and return once the results suffice. The others continue.
 
         Only a majority can suffice. Raises `StoreUnavailableError` once that is impossible.
         """
+        members = [member for member in self.members if len(member.stragglers) < MAX_STRAGGLER_COUNT]
+        if not (is_bulk or self.is_majority(members)):
+            # Abandoned writes of blobs must not stop the log.
+            members = self.members
         tasks = {
-            suppress_exception_log(asyncio.ensure_future(operation(member))): member
-            for member in self.members
-            if len(member.stragglers) < MAX_STRAGGLER_COUNT
+            suppress_exception_log(asyncio.ensure_future(operation(member))): member for member in members
         }
         results: dict[Member, Result] = {}
         errors: list[StoreUnavailableError] = []
@@ -110,7 +126,9 @@ class StoreSet:
     async def write_object(self, name: str, content: bytes) -> None:
         """Return once a majority has stored the object."""
         sealed = self.seal_object(name, content)
-        await self.gather_results(lambda member: member.put_object(name, sealed), self.is_majority)
+        await self.gather_results(
+            lambda member: member.put_object(name, sealed), self.is_majority, is_bulk=True
+        )
 
     async def read_object(self, name: str) -> bytes:
         """Return the content of the first intact copy. A missing object is an error, never an answer."""
@@ -139,7 +157,11 @@ class StoreSet:
             _abandon_tasks(tasks)
         if last_error:
             raise StoreUnavailableError(f"no reachable store has {self.prefix}{name}: {last_error}")
-        raise ObjectLostError(
+        self.suspect_names.append(name)
+        raise self.create_loss_error(name)
+
+    def create_loss_error(self, name: str) -> ObjectLostError:
+        return ObjectLostError(
             f"the object {self.prefix}{name} is missing or damaged in every store; put an intact copy "
             "back, or restore a backup"
         )

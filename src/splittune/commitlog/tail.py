@@ -1,8 +1,22 @@
-"""Finds the last entry of the log, which is the one with the highest epoch and index."""
+"""Finds the last entry of the log, which is the one with the highest epoch and index.
+
+A partial pack has only committed entries, so its last one is the tail if the stores list no higher entry.
+"""
 
 from splittune.commitlog import quorum
-from splittune.commitlog.chain import Chain, EpochStarts, read_entry
-from splittune.commitlog.format import ENTRY_SUFFIX, LOG_PREFIX, EncodedEntry, format_entry_name
+from splittune.commitlog.chain import Chain, EpochStarts
+from splittune.commitlog.foreign_epochs import is_foreign_epoch
+from splittune.commitlog.format import (
+    ENTRY_SUFFIX,
+    LOG_PREFIX,
+    PACK_PREFIX,
+    PARTIAL_SUFFIX,
+    EncodedEntry,
+    format_entry_name,
+    parse_epoch,
+    parse_last_entry_name,
+)
+from splittune.commitlog.packs import read_entry
 from splittune.commitlog.store_set import Member, StoreSet
 from splittune.errors import ObjectLostError
 
@@ -32,6 +46,36 @@ async def find_tail(
                 return await find_tail(stores, view, start_after, cached=cached, claim_name=claim_name)
             if not await _is_abandoned(stores, view, name, start_after, claim_name):
                 raise
+    return None
+
+
+async def list_packed_tails(
+    stores: StoreSet, view: quorum.QuorumView | None = None, min_index: int = 0
+) -> list[str]:
+    """Return the name of each partial pack's last entry, from `min_index` on, in ascending order.
+
+    All stores must answer unless `view` has a confirmed quorum, since a restarted one may have lost the pack.
+    """
+    listings = await stores.gather_results(
+        lambda member: member.list_objects(PACK_PREFIX, f"{PACK_PREFIX}{min_index:012}"),
+        stores.is_majority if view and quorum.is_confirmed_quorum(stores, view.listings) else stores.is_all,
+    )
+    names = (name for listing in listings.values() for name in listing.names)
+    return sorted({parse_last_entry_name(name) for name in names if name.endswith(PARTIAL_SUFFIX)})
+
+
+async def find_packed_tail(
+    stores: StoreSet, packed_names: list[str], tail: EncodedEntry | None
+) -> EncodedEntry | None:
+    """Return the highest entry of `packed_names` that is not foreign, unless `tail` is higher.
+
+    Raises `ObjectLostError` if that entry has no intact copy, since the pack's name proves its commit.
+    """
+    for name in reversed(packed_names):
+        if tail and name <= tail.name:
+            return tail if name == tail.name else None
+        if not await is_foreign_epoch(stores, parse_epoch(name)):
+            return await read_entry(stores, name)
     return None
 
 

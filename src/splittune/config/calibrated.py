@@ -10,7 +10,7 @@ _MIN_UNSCALED_EPOCH_COUNT = 5
 
 
 def compute_width_factor(hidden_size: int) -> float:
-    """Return the factor on noise energies. The bytes that it takes to halve them grow with `hidden_size`."""
+    """Return 1 up to a `hidden_size` of 1,024, and a proportional factor above it."""
     return max(hidden_size / _MAX_UNSCALED_HIDDEN_SIZE, 1)
 
 
@@ -18,8 +18,8 @@ def compute_width_factor(hidden_size: int) -> float:
 class CalibratedSettings:
     """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless.
 
-    Above a hidden size of 1,024, the noise energy of the cut activation and of all gradients grows in
-    proportion to the hidden size. Below 5 epochs, that of the cut gradient falls in proportion to the epochs.
+    Above a hidden size of 1,024, a small run has as little as half of the tensors' noise energy. Below 5
+    epochs, that of the cut gradient falls in proportion to the epochs.
     """
 
     activation_noise_nats: float = 0.0025
@@ -39,15 +39,22 @@ class CalibratedSettings:
     data_rich_noise_factor: float = 6.0
     """Factor on the gradients' noise energy from 180 tokens an epoch for each adapter weight on."""
     data_rich_phone_fraction: float = 1.0
-    """The part of a data-rich run in which the phone's adapters train. Later steps have no cut gradient.
+    """The lowest fraction of the steps that train the phone's adapters. Only a very large run reaches it.
 
-    0.5 halves the cut gradients, the adapter traffic and the phones' backward passes. It is off because it
-    costs about 1% of perplexity (journal/traffic-by-run-size.md). Use it where bytes or battery matter more.
+    0.25 saves three quarters of the cut gradients, the phone updates and the phones' backward passes. It is
+    off because it cost 0.5% of perplexity (journal/phone-step-sampling.md). Use it where bytes or battery
+    matter more.
     """
     assumed_tokens_per_weight: float | None = None
     """Replaces the run's own size in these two rules, to measure a large run's traffic in a small one.
 
     A value above the true size costs accuracy.
+    """
+    predicts_rows: bool = True
+    """Predict a first visit's uplink tensors from the phone's earlier batches (journal/row-prediction.md).
+
+    It halves those tensors for a phone with 500 full samples, which then holds up to 30 MB more in memory.
+    Frame sizes then depend more on the text.
     """
     calibration_file: str | None = None
     """Public UTF-8 text, one message a line. By default the base model generates the calibration text."""

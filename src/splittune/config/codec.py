@@ -15,6 +15,9 @@ _BUILT_IN_PROVIDERS = {
     "calibrated": "splittune.codec.calibrated.codec:PROVIDER",
 }
 CODEC_NAMES = tuple(_BUILT_IN_PROVIDERS)
+PAGE_SLOT_COUNT = 31
+"""Of a phone's dictionary. Pipelined steps need several times as many slots as pages that they read."""
+PAGE_NAME_BYTES = 9
 MIN_ERROR_BOUND = 0.001
 """Twice the rounding error of a 16-bit tensor, which is every codec's last resort."""
 
@@ -61,3 +64,7 @@ class CodecSettings:
     def __post_init__(self) -> None:
         find_codec_entry_point(self.name)
         require_range(self, "error_bound", minimum=MIN_ERROR_BOUND, maximum=1)
+
+    @property
+    def uses_dictionary(self) -> bool:
+        return self.name == "calibrated" and self.calibrated.predicts_rows

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from splittune.config.validation import require_range
 from splittune.errors import ConfigurationError
 
+DEFAULT_LOCALE_COLUMN = "locale"
+
 
 @dataclass(frozen=True, kw_only=True)
 class SampleSettings:
@@ -44,6 +46,8 @@ class DataFileSettings:
     """The column that identifies the author of a message."""
     text_column: str = "text"
     """The column that holds the message."""
+    locale_column: str = DEFAULT_LOCALE_COLUMN
+    """The column that holds a message's locale, such as `pt-BR`. With the default name, it is optional."""
     backslash_escapes: bool | None = None
     r"""Whether a table has the text format of PostgreSQL's `COPY`, with `\n` and `\N` and without quoting.
 

@@ -18,10 +18,7 @@ class DifferentialPrivacySettings:
     max_phone_token_count: int = 24_576
     """Tokens that one phone may train on over all epochs. The noise grows with its square root."""
     round_count: int = 100
-    """Planned rounds of the whole run, unless `round_token_count` is set. It does not affect `epsilon`.
-
-    The run stops after twice its planned rounds, since every round adds the full noise.
-    """
+    """Planned rounds of the whole run, unless `round_token_count` is set. It does not affect `epsilon`."""
     clip_norm: float = 0.1
     """An update is clipped to this norm times the square root of its tokens. The default clips nearly all."""
 

@@ -16,10 +16,7 @@ class ModelSettings:
     """Part of a run's identity."""
 
     name: str = "distilbert/distilgpt2"
-    """Hugging Face Hub name, or directory, of a safetensors checkpoint of a supported family.
-
-    Its `rope_type`, if any, must be `default`, `dynamic`, `linear` or `llama3` (Llama 3.1 to 3.3).
-    """
+    """Hugging Face Hub name, or directory, of a checkpoint."""
     revision: str | None = None
     """Branch, tag or commit on the Hub. Default: `main`. The run and its exports pin the resulting commit."""
     cut_block: int = 2
@@ -44,18 +41,17 @@ class ComputeSettings:
     """Local to a process, and not part of a run's identity."""
 
     device: str = "cpu"
-    """`cpu`, `cuda` or `cuda:INDEX`. The phones of a simulated fleet always use the CPU."""
+    """`cpu`, `cuda` or `cuda:INDEX`. Phones always use the CPU."""
     precision: Precision = "auto"
     """Type of the matrix products. `auto` is bfloat16 where the device supports it natively, else float32.
 
-    On a shard, `auto` is `int8`: the same, but large frozen matrices use 8-bit products on x86, and on any
-    CPU the head's gradient is estimated from a sample of the vocabulary.
+    On a CPU shard, `auto` is `int8`, which adds 8-bit products on x86 and samples the head's gradient. On a
+    phone, every value but `float32` selects integer products with AVX-512 VNNI or Arm's dot product.
     """
     threads_per_step: int | None = None
     """Threads of one step's matrix products. More lower the latency, and the throughput per core.
 
-    Default: 1 on a shard and in a fleet, and PyTorch's default on a phone. `simulate` uses more where the
-    limit on steps in flight would leave cores idle.
+    Default: 1. A shard and `simulate` use more where the limit on steps in flight would leave cores idle.
     """
 
     def __post_init__(self) -> None:

@@ -21,13 +21,20 @@ class PhoneSettings:
     """Time for which a phone retries requests that get no valid reply. It resumes when started again."""
     max_wait_seconds: float = 60.0
     """Longest hint that a session sleeps for. A longer one ends it, as does a pause unless this is `inf`."""
+    epoch_interval_seconds: float = 43_200.0
+    """Time between a message's epochs in `run_phone_session`, so one a night. 0 trains them all at once."""
     role: PhoneRole = "auto"
     """Whether the phone trains or evaluates. With `auto`, the server decides. Read at enrolment only."""
 
     def __post_init__(self) -> None:
         require_range(self, "pipeline_depth", minimum=1, maximum=MAX_PIPELINE_DEPTH)
         require_range(
-            self, "pass_budget_bytes", "reference_budget_bytes", "offline_timeout_seconds", minimum=0
+            self,
+            "pass_budget_bytes",
+            "reference_budget_bytes",
+            "offline_timeout_seconds",
+            "epoch_interval_seconds",
+            minimum=0,
         )
         if not self.max_wait_seconds >= 0:
             raise ConfigurationError(f"max_wait_seconds is {self.max_wait_seconds}; it must be at least 0")

@@ -15,11 +15,10 @@ class FleetSettings:
     """Number of phones. Default: one per user. Otherwise all messages are divided among the phones."""
     active_phones: int = 256
     """Training phones that are in a session at once, each in one process."""
-    arrivals: Literal["steered", "unsteered"] = "steered"
-    """Phones first arrive in a seeded random order.
+    arrivals: Literal["steered", "unsteered", "nightly"] = "steered"
+    """`steered` phones leave when deferred, and return when told. `unsteered` ones stay until they finish.
 
-    `steered`: a phone that the server defers releases its slot, and returns when told. `unsteered`: each
-    phone keeps its slot until it has finished.
+    `nightly` ones train one epoch a night, and the nights of the locales are spread over a simulated day.
     """
     link: LinkName = "none"
     """Link profile of each phone."""
@@ -36,7 +35,7 @@ class FleetSettings:
     steps_per_session: int | None = None
     """Saved steps after which the phone stops its session, and queues behind all others."""
     nights: int = 1
-    """Sessions over which a phone's messages appear. After the last of them, its text stays unchanged."""
+    """Sessions over which a phone's messages appear."""
     replaced_text_fraction: float = 0.2
     """Share of a phone's messages that are deleted between two of its `nights`, and replaced by new ones."""
     harmful_fraction: float = 0.0

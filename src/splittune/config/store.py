@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from splittune.config.store_url import SQLITE_PREFIX as SQLITE_PREFIX
-from splittune.config.store_url import get_store_kind
+from splittune.config.store_url import get_store_kind, require_reference_url
 from splittune.config.validation import require_range
 
 
@@ -11,6 +11,8 @@ from splittune.config.validation import require_range
 class StoreSettings:
     url: str = field(default="file:store", repr=False)
     """`file:PATH`, `s3://BUCKET/PREFIX`, `postgresql://USER@HOSTS/DATABASE`, or that of `splittune store`."""
+    reference_url: str = field(default="", repr=False)
+    """Where shards share references: a bucket, `splittune store` or `file:/PATH`. Default: `url`."""
     declared_durable: bool = False
     """Skip the checks of PostgreSQL's durability, as for a server on replicated storage.
 
@@ -25,6 +27,8 @@ class StoreSettings:
 
     def __post_init__(self) -> None:
         get_store_kind(self.url)
+        if self.reference_url:
+            require_reference_url(self.reference_url)
         require_range(self, "timeout_seconds", minimum=0.1, maximum=3600)
         # A shard admits steps for up to 4 s after its last renewal.
         require_range(self, "lease_seconds", minimum=5, maximum=3600)

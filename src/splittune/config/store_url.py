@@ -1,6 +1,8 @@
 """The kinds of store that a URL can name. No error quotes a URL, which may contain a password."""
 
+import contextlib
 import enum
+import os
 import re
 from pathlib import Path
 
@@ -41,10 +43,32 @@ def get_store_kind(url: str) -> StoreKind:
     )
 
 
+def require_reference_url(url: str) -> None:
+    with contextlib.suppress(ConfigurationError):
+        if get_store_kind(url) is not StoreKind.POSTGRESQL and Path(_split_path(url)[1] or "/").is_absolute():
+            return
+    raise ConfigurationError(
+        "store.reference_url must be file:PATH with an absolute path, s3://BUCKET/PREFIX (or gs://, az://), "
+        "or the content of the file `url` that `splittune store` writes"
+    )
+
+
 def resolve_store_url(url: str, base_directory: Path) -> str:
     """Return `url` with an absolute path, if it has a path that is relative to `base_directory`."""
     prefix, path = _split_path(url)
-    return f"{prefix}{base_directory.resolve() / path}" if path else url
+    directory = base_directory.resolve()
+    # The directory need not exist yet, and each spelling of a store's path must give one name.
+    while path.startswith("../"):
+        directory, path = directory.parent, path.removeprefix("../")
+    return f"{prefix}{directory / path}" if path else url
+
+
+def rebase_store_url(url: str, old_directory: Path, new_directory: Path) -> str:
+    """Return the URL that names from `new_directory` the store that `url` names from `old_directory`."""
+    prefix, path = _split_path(url)
+    if not path or Path(path).is_absolute():
+        return url
+    return prefix + os.path.relpath((old_directory / path).resolve(), new_directory.resolve())
 
 
 def get_store_directory(url: str) -> Path:

@@ -21,26 +21,15 @@ class TrainingSettings:
     epochs: int = 3
     """Passes of each phone over its samples."""
     planned_token_count: int | None = None
-    """A hint of the tokens of all phones over all epochs.
-
-    Phones report their own plans when they join. The hint adds at most their remaining tokens, and so raises
-    the limits on tokens in flight while few phones have joined. A private run requires it.
-    """
+    """A hint of all phones' tokens over all epochs, which raises the limits while few phones have joined."""
     active_phone_limit: int = 5000
-    """Limit on the phones with an admitted step, summed over all shards.
-
-    A shard's share follows its demand. It tells the other phones when to return.
-    """
+    """Limit on the phones with an admitted step, summed over all shards."""
     pace_phones: bool | None = None
-    """Serve each phone in proportion to its remaining tokens, so that the largest ones do not finish alone.
-
-    It is on unless set to false (journal/pacing.md).
-    """
+    """Unless false, serve phones in proportion to their remaining tokens, so that they finish together."""
     learning_rate: float | None = None
     """Peak RMS change of the adapters in a large round, at the default `lora_rank` and `lora_alpha`.
 
-    By default it follows the model, and is lower with an initial adapter and little new text. Smaller rounds,
-    more epochs, other ranks and other alphas scale it (docs/reference/accuracy.md).
+    By default it follows the model and the text (docs/reference/accuracy.md).
     """
     weight_decay: float | None = None
     """An epoch at the peak learning rate multiplies the adapters by `exp(-weight_decay)`.
@@ -49,24 +38,18 @@ class TrainingSettings:
     `learning_rate` below its default, and 0 with an initial adapter.
     """
     round_token_count: int | None = None
-    """Tokens that close a round of the shard stream. By default half of the measured computing tokens."""
+    """Tokens that close a round of the shard stream."""
     phone_round_token_count: int | None = None
-    """Tokens that close a round of the phone stream. By default half of the measured admitted tokens."""
+    """Tokens that close a round of the phone stream."""
     round_timeout_seconds: float = 60.0
     """A round that is not full closes this long after its first update.
 
     In a private run, it closes at most this long after the latest step.
     """
     computing_token_count: int | None = None
-    """Fleet-wide limit on tokens in gradient passes or being committed.
-
-    By default twice `round_token_count` if that is set. Otherwise it grows with the run's length.
-    """
+    """Fleet-wide limit on tokens in gradient passes or commits. Default: twice a set `round_token_count`."""
     in_flight_token_count: int | None = None
-    """Fleet-wide limit on tokens of admitted steps.
-
-    By default twice `phone_round_token_count` if that is set. Otherwise it grows with the run's length.
-    """
+    """Fleet-wide limit on tokens of admitted steps. Default: twice a set `phone_round_token_count`."""
     max_gradient_norm: float = 0.5
     """A round's mean gradient is clipped to this norm."""
     differential_privacy: DifferentialPrivacySettings = field(default_factory=DifferentialPrivacySettings)

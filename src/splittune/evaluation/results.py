@@ -10,20 +10,28 @@ import msgspec
 import numpy as np
 
 from splittune.config.evaluation import EvaluationSettings
-from splittune.evaluation.sums import Evaluation, EvaluationSums
+from splittune.evaluation.groups import (
+    MIN_REGRESSION_NATS,
+    GroupResult,
+    UserResult,
+    compare_groups,
+    measure_ratio,
+)
+from splittune.evaluation.sums import Evaluation, EvaluationSums, PhoneReport
 from splittune.ledger.reader import LedgerReader
 from splittune.ledger.records import Candidate, EvaluationReport
 
 START_INDEX = 0
-MIN_REGRESSION_NATS = 0.01
 MIN_REGRESSION_STANDARD_ERRORS = 3.0
 MAX_PHONE_DIFFERENCE_NATS = 0.5
 """Bounds the influence of one phone's report on a comparison."""
 MAX_REQUIRED_PHONE_COUNT = 20
 """An export waits for half of the evaluating phones, up to this many. One of five can hide a regression."""
 
-_Reports = Mapping[tuple[bytes, bytes], EvaluationSums]
+_Reports = Mapping[tuple[bytes, bytes], PhoneReport]
 """Of one candidate, by phone ID and batch ID."""
+_Pairs = dict[bytes, tuple[PhoneReport, PhoneReport]]
+"""By phone ID: its reports on an earlier and a later candidate."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -44,8 +52,9 @@ class FederatedResults:
     """Of the candidates that became the best, oldest first."""
     undecided_indexes: frozenset[int] = frozenset()
     """Of the accepted candidates whose mean loss rose, but by no more than noise explains."""
-    reporter_ids: Mapping[int, frozenset[bytes]] = field(default_factory=dict, repr=False)
-    """The phones that each result counts, by candidate index."""
+    counted_pairs: Mapping[int, _Pairs] = field(default_factory=dict, repr=False)
+    """The reports that each result counts, by candidate index."""
+    min_group_size: int = 1
     confirming_phone_counts: Mapping[tuple[int, int], int] = field(default_factory=dict)
     """Phones that compared an accepted candidate with an earlier one, if their mean loss did not rise.
 
@@ -83,6 +92,14 @@ class FederatedResults:
                 return result
         return None
 
+    def compare_groups(self, result: CandidateResult) -> tuple[GroupResult, ...]:
+        """Return a result's figures for groups of its phones, against the run's start."""
+        users = [
+            UserResult(phone_id, report.locale, report.size_class, start, report)
+            for phone_id, (start, report) in self.counted_pairs[result.candidate.candidate_index].items()
+        ]
+        return compare_groups(users, self.min_group_size)
+
     def is_decided(self, result: CandidateResult | None, max_phone_count: int = sys.maxsize) -> bool:
         """Return whether enough phones have evaluated a candidate, out of at most `max_phone_count`."""
         if result is None:
@@ -103,7 +120,7 @@ class FederatedResults:
 
         def count_possible_reporters(item: CandidateResult) -> int:
             # A revoked phone's report does not replace the missing report of another phone.
-            reporter_ids = self.reporter_ids[item.candidate.candidate_index]
+            reporter_ids = self.counted_pairs[item.candidate.candidate_index]
             return unrevoked_phone_count + sum(map(is_revoked, reporter_ids))
 
         max_phone_count = count_possible_reporters(result)
@@ -174,27 +191,24 @@ def is_regression(pairs: Sequence[tuple[EvaluationSums, EvaluationSums]]) -> boo
 
 def _measure_loss_rise(pairs: Sequence[tuple[EvaluationSums, EvaluationSums]]) -> tuple[float, float]:
     """Return the mean rise of the loss, and its standard error."""
-    weights = np.array([later.token_count for _, later in pairs], float)
-    rises = np.array([later.loss_sum - earlier.loss_sum for earlier, later in pairs]) / weights
-    rises = rises.clip(-MAX_PHONE_DIFFERENCE_NATS, MAX_PHONE_DIFFERENCE_NATS)
-    weights /= weights.sum()
-    mean_rise = weights @ rises
-    variance = np.square(weights * (rises - mean_rise)).sum() * len(pairs) / (len(pairs) - 1)
-    return float(mean_rise), math.sqrt(variance)
+    token_counts = np.array([later.token_count for _, later in pairs], float)
+    rises = np.array([later.loss_sum - earlier.loss_sum for earlier, later in pairs])
+    max_rises = MAX_PHONE_DIFFERENCE_NATS * token_counts
+    return measure_ratio(rises.clip(-max_rises, max_rises), token_counts)
 
 
 def combine_reports(
     candidates: Iterable[Candidate], reports: Iterable[EvaluationReport], min_group_size: int
 ) -> FederatedResults:
     """A candidate becomes the best unless it is a regression from the best before it."""
-    sums_by_candidate = defaultdict[int, dict[tuple[bytes, bytes], EvaluationSums]](dict)
+    sums_by_candidate = defaultdict[int, dict[tuple[bytes, bytes], PhoneReport]](dict)
     for report in reports:
-        sums = msgspec.msgpack.decode(report.sums, type=EvaluationSums)
+        sums = msgspec.msgpack.decode(report.sums, type=PhoneReport)
         sums_by_candidate[report.candidate_index][report.phone_id, report.batch_id] = sums
     results = []
     accepted_indexes = [START_INDEX]
     undecided_indexes = set()
-    reporter_ids = {}
+    counted_pairs = {}
     confirming_phone_counts = {}
     for candidate in candidates:
         index = candidate.candidate_index
@@ -218,7 +232,7 @@ def combine_reports(
             is_worse_than_start=is_regression(start_pairs),
         )
         results.append(result)
-        reporter_ids[index] = frozenset(pairs_by_index[START_INDEX])
+        counted_pairs[index] = pairs_by_index[START_INDEX]
         best_index = accepted_indexes[-1]
         best_pairs = comparisons.get(best_index)
         if result.is_worse_than_start or (best_pairs and is_regression(best_pairs)):
@@ -233,11 +247,12 @@ def combine_reports(
         results=tuple(results),
         accepted_indexes=tuple(accepted_indexes),
         undecided_indexes=frozenset(undecided_indexes),
-        reporter_ids=reporter_ids,
+        counted_pairs=counted_pairs,
+        min_group_size=min_group_size,
         confirming_phone_counts=confirming_phone_counts,
     )
 
 
-def _pair_reports(earlier: _Reports, later: _Reports) -> dict[bytes, tuple[EvaluationSums, EvaluationSums]]:
+def _pair_reports(earlier: _Reports, later: _Reports) -> _Pairs:
     """Return one pair for each phone that evaluated both candidates on the same batch, by phone ID."""
     return {key[0]: (earlier[key], sums) for key, sums in sorted(later.items()) if key in earlier}

@@ -1,29 +1,48 @@
 """Scores a batch from its final hidden state. Phones and `splittune evaluate` both use this."""
 
-import torch
+from collections.abc import Iterator
+from typing import Protocol
+
+import numpy as np
 
 from splittune.evaluation.keyboard import Keyboard, TokenScore
 from splittune.evaluation.sums import EvaluationSums
 from splittune.model.batch import TokenBatch
-from splittune.model.head import OutputHead
+from splittune.model.loss import list_labels
+from splittune.model.operations import Array
 
 
-def score_batch(
-    head: OutputHead, keyboard: Keyboard, final_hidden: torch.Tensor, batch: TokenBatch
-) -> EvaluationSums:
+class Head(Protocol):
+    def compute_logits(self, hidden: Array) -> Array: ...
+
+    def iterate_row_chunks(self, row_count: int) -> Iterator[slice]: ...
+
+
+def score_batch(head: Head, keyboard: Keyboard, final_hidden: Array, batch: TokenBatch) -> EvaluationSums:
+    return sum(score_samples(head, keyboard, final_hidden, batch), EvaluationSums())
+
+
+@np.errstate(all="ignore")
+def score_samples(
+    head: Head, keyboard: Keyboard, final_hidden: Array, batch: TokenBatch
+) -> list[EvaluationSums]:
     sample_count = batch.layout.sample_count
     # Row 0 predicts the first token of every sample.
-    hidden = torch.cat([final_hidden[:1].expand(sample_count, -1), final_hidden[1:]])
-    labels = torch.cat([batch.first_labels, batch.labels])
-    loss_sum = 0.0
+    hidden = final_hidden[np.maximum(np.arange(batch.layout.token_count) + 1 - sample_count, 0)]
+    labels = list_labels(batch)
+    losses: list[float] = []
     scores: list[TokenScore] = []
     for rows in head.iterate_row_chunks(len(hidden)):
-        logits = head.compute_logits(hidden[rows])
-        loss_sum -= float(logits.log_softmax(1).gather(1, labels[rows, None]).sum(dtype=torch.float64))
-        scores += keyboard.score_tokens(logits.numpy(), labels[rows].tolist())
-    sums = EvaluationSums()
+        logits = np.asarray(head.compute_logits(hidden[rows]))
+        scores += keyboard.score_tokens(logits, labels[rows].tolist())
+        logits = logits - logits.max(1, keepdims=True)
+        label_logits = logits[np.arange(len(logits)), labels[rows]]
+        losses += (np.log(np.exp(logits, out=logits).sum(1)) - label_logits).tolist()
+    sample_sums = []
     start = sample_count
-    for first_score, row_count in zip(scores, batch.layout.sample_row_counts, strict=False):
-        sums += keyboard.score_sample([first_score, *scores[start : start + row_count]])
-        start += row_count
-    return sums.replace_loss_sum(loss_sum)
+    for index, row_count in enumerate(batch.layout.sample_row_counts):
+        rows = slice(start, start + row_count)
+        sums = keyboard.score_sample([scores[index], *scores[rows]])
+        sample_sums.append(sums.replace_loss_sum(losses[index] + sum(losses[rows])))
+        start = rows.stop
+    return sample_sums

@@ -2,8 +2,11 @@
 
 import math
 from dataclasses import dataclass
+from typing import Annotated
 
 import msgspec
+
+from splittune.locales import LOCALE_PATTERN
 
 MAX_MEAN_LOSS = 50.0
 """In nats per token. It keeps the perplexity of a diverged adapter finite."""
@@ -26,7 +29,7 @@ class Evaluation:
 
 
 class EvaluationSums(msgspec.Struct, array_like=True, frozen=True):
-    """All that an evaluating phone reports about its text."""
+    """Of some text under one model."""
 
     token_count: int = 0
     loss_sum: float = 0.0
@@ -40,8 +43,8 @@ class EvaluationSums(msgspec.Struct, array_like=True, frozen=True):
     top1_end_count: int = 0
 
     def __add__(self, other: "EvaluationSums") -> "EvaluationSums":
-        pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
-        return EvaluationSums(*(left + right for left, right in pairs))
+        names = EvaluationSums.__struct_fields__
+        return EvaluationSums(*(getattr(self, name) + getattr(other, name) for name in names))
 
     @property
     def is_consistent(self) -> bool:
@@ -70,3 +73,12 @@ class EvaluationSums(msgspec.Struct, array_like=True, frozen=True):
             token_count=self.token_count,
             word_count=self.word_count,
         )
+
+
+class PhoneReport(EvaluationSums, array_like=True, frozen=True):
+    """All that an evaluating phone reports about its text."""
+
+    size_class: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0
+    """The bit length of the number of its tokens, evaluated or not."""
+    locale: Annotated[str, msgspec.Meta(pattern=LOCALE_PATTERN)] = ""
+    """The commonest among its messages."""

@@ -8,6 +8,7 @@ import ctypes
 import functools
 import platform
 import struct
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -24,12 +25,18 @@ _SUCCESS_CODES = (0, -2)
 """numba's statuses for a returned value and for None."""
 
 
+@functools.cache
+def list_processor_features() -> frozenset[str]:
+    """Return NumPy's names for them."""
+    extensions = np.show_config(mode="dicts")["SIMD Extensions"]
+    return frozenset({*extensions.get("baseline", ()), *extensions.get("found", ())})
+
+
 def select_processor() -> str:
     """Return the name of the fastest library that this processor can run."""
     if platform.machine() != "x86_64":
         return "generic"
-    extensions = np.show_config(mode="dicts")["SIMD Extensions"]
-    names = {*extensions.get("baseline", ()), *extensions.get("found", ())}
+    names = list_processor_features()
     # NumPy has named the levels since version 2.4.
     if names & {"X86_V4", "AVX512_SKX"}:
         return "x86-64-v4"
@@ -38,7 +45,9 @@ def select_processor() -> str:
 
 @functools.cache
 def _load_library() -> ctypes.CDLL:
-    return ctypes.CDLL(str(LIBRARY_DIRECTORY / f"{select_processor()}.so"))
+    # An iOS app moves each library into a framework, and leaves a `.fwork` file that ctypes follows.
+    suffix = ".fwork" if sys.platform == "ios" else ".so"
+    return ctypes.CDLL(str(LIBRARY_DIRECTORY / f"{select_processor()}{suffix}"))
 
 
 def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:

@@ -1,15 +1,14 @@
 """Compiles the exported kernels ahead of time. The phone distribution's build runs it.
 
-    python -m splittune.kernels.library_builder OUTPUT_DIRECTORY TARGET_TRIPLE LINKER [LINKER_ARGUMENT...]
+    python -m splittune.kernels.library_builder TARGET=OUTPUT_DIRECTORY...
 
-numba translates each kernel into LLVM IR. llvmlite optimizes that for each processor of the target, and the
-linker, such as `cc`, turns each object file into a shared library.
+numba translates each kernel into LLVM IR. llvmlite optimizes that for each processor of each target in
+`library_targets`, whose linker turns the object file into a shared library.
 """
 
 import importlib
 import os
 import re
-import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
@@ -19,10 +18,10 @@ from typing import Any
 from llvmlite import binding, ir
 
 from splittune.kernels.library import RELEASE_SYMBOL
+from splittune.kernels.library_targets import TARGETS
 from splittune.kernels.signatures import ArrayType, Signature, read_signature
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
-_X86_PROCESSORS = ("x86-64-v2", "x86-64-v3", "x86-64-v4")
 _PORTABLE_ENVIRONMENT = {
     "NUMBA_CPU_NAME": "generic",
     "NUMBA_LOOP_VECTORIZE": "0",
@@ -43,8 +42,8 @@ def import_exported_kernels() -> list[Any]:
     return kernels
 
 
-def link_kernels(kernels: Sequence[Any]) -> str:
-    """Return the IR of one module, in which only the entry points and `RELEASE_SYMBOL` are visible."""
+def link_kernels(kernels: Sequence[Any]) -> tuple[str, set[str]]:
+    """Return the IR of one module, and the symbols that the library exports."""
     from splittune.kernels.library_runtime import build_runtime
 
     module, symbols = binding.parse_assembly(build_runtime()), {RELEASE_SYMBOL}
@@ -62,17 +61,21 @@ def link_kernels(kernels: Sequence[Any]) -> str:
             entry_point.triple, entry_point.data_layout = module.triple, module.data_layout
             module.link_in(entry_point)
             symbols.add(signature.get_symbol(index))
+    return str(module), symbols
+
+
+def compile_object(source: str, symbols: set[str], triple: str, processor: str) -> bytes:
+    from splittune.kernels.byte_block import build_block_module
+
+    target = binding.Target.from_triple(triple)
+    machine = target.create_target_machine(processor, opt=3, reloc="pic", codemodel="small")
+    module, block = binding.parse_assembly(source), build_block_module(triple)
+    for part in (module, block):
+        part.triple, part.data_layout = triple, str(machine.target_data)
+    module.link_in(block)
     for value in _list_definitions(module):
         if value.name not in symbols:
             value.linkage = "internal"
-    return str(module)
-
-
-def compile_object(source: str, triple: str, processor: str) -> bytes:
-    target = binding.Target.from_triple(triple)
-    machine = target.create_target_machine(processor, opt=3, reloc="pic", codemodel="small")
-    module = binding.parse_assembly(source)
-    module.triple, module.data_layout = triple, str(machine.target_data)
     options = binding.create_pipeline_tuning_options(speed_level=3)
     options.loop_vectorization = options.slp_vectorization = True
     pass_builder = binding.create_pass_builder(machine, options)
@@ -136,21 +139,25 @@ def _build_entry_point(symbol: str, compiled: Any) -> str:
     return str(module)
 
 
-def main(output_directory: Path, triple: str, link_command: Sequence[str]) -> None:
+def main(arguments: Sequence[str]) -> None:
     assert "numba" not in sys.modules, "numba must be imported after its environment is set"
+    jobs = [argument.partition("=")[::2] for argument in arguments]
+    for name, _ in jobs:
+        if name not in TARGETS:
+            sys.exit(f"the platform is {name!r}; it must be one of {', '.join(TARGETS)}")
     with tempfile.TemporaryDirectory() as directory:
         # A kernel that numba loads from its cache has no IR.
         os.environ.update(_PORTABLE_ENVIRONMENT, NUMBA_CACHE_DIR=directory)
-        source = link_kernels(import_exported_kernels())
+        source, symbols = link_kernels(import_exported_kernels())
         binding.initialize_all_targets()
         binding.initialize_all_asmprinters()
-        output_directory.mkdir(parents=True, exist_ok=True)
-        for processor in _X86_PROCESSORS if triple.startswith("x86_64") else ("generic",):
-            object_path = Path(directory, f"{processor}.o")
-            object_path.write_bytes(compile_object(source, triple, processor))
-            output_path = output_directory / f"{processor}.so"
-            subprocess.run([*link_command, "-shared", "-o", output_path, object_path, "-lm"], check=True)
+        for name, output_directory in jobs:
+            target, object_path = TARGETS[name], Path(directory, "kernels.o")
+            Path(output_directory).mkdir(parents=True, exist_ok=True)
+            for processor in target.processors:
+                object_path.write_bytes(compile_object(source, symbols, target.triple, processor))
+                target.link_library(object_path, Path(output_directory, f"{processor}.so"))
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), sys.argv[2], sys.argv[3:])
+    main(sys.argv[1:])

@@ -22,9 +22,12 @@ class ArrayType:
     dimension_count: int
 
 
+Int16Vector = Annotated[np.ndarray, ArrayType(np.int16, 1)]
 Int8Vector = Annotated[np.ndarray, ArrayType(np.int8, 1)]
+Int8Matrix = Annotated[np.ndarray, ArrayType(np.int8, 2)]
 Int32Vector = Annotated[np.ndarray, ArrayType(np.int32, 1)]
 Int32Matrix = Annotated[np.ndarray, ArrayType(np.int32, 2)]
+Int32Cube = Annotated[np.ndarray, ArrayType(np.int32, 3)]
 Int64Vector = Annotated[np.ndarray, ArrayType(np.int64, 1)]
 Int64Matrix = Annotated[np.ndarray, ArrayType(np.int64, 2)]
 Uint8Vector = Annotated[np.ndarray, ArrayType(np.uint8, 1)]

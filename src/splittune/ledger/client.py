@@ -1,15 +1,19 @@
 """The blocking client. It stores vectors as blobs, and sends only their names to the leader."""
 
 import dataclasses
+import hashlib
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
+import numpy as np
 
 from splittune.ledger.blob_formats import encode_optimizer_vectors, encode_version
-from splittune.ledger.operations import enrolment, evaluation, lifecycle, phones, rounds, updates
+from splittune.ledger.events import RunHeader, StoredVersion
+from splittune.ledger.operations import deployment, enrolment, evaluation, lifecycle, phones, rounds, updates
 from splittune.ledger.reader import LedgerReader
 from splittune.ledger.records import (
+    AdapterVersion,
     AnyUpdate,
     Candidate,
     Outcome,
@@ -20,7 +24,15 @@ from splittune.ledger.records import (
 )
 from splittune.ledger.sketch import compute_sketch
 from splittune.ledger.submissions import Submission, Submit, combine_sums, submit_updates
-from splittune.ledger.vectors import GROUP_ID_BYTES, LARGE_STREAM_VALUE_COUNT, encode_vector
+from splittune.ledger.vectors import (
+    GROUP_ID_BYTES,
+    LARGE_STREAM_VALUE_COUNT,
+    compute_content_digest,
+    compute_version_digest,
+    encode_vector,
+)
+
+FILE_PART_BYTES = 2**22
 
 
 @dataclasses.dataclass
@@ -34,25 +46,55 @@ class GroupCommit:
 class Ledger(LedgerReader):
     """Adds the write methods. Each is safe to retry after a StoreUnavailableError."""
 
-    announce_next_run = enrolment.announce_next_run
+    announce_next_run = deployment.announce_next_run
+    halt_deployment = deployment.halt_deployment
+    recover_deployment = deployment.recover_deployment
     append_rotation = enrolment.append_rotation
     delete_phone_references = enrolment.delete_phone_references
     enrol_phone = enrolment.enrol_phone
     retire_previous_values = enrolment.retire_previous_values
     revoke_phone = enrolment.revoke_phone
     withdraw_phone = enrolment.withdraw_phone
-    write_metadata = enrolment.write_metadata
+    restore_withdrawals = enrolment.restore_withdrawals
+    write_metadata = deployment.write_metadata
     save_evaluation_report = evaluation.save_evaluation_report
+    archive_run = lifecycle.archive_run
+    delete_run = lifecycle.delete_run
     finish_run = lifecycle.finish_run
     halt_run = lifecycle.halt_run
     seal_run = lifecycle.seal_run
-    set_moved_to = lifecycle.set_moved_to
+    set_moved_to = deployment.set_moved_to
     set_run_state = lifecycle.set_run_state
     add_traffic = phones.add_traffic
     record_completion = phones.record_completion
-    record_former_shards = phones.record_former_shards
     report_plan = phones.report_plan
     resume_phone = phones.resume_phone
+
+    def add_run(
+        self, header: RunHeader, weights: Mapping[Stream, np.ndarray], phone_canonical: bytes
+    ) -> None:
+        """Create this client's run at version 0. `store_file` must have stored the header's files."""
+        versions = {}
+        for stream, canonical in ((Stream.SHARD, b""), (Stream.PHONE, phone_canonical)):
+            content_digest = compute_content_digest(weights[stream], canonical)
+            digest = compute_version_digest(self.run_id, content_digest)
+            version = AdapterVersion(
+                stream=stream, number=0, digest=digest, weights=weights[stream], canonical=canonical
+            )
+            [name] = self.connection.write_blobs([encode_version(version)])
+            versions[stream] = StoredVersion(0, digest, content_digest, 0, name)
+        self.call(deployment.save_run, self.run_id, header, versions)
+
+    def store_file(self, content: bytes) -> tuple[bytes, ...]:
+        """Store the parts of a file that no run has stored yet, and return the digests of all its parts."""
+        parts = [
+            content[start : start + FILE_PART_BYTES] for start in range(0, len(content), FILE_PART_BYTES)
+        ]
+        digests = tuple(hashlib.sha256(part).digest() for part in parts)
+        for digest in self.call(deployment.list_missing_file_parts, digests):
+            [name] = self.connection.write_blobs([parts[digests.index(digest)]])
+            self.call(deployment.save_file_part, digest, name)
+        return digests
 
     def commit_group(
         self, shard_id: str, group: Sequence[AnyUpdate], submit: Submit | None = None
@@ -92,7 +134,7 @@ class Ledger(LedgerReader):
             for (stream, total), name in zip(totals.items(), names, strict=True)
         }
         keys = list(map(_remove_sums, submissions))
-        is_saved, decisions = self.connection.call(updates.commit_updates, keys, stored_sums)
+        is_saved, decisions = self.call(updates.commit_updates, keys, stored_sums)
         if is_saved:
             commit.groups |= {key: (stored_sums[key].group_id, totals[key].gradient_sum) for key in totals}
         return [decision.outcome for decision in decisions]
@@ -123,13 +165,13 @@ class Ledger(LedgerReader):
             average_blob_name=names.get("average"),
             state_blob_name=names.get("state"),
         )
-        return self.connection.call(rounds.save_round, computed)
+        return self.call(rounds.save_round, computed)
 
     def save_optimizer_state(self, head: StreamHead, max_round_count: int) -> bool:
         """Save the momentum and covariances. Return False if `max_round_count` rounds followed."""
         [name] = self.connection.write_blobs([encode_optimizer_vectors(head.optimizer)])
         max_number = head.version.number + max_round_count - 1
-        return self.connection.call(rounds.save_optimizer_blob, head.version.stream, max_number, name)
+        return self.call(rounds.save_optimizer_blob, head.version.stream, max_number, name)
 
     def add_candidate(self, candidate_index: int) -> None:
         """Retain a copy of the adapters that `export` would write, unless the index has one."""
@@ -145,12 +187,13 @@ class Ledger(LedgerReader):
             is_final=status.state is RunState.SEALED and not is_start,
         )
         [name] = self.connection.write_blobs([encode_vector(adapters.weights)])
-        self.connection.call(evaluation.save_candidate, candidate, name)
+        self.call(evaluation.save_candidate, candidate, name)
 
 
 def _remove_sums(submission: Submission) -> Submission:
     shard_sum, phone_sum = submission.shard_sum, submission.phone_sum
     return Submission(
+        submission.run_id,
         submission.shard_id,
         shard_sum and msgspec.structs.replace(shard_sum, gradient_sum=b""),
         phone_sum and msgspec.structs.replace(phone_sum, gradient_sum=b""),

@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iter
 from typing import Any, Protocol, TypeVar
 
 from splittune.commitlog import LogPosition
-from splittune.errors import NotLeaderError, StoreUnavailableError
+from splittune.errors import NotLeaderError, RunNotFoundError, StoreUnavailableError
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations import Operation, OperationKind
 
@@ -17,7 +17,7 @@ CLAIM_BACKOFF_SECONDS = 0.02
 RECORD_BATCH_BYTES = 2**22
 
 Result = TypeVar("Result")
-RemoteCall = Callable[[Operation[..., Any], Sequence[Any]], Awaitable[Any]]
+RemoteCall = Callable[[Operation[..., Any], bytes, Sequence[Any]], Awaitable[Any]]
 FindLeader = Callable[[LedgerNode], Awaitable[RemoteCall | None]]
 """Returns the function that calls an operation on the leader, or None if no server leads."""
 
@@ -25,14 +25,14 @@ FindLeader = Callable[[LedgerNode], Awaitable[RemoteCall | None]]
 class Connection(Protocol):
     """How a blocking client reaches the ledger. Thread-safe."""
 
-    def call(self, operation: Operation[..., Result], *args: Any) -> Result: ...
+    def call(self, operation: Operation[..., Result], run_id: bytes, *args: Any) -> Result: ...
 
     def read_blobs(self, names: Sequence[str]) -> list[bytes]: ...
 
     def write_blobs(self, contents: Sequence[bytes]) -> list[str]: ...
 
-    def iterate_records(self) -> Iterator[bytes]:
-        """Yield all records that were committed before the first one is requested."""
+    def iterate_records(self, first_index: int = 0) -> Iterator[bytes]:
+        """Yield the records from entry `first_index` on that were committed before the first is requested."""
 
     def close(self) -> None: ...
 
@@ -44,20 +44,22 @@ class NodeConnection:
         self.node = node
         self._loop = loop
 
-    async def call_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
-        return await self.node.call(operation, *args)
+    async def call_operation(
+        self, operation: Operation[..., Result], run_id: bytes, args: Sequence[Any]
+    ) -> Result:
+        return await self.node.call(operation, *args, run_id=run_id)
 
-    def call(self, operation: Operation[..., Result], *args: Any) -> Result:
-        return self.run_coroutine(self.call_operation(operation, args))
+    def call(self, operation: Operation[..., Result], run_id: bytes, *args: Any) -> Result:
+        return self.run_coroutine(self.call_operation(operation, run_id, args))
 
     def read_blobs(self, names: Sequence[str]) -> list[bytes]:
-        return self.run_coroutine(_gather_results(self.node.read_blob, names))
+        return self.run_coroutine(self.node.read_blobs(names))
 
     def write_blobs(self, contents: Sequence[bytes]) -> list[str]:
-        return self.run_coroutine(_gather_results(self.node.write_blob, contents))
+        return self.run_coroutine(self.node.write_blobs(contents))
 
-    def iterate_records(self) -> Iterator[bytes]:
-        batches = self._iterate_batches()
+    def iterate_records(self, first_index: int = 0) -> Iterator[bytes]:
+        batches = self._iterate_batches(first_index)
         try:
             while batch := self.run_coroutine(_get_next_batch(batches)):
                 yield from batch
@@ -81,11 +83,12 @@ class NodeConnection:
         await self._catch_up()
         return self.node.position
 
-    async def _iterate_batches(self) -> AsyncGenerator[list[bytes], None]:
+    async def _iterate_batches(self, first_index: int) -> AsyncGenerator[list[bytes], None]:
         await self._confirm_position()
         batch: list[bytes] = []
         byte_count = 0
-        async with contextlib.aclosing((self.node.leader or self.node.follower).iterate_entries()) as entries:
+        log = self.node.leader or self.node.follower
+        async with contextlib.aclosing(log.iterate_entries(first_index)) as entries:
             async for _, records in entries:
                 batch += records
                 byte_count += sum(map(len, records))
@@ -114,13 +117,15 @@ class StandaloneConnection(NodeConnection):
         self._thread = threading.Thread(target=self._loop.run_forever, name="ledger", daemon=True)
         self._thread.start()
 
-    async def call_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
+    async def call_operation(
+        self, operation: Operation[..., Result], run_id: bytes, args: Sequence[Any]
+    ) -> Result:
         for attempt_index in range(MAX_CLAIM_COUNT - 1):
             try:
-                return await self._attempt_operation(operation, args)
+                return await self._attempt_operation(operation, run_id, args)
             except NotLeaderError:
                 await asyncio.sleep(random.uniform(0, CLAIM_BACKOFF_SECONDS * attempt_index**2))
-        return await self._attempt_operation(operation, args)
+        return await self._attempt_operation(operation, run_id, args)
 
     def close(self) -> None:
         if self._thread.is_alive():
@@ -129,21 +134,28 @@ class StandaloneConnection(NodeConnection):
             self._thread.join()
             self._loop.close()
 
-    async def _attempt_operation(self, operation: Operation[..., Result], args: Sequence[Any]) -> Result:
+    async def _attempt_operation(
+        self, operation: Operation[..., Result], run_id: bytes, args: Sequence[Any]
+    ) -> Result:
         node = self.node
         is_local = node.is_leader or operation.kind is OperationKind.SCAN
         if self._find_leader and not is_local and (call_remotely := await self._find_leader(node)):
-            return await call_remotely(operation, args)
+            try:
+                return await call_remotely(operation, run_id, args)
+            except RunNotFoundError:
+                # A server does not load an archived run.
+                if operation.kind is OperationKind.COMMAND:
+                    raise
         if operation.kind is OperationKind.COMMAND:
             await node.claim_leadership()
         if not node.is_leader:
             await self._catch_up()
         if not node.is_leader:
-            return await node.read_locally(operation, *args)
+            return await node.read_locally(operation, *args, run_id=run_id)
         if operation.kind is OperationKind.PEEK:
             # Another process may have taken over without this one noticing yet.
             await node.confirm_leadership()
-        return await node.call(operation, *args)
+        return await node.call(operation, *args, run_id=run_id)
 
     async def _shut_down(self) -> None:
         await self.node.close()
@@ -152,10 +164,6 @@ class StandaloneConnection(NodeConnection):
                 task.cancel()
             await asyncio.wait(tasks)
         await self._loop.shutdown_asyncgens()
-
-
-async def _gather_results(function: Callable[[Any], Awaitable[Result]], items: Sequence[Any]) -> list[Result]:
-    return await asyncio.gather(*map(function, items))
 
 
 async def _get_next_batch(batches: AsyncGenerator[list[bytes], None]) -> list[bytes]:

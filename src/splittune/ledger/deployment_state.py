@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from splittune.ledger import events
-from splittune.ledger.events import Member
+from splittune.ledger.events import DeploymentStatus, Member
 from splittune.ledger.records import Revocation
 from splittune.ledger.rotations import Rotation
 from splittune.ledger.tables import Table
@@ -15,7 +15,9 @@ class DeploymentSummary(msgspec.Struct):
     """All but the tables."""
 
     rotations: tuple[Rotation, ...] = ()
-    next_run_url: str = ""
+    status: DeploymentStatus = DeploymentStatus()
+    file_parts: dict[bytes, str] = {}
+    """Blob names by the digest of their content."""
     metadata: dict[str, bytes] = {}
     revoked_count: int = 0
     """Without the withdrawn phones."""
@@ -39,6 +41,10 @@ class DeploymentState:
         return self.summary.metadata
 
     @property
+    def status(self) -> DeploymentStatus:
+        return self.summary.status
+
+    @property
     def revocation_count(self) -> int:
         return len(self._revocations)
 
@@ -46,23 +52,34 @@ class DeploymentState:
         phone_id, is_revoked = self._revocations[index.to_bytes(4)]
         return Revocation(phone_id=phone_id, is_revoked=is_revoked)
 
-    def apply_event(self, event: events.DeploymentEvent) -> None:
+    def apply_event(self, event: events.DeploymentEvent) -> list[str]:
+        """Return the names of the blobs that the event makes obsolete."""
         summary = self.summary
         match event:
             case events.MemberChanged(phone_id, member):
-                for counted, sign in ((self.members.get(phone_id) or Member(), -1), (member, 1)):
+                previous = self.members.get(phone_id) or Member()
+                member = msgspec.structs.replace(
+                    member, checkpoint=max(previous.checkpoint, member.checkpoint)
+                )
+                for counted, sign in ((previous, -1), (member, 1)):
                     summary.withdrawn_count += sign * counted.is_withdrawn
                     summary.revoked_count += sign * (counted.is_revoked and not counted.is_withdrawn)
                 self.members[phone_id] = member
-                if member.owns_token and member.token_id is not None:
-                    self.token_owners[member.token_id] = phone_id
+            case events.TokenAssigned(token_id, phone_id):
+                self.token_owners[token_id] = phone_id
+            case events.FilePartSaved(digest, blob_name):
+                lost_name = summary.file_parts.pop(digest, None)
+                if blob_name is not None:
+                    summary.file_parts[digest] = blob_name
+                return [lost_name] if lost_name else []
             case events.RevocationAdded(phone_id, is_revoked):
                 self._revocations[self.revocation_count.to_bytes(4)] = (phone_id, is_revoked)
             case events.RotationAdded(rotation):
                 summary.rotations += (rotation,)
-            case events.NextRunAnnounced(url):
-                summary.next_run_url = url
+            case events.StatusChanged(status):
+                summary.status = status
             case events.MetadataWritten(key, None):
                 summary.metadata.pop(key, None)
             case events.MetadataWritten(key, bytes(value)):
                 summary.metadata[key] = value
+        return []

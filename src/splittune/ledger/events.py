@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from splittune.config.audience import Audience
 from splittune.ledger.records import (
     Candidate,
     EvaluationReport,
@@ -38,6 +39,11 @@ class RunHeader(Row, frozen=True):
     max_round_count: int | None = None
     joint_version_count: int = 0
     """Versions below this number come from format 1. Their digests cover the weights of both streams."""
+    audience: Audience = Audience()
+    file_parts: Mapping[str, tuple[bytes, ...]] = {}
+    """By the digest of each file that shards need, the digests of its stored parts."""
+    repair_digest: str = ""
+    """The file that is `server/repair.safetensors`, if the run has one."""
 
 
 class Lifecycle(Row, frozen=True):
@@ -46,19 +52,29 @@ class Lifecycle(Row, frozen=True):
     cool_down_start_token_count: int | None = None
     is_cool_down_complete: bool = False
     has_reached_round_limit: bool = False
+    is_archived: bool = False
+    """The run no longer changes, no shard serves it, and its tables leave the memory."""
+
+
+class DeploymentStatus(Row, frozen=True):
+    generation: int = 0
+    """A recovery raises it, so that the watermarks of earlier generations halt no later run."""
+    halt_reason: str = ""
     moved_to: str = ""
-    """Describes the store in which the run continues. While it is set, this one answers nothing else."""
+    """Describes the store in which the log continues. While it is set, this one answers nothing else."""
+    next_run_url: str = ""
 
 
 class Member(Row, frozen=True):
     """A phone that the deployment knows."""
 
     token_id: bytes | None = None
-    owns_token: bool = False
-    """False for a phone of an earlier run that has not returned. Its user may enrol another phone."""
+    """The phone may join runs only while this token is still assigned to it."""
     is_revoked: bool = False
     is_withdrawn: bool = False
-    """Whether the phone revoked itself, which does not exclude its user from later runs."""
+    """Whether the phone revoked itself, which does not exclude its user's next phone."""
+    checkpoint: bytes = b""
+    """The greatest of its saved steps. No `MemberChanged` lowers it."""
 
 
 class Participant(Row, frozen=True):
@@ -69,7 +85,6 @@ class Participant(Row, frozen=True):
     planned_token_count: int = 0
     finished_step_index: int | None = None
     """The highest saved step when the phone last had none left. The references up to it are obsolete."""
-    former_shard_ids: tuple[str, ...] = ()
 
 
 class UpdateRow(Row, frozen=True):
@@ -87,6 +102,8 @@ class UpdateRow(Row, frozen=True):
     """This and the next two are set in the shard stream."""
     epoch_index: int = 0
     shard_id: str = ""
+    group_id: bytes = b""
+    """Set by an import, whose events each have one phone's rows of many groups."""
 
 
 class StoredVersion(Row, frozen=True):
@@ -115,9 +132,9 @@ class Event(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class RunCreated(Event, tag=0, frozen=True):
-    format_version: int
-    run_id: bytes
     header: RunHeader
+    log_index: int
+    """No earlier entry has an event of the run."""
 
 
 class LifecycleChanged(Event, tag=1, frozen=True):
@@ -188,6 +205,24 @@ class RoundsArchived(Event, tag=12, frozen=True):
     blob_name: str
 
 
+class TablePartArchived(Event, tag=13, frozen=True):
+    """Part 0 replaces those that an earlier leader left."""
+
+    part_index: int
+    blob_name: str
+    is_last: bool
+
+
+class RunDeleted(Event, tag=14, frozen=True):
+    pass
+
+
+class RunSelected(Event, tag=15, frozen=True):
+    """The following events of the record that concern a run concern this one."""
+
+    run_id: bytes
+
+
 class MemberChanged(Event, tag=32, frozen=True):
     phone_id: bytes
     member: Member
@@ -202,13 +237,28 @@ class RotationAdded(Event, tag=34, frozen=True):
     rotation: Rotation
 
 
-class NextRunAnnounced(Event, tag=35, frozen=True):
-    url: str
+class StatusChanged(Event, tag=35, frozen=True):
+    status: DeploymentStatus
 
 
 class MetadataWritten(Event, tag=36, frozen=True):
     key: str
     value: bytes | None
+
+
+class TokenAssigned(Event, tag=37, frozen=True):
+    token_id: bytes
+    phone_id: bytes
+
+
+class FilePartSaved(Event, tag=38, frozen=True):
+    digest: bytes
+    blob_name: str | None
+    """None gives up a lost part."""
+
+
+class DeploymentCreated(Event, tag=39, frozen=True):
+    format_version: int
 
 
 RunEvent = (
@@ -224,6 +274,15 @@ RunEvent = (
     | TrafficAdded
     | HistoriesArchived
     | RoundsArchived
+    | TablePartArchived
 )
-DeploymentEvent = MemberChanged | RevocationAdded | RotationAdded | NextRunAnnounced | MetadataWritten
-AnyEvent = RunCreated | RunEvent | DeploymentEvent
+DeploymentEvent = (
+    MemberChanged
+    | RevocationAdded
+    | RotationAdded
+    | StatusChanged
+    | MetadataWritten
+    | TokenAssigned
+    | FilePartSaved
+)
+AnyEvent = DeploymentCreated | RunSelected | RunCreated | RunDeleted | RunEvent | DeploymentEvent

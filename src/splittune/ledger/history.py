@@ -1,7 +1,7 @@
 """One phone's saved steps and phone updates, packed in about 60 bytes a step."""
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -84,6 +84,13 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
         if step_index > self.max_covered_index:
             return None
         return _find_record(self.covers, _COVER, _INDEX.pack(~step_index))
+
+
+def join_histories(parts: Sequence[History]) -> History:
+    if len(parts) == 1:
+        return parts[0]
+    step_indices, covered_indices, steps, covers = zip(*map(msgspec.structs.astuple, parts), strict=True)
+    return History(max(step_indices), max(covered_indices), b"".join(steps), b"".join(covers))
 
 
 def pack_step(

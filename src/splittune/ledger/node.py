@@ -6,10 +6,10 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Iterator
-from typing import Concatenate, NoReturn, ParamSpec, TypeVar
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from typing import Any, NoReturn, TypeVar
 
-from splittune.commitlog import LogFollower, LogLeader, LogPosition, StoreSet, read_blob, write_blob
+from splittune.commitlog import LogFollower, LogLeader, LogPosition, StoreSet, read_blob, read_tip, write_blob
 from splittune.errors import (
     ConfigurationError,
     LedgerRollbackError,
@@ -20,8 +20,9 @@ from splittune.errors import (
 )
 from splittune.futures import suppress_exception_log
 from splittune.ledger.operations import Operation, OperationKind
-from splittune.ledger.operations.lifecycle import require_unmoved
+from splittune.ledger.operations.routing import call_on_state
 from splittune.ledger.paging import archive_excess, run_with_loads
+from splittune.ledger.records import RunState
 from splittune.ledger.state import LedgerState
 from splittune.ledger.writer import StateWriter
 
@@ -31,8 +32,9 @@ MAX_POSITION_AGE_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
-Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+Call = tuple[Operation[..., Any], bytes, Sequence[Any]]
+"""An operation, the ID of its run, and its arguments."""
 
 
 class LedgerNode:
@@ -46,12 +48,12 @@ class LedgerNode:
         watermarks: Iterable[LogPosition] = (),
         timeout_seconds: float | None = None,
     ) -> None:
-        """With `manifest`, it refuses a run that has another. `timeout_seconds` limits each commit."""
+        """It refuses a log whose run `run_id` has another `manifest`. `timeout_seconds` limits a commit."""
         self.stores = stores
         self.run_id = run_id
-        self.on_change: Callable[[], None] = lambda: None
-        """Called on the leader when `call` has committed a change."""
         self._manifest = manifest
+        self.has_served_client: Callable[[], bool] = lambda: True
+        """False for an aggregator that has no watermark from this log since its start."""
         self._timeout_seconds = timeout_seconds
         self._follower_lock = asyncio.Lock()
         self._leader_task: asyncio.Task[NoReturn] | None = None
@@ -82,8 +84,21 @@ class LedgerNode:
         """The last entry that it knows to be committed. It needs `has_state`."""
         return (self.leader or self.follower).position
 
+    @property
+    def lost_names(self) -> set[str]:
+        return (self.leader or self.follower).lost_names
+
     def contains_position(self, position: LogPosition) -> bool:
         return (self.leader or self.follower).contains_position(position)
+
+    def may_be_old_copy(self, *, is_serving_client: bool = False) -> bool:
+        """Whether the deployment or all its live runs are halted, or no client has accepted the log yet.
+
+        Its watermarks would then halt the intact store, and its deletions reach a merged one.
+        """
+        run_states = {run.run.lifecycle.state for run in self.state.live_runs.values()}
+        is_halted = bool(self.state.deployment.status.halt_reason) or run_states == {RunState.HALTED}
+        return is_halted or not (is_serving_client or self.has_served_client())
 
     async def catch_up(self) -> bool:
         """Apply the committed entries. Return whether they have all that was acknowledged before the call."""
@@ -93,17 +108,18 @@ class LedgerNode:
             start_time = time.monotonic()
             with self._report_missing_log():
                 is_complete = await self.follower.catch_up()
-            self._require_run()
+            self._check_manifest()
             self._catch_up_time = start_time
             return is_complete
 
-    async def claim_leadership(self, address: str = "") -> None:
+    async def claim_leadership(self, address: str = "", failed_epoch: str | None = None) -> None:
         """Fence every earlier leader. It is safe at any time. Raises NotLeaderError after a lost race."""
         if not self.has_state:
             await self.catch_up()
         async with self._follower_lock:
             if self._writer is None:
-                self._writer = StateWriter(self.state, await self.follower.claim(address))
+                leader = await self.follower.claim(address, failed_epoch=failed_epoch)
+                self._writer = StateWriter(self.state, leader)
                 self._leader_task = suppress_exception_log(asyncio.create_task(self._lead(self._writer)))
 
     async def run_leader(self) -> NoReturn:
@@ -122,19 +138,13 @@ class LedgerNode:
         await self.resign()
         await self.stores.close()
 
-    async def call(
-        self,
-        function: Callable[Concatenate[LedgerState, Parameters], Result],
-        *args: Parameters.args,
-        **kwargs: Parameters.kwargs,
-    ) -> Result:
+    async def call(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
         """Call `function` on the leader's state, and return or raise only once the log covers the outcome.
 
         An operation of the kind PEEK returns at once.
         """
         writer = self._require_writer()
-        record_count = writer.record_count
-        run = functools.partial(writer.apply, function, *args, **kwargs)
+        run = functools.partial(writer.apply, function, *args, run_id=run_id)
         try:
             result = await run_with_loads(self.stores, writer.state, run)
         except SplittuneError as error:
@@ -142,46 +152,51 @@ class LedgerNode:
                 await self._commit(writer)
             raise
         if not (isinstance(function, Operation) and function.kind is OperationKind.PEEK):
-            has_changed = writer.record_count > record_count
             await self._commit(writer)
-            if has_changed:
-                self.on_change()
         return result
 
-    def apply(
-        self,
-        function: Callable[Concatenate[LedgerState, Parameters], Result],
-        *args: Parameters.args,
-        **kwargs: Parameters.kwargs,
-    ) -> Result:
+    async def call_batch(self, calls: Sequence[Call]) -> list[Any]:
+        """Do `call` for each of `calls`, and commit once. Return the result or the exception of each."""
+        writer = self._require_writer()
+        runs = (functools.partial(writer.apply, item, *args, run_id=run_id) for item, run_id, args in calls)
+        results = await asyncio.gather(
+            *(run_with_loads(self.stores, writer.state, run) for run in runs), return_exceptions=True
+        )
+        await self._commit(writer)
+        return results
+
+    def apply(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
         """Like `call`, for a function that needs no history. `confirm_leadership` must follow at once."""
-        return self._require_writer().apply(function, *args, **kwargs)
+        return self._require_writer().apply(function, *args, run_id=run_id)
 
     async def confirm_leadership(self) -> None:
         """Return once the present state is committed, and no other leader preceded this call."""
         await self._commit(self._require_writer())
 
-    async def read_locally(
-        self,
-        function: Callable[Concatenate[LedgerState, Parameters], Result],
-        *args: Parameters.args,
-        **kwargs: Parameters.kwargs,
-    ) -> Result:
+    async def read_locally(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
         """Call a function that records no event, on what this node has applied. Nothing confirms it."""
         if not self.has_state:
             await self.catch_up()
-        require_unmoved(self.state, function)
-        run = functools.partial(function, self.state, *args, **kwargs)
+        self.state.lost_names = self.lost_names
+        run = functools.partial(call_on_state, self.state, function, run_id, args)
         return await run_with_loads(self.stores, self.state, run)
 
-    async def read_blob(self, name: str) -> bytes:
-        return await read_blob(self.stores, name)
+    async def read_blobs(self, names: Sequence[str]) -> list[bytes]:
+        return await asyncio.gather(*(read_blob(self.stores, name) for name in names))
 
-    async def write_blob(self, content: bytes) -> str:
-        """Store `content`, and return its name. It is deleted unless an operation soon refers to it."""
+    async def write_blobs(self, contents: Sequence[bytes]) -> list[str]:
+        """Return their names. A blob is deleted unless an operation soon refers to it."""
+        index = await self._find_recent_index()
+        return await asyncio.gather(*(write_blob(self.stores, content, index) for content in contents))
+
+    async def _find_recent_index(self) -> int:
+        if not self.has_state:
+            # An operator's command stores a new run's files without loading the state.
+            with self._report_missing_log():
+                return (await read_tip(self.stores, include_packs=True)).index
         if not self._writer and time.monotonic() > self._catch_up_time + MAX_POSITION_AGE_SECONDS:
             await self.catch_up()
-        return await write_blob(self.stores, content, self.position.index)
+        return self.position.index
 
     def _require_writer(self) -> StateWriter:
         if self._writer is None:
@@ -207,6 +222,7 @@ class LedgerNode:
                 writer.leader.wait_until_stopped(),
                 self._repeat_task(writer, archive_excess),
                 self._repeat_task(writer, _write_due_snapshot),
+                self._repeat_task(writer, self._restrict_collection_of_old_copy),
             )
         ]
         try:
@@ -232,29 +248,28 @@ class LedgerNode:
                     logger.warning("the ledger's maintenance is retried: %s", error)
                 has_failed = True
 
+    async def _restrict_collection_of_old_copy(self, writer: StateWriter) -> None:
+        """To an old copy, the live blobs of a returning replica look unreferenced."""
+        writer.leader.is_collection_restricted = self.may_be_old_copy()
+
     async def _stop_leading(self, writer: StateWriter) -> None:
         if self._writer is writer:
             self._watermarks = [writer.leader.position]
             self._become_follower()
         await writer.leader.close()
 
-    def _require_run(self) -> None:
-        if self.state.run.run_id != self.run_id:
-            raise self._build_missing_run_error()
-        if self._manifest is not None:
-            require_manifest(self.run_id, self.state.run.header.manifest, self._manifest)
+    def _check_manifest(self) -> None:
+        if self._manifest is not None and (found := self.state.runs.get(self.run_id)):
+            require_manifest(self.run_id, found.run.header.manifest, self._manifest)
 
     @contextlib.contextmanager
     def _report_missing_log(self) -> Iterator[None]:
         try:
             yield
         except LogNotFoundError:
-            raise self._build_missing_run_error() from None
-
-    def _build_missing_run_error(self) -> LedgerRollbackError:
-        return LedgerRollbackError(
-            f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
-        )
+            raise LedgerRollbackError(
+                f"the store holds no run {self.run_id.hex()}: it is old or its url is wrong"
+            ) from None
 
 
 async def _write_due_snapshot(writer: StateWriter) -> None:

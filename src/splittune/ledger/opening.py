@@ -5,13 +5,13 @@ from collections.abc import Iterable
 from splittune.commitlog import LogPosition, StoreSet
 from splittune.config.store import StoreSettings
 from splittune.ledger.client import Ledger
-from splittune.ledger.connection import FindLeader, StandaloneConnection
+from splittune.ledger.connection import StandaloneConnection
 from splittune.ledger.node import LedgerNode
 from splittune.objects.opening import open_object_stores
 
 
-def open_stores(settings: StoreSettings, run_id: bytes, *, create: bool = False) -> StoreSet:
-    return StoreSet(open_object_stores(settings, create=create), f"{run_id.hex()}/")
+def open_stores(settings: StoreSettings, log_id: bytes, *, create: bool = False) -> StoreSet:
+    return StoreSet(open_object_stores(settings, create=create), f"{log_id.hex()}/")
 
 
 def open_node(
@@ -19,19 +19,19 @@ def open_node(
     run_id: bytes,
     manifest: bytes | None = None,
     watermarks: Iterable[LogPosition] = (),
+    log_id: bytes = b"",
 ) -> LedgerNode:
-    return LedgerNode(open_stores(settings, run_id), run_id, manifest, watermarks, settings.timeout_seconds)
+    """A log's ID is that of its first run, which is the default."""
+    stores = open_stores(settings, log_id or run_id)
+    return LedgerNode(stores, run_id, manifest, watermarks, settings.timeout_seconds)
 
 
 def open_ledger(
-    settings: StoreSettings,
-    run_id: bytes,
-    manifest: bytes | None = None,
-    find_leader: FindLeader | None = None,
+    settings: StoreSettings, run_id: bytes, manifest: bytes | None = None, log_id: bytes = b""
 ) -> Ledger:
-    """Return a client that works with and without servers. Its reads never write to the store.
+    """Return a client that uses no server. Its reads never write to the store.
 
-    Unless `find_leader` finds a server, a write fences the leader, which is safe but costs a failover.
+    A write fences the leader, which is safe but costs a failover.
     With `manifest`, methods raise ConfigurationError unless the run has that one.
     """
-    return Ledger(StandaloneConnection(open_node(settings, run_id, manifest), find_leader), run_id)
+    return Ledger(StandaloneConnection(open_node(settings, run_id, manifest, log_id=log_id)), run_id)

@@ -5,6 +5,8 @@ demand into a cache. Both the tails and the cache are bounded, so memory follows
 """
 
 import bisect
+import itertools
+import operator
 from collections import OrderedDict
 from collections.abc import Collection, Iterable
 from typing import Any
@@ -14,12 +16,11 @@ import msgspec
 from splittune.ledger import events
 from splittune.ledger.encoding import decode_value
 from splittune.ledger.events import Participant
-from splittune.ledger.history import History, pack_phone_update, pack_step
+from splittune.ledger.history import History, join_histories, pack_phone_update, pack_step
 from splittune.ledger.records import EvaluationReport, PhoneRecord, StoredReceipt, Stream
 from splittune.ledger.tables import Table
 
 ACTIVE_WINDOW_SECONDS = 300
-MAX_CACHE_BYTES = 2**28
 CACHE_ENTRY_BYTES = 300
 MAX_PROCESS_COUNT = 10_000
 """The shard processes whose last traffic report is remembered."""
@@ -30,7 +31,8 @@ _EMPTY_HISTORY = History()
 class HistoriesNotLoadedError(Exception):
     """An operation needs archived histories. The node loads them, and repeats the operation."""
 
-    def __init__(self, phone_ids: Collection[bytes]) -> None:
+    def __init__(self, phones: "PhoneState", phone_ids: Collection[bytes]) -> None:
+        self.phones = phones
         self.phone_ids = phone_ids
 
 
@@ -106,12 +108,12 @@ class PhoneState:
             "request_times": self._request_times,
         }
         self._cache: OrderedDict[bytes, History] = OrderedDict()
-        self._cache_bytes = 0
+        self.cache_bytes = 0
 
     def require_histories(self, phone_ids: Iterable[bytes]) -> None:
         """Raise one HistoriesNotLoadedError for all these phones, so that they are loaded concurrently."""
         if missing_ids := {key for key in phone_ids if key not in self._cache and self.find_segment(key)}:
-            raise HistoriesNotLoadedError(missing_ids)
+            raise HistoriesNotLoadedError(self, missing_ids)
 
     def get_history(self, phone_id: bytes) -> History:
         tail = self.tails.get(phone_id) or _EMPTY_HISTORY
@@ -141,8 +143,8 @@ class PhoneState:
             self._replace_cached(phone_id, decode_value(histories[phone_id], History))
         return live_ids
 
-    def trim_cache(self) -> None:
-        while self._cache_bytes > MAX_CACHE_BYTES:
+    def trim_cache(self, max_bytes: int) -> None:
+        while self.cache_bytes > max_bytes:
             self._replace_cached(next(iter(self._cache)), None)
 
     def count_active_phones(self, now: float) -> int:
@@ -159,31 +161,30 @@ class PhoneState:
         if event.participant.is_revoked:
             self._request_times.pop(event.phone_id)
 
-    def add_step(self, row: events.UpdateRow) -> None:
-        summary, phone, step_index = self.summary, self.phones[row.phone_id], row.step_indices[0]
+    def add_rows(self, stream: Stream, rows: Iterable[events.UpdateRow]) -> None:
+        add_updates = self._add_steps if stream is Stream.SHARD else self._add_phone_updates
+        for phone_id, phone_rows in itertools.groupby(rows, operator.attrgetter("phone_id")):
+            phone = self.phones[phone_id]
+            self._extend_tail(phone_id, join_histories(add_updates(phone, list(phone_rows))))
+            self.phones[phone_id] = phone
+
+    def _add_steps(self, phone: Phone, rows: list[events.UpdateRow]) -> list[History]:
+        summary, additions = self.summary, []
         summary.reported_token_count -= phone.planned_token_count
-        phone.token_count += row.token_count
+        for row in rows:
+            index, counts = row.step_indices[0], (row.sample_count, row.token_count)
+            additions.append(pack_step(index, row.attempt_id, row.batch_id, row.epoch_index, *counts))
+            phone.token_count += row.token_count
+            phone.highest_step_index = max(phone.highest_step_index, index)
         summary.reported_token_count += phone.planned_token_count
         summary.max_token_count = max(summary.max_token_count, phone.token_count)
-        phone.step_count += 1
-        phone.highest_step_index = max(phone.highest_step_index, step_index)
-        phone.last_step = (step_index, row.attempt_id)
-        if row.shard_id in phone.participant.former_shard_ids:
-            shard_ids = tuple(key for key in phone.participant.former_shard_ids if key != row.shard_id)
-            phone.participant = msgspec.structs.replace(phone.participant, former_shard_ids=shard_ids)
-        self.phones[row.phone_id] = phone
-        self._extend_tail(
-            row.phone_id,
-            pack_step(
-                step_index, row.attempt_id, row.batch_id, row.epoch_index, row.sample_count, row.token_count
-            ),
-        )
+        phone.step_count += len(rows)
+        phone.last_step = (rows[-1].step_indices[0], rows[-1].attempt_id)
+        return additions
 
-    def add_phone_update(self, row: events.UpdateRow) -> None:
-        phone = self.phones[row.phone_id]
-        phone.last_phone_update = (row.step_indices[0], row.attempt_id)
-        self.phones[row.phone_id] = phone
-        self._extend_tail(row.phone_id, pack_phone_update(row.step_indices, row.attempt_id))
+    def _add_phone_updates(self, phone: Phone, rows: list[events.UpdateRow]) -> list[History]:
+        phone.last_phone_update = (rows[-1].step_indices[0], rows[-1].attempt_id)
+        return [pack_phone_update(row.step_indices, row.attempt_id) for row in rows]
 
     def add_report(self, event: events.ReportSaved) -> None:
         self.summary.report_count += 1
@@ -248,7 +249,7 @@ class PhoneState:
 
     def _replace_cached(self, phone_id: bytes, history: History | None) -> None:
         if (previous := self._cache.pop(phone_id, None)) is not None:
-            self._cache_bytes -= previous.byte_count + CACHE_ENTRY_BYTES
+            self.cache_bytes -= previous.byte_count + CACHE_ENTRY_BYTES
         if history is not None:
             self._cache[phone_id] = history
-            self._cache_bytes += history.byte_count + CACHE_ENTRY_BYTES
+            self.cache_bytes += history.byte_count + CACHE_ENTRY_BYTES

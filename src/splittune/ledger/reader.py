@@ -1,10 +1,10 @@
 """The blocking client's read methods."""
 
 import functools
+import itertools
 import logging
-import secrets
 from collections.abc import Callable, Iterator, Sequence
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import numpy as np
 
@@ -13,7 +13,15 @@ from splittune.ledger.blob_formats import decode_optimizer_vectors, decode_versi
 from splittune.ledger.connection import Connection
 from splittune.ledger.encoding import decode_value
 from splittune.ledger.events import StoredVersion
-from splittune.ledger.operations import enrolment, evaluation, lifecycle, phones, rounds
+from splittune.ledger.operations import (
+    Operation,
+    deployment,
+    enrolment,
+    evaluation,
+    lifecycle,
+    phones,
+    rounds,
+)
 from splittune.ledger.operations.rounds import StoredHead
 from splittune.ledger.records import (
     AdapterVersion,
@@ -33,9 +41,9 @@ from splittune.ledger.vectors import (
     decode_compact_vector,
     decode_vector,
 )
-from splittune.training.differential_privacy import NOISE_SEED_BYTES
 from splittune.training.optimizer_state import OptimizerState, update_average
 
+REPORT_PAGE_PHONE_COUNT = 1024
 MAX_READ_COUNT = 5
 """The attempts to read blobs that a running leader may replace meanwhile."""
 
@@ -50,24 +58,26 @@ _EMPTY_VECTOR = np.zeros(0, np.float32)
 class LedgerReader:
     """Blocking and thread-safe. Results are durable, except those of the `peek_` methods.
 
-    Every method raises StoreUnavailableError on an unknown outcome, and LedgerRollbackError if the store
-    does not hold the run. The methods without vectors are operations, which `ledger.operations` documents.
+    Every method raises StoreUnavailableError on an unknown outcome, LedgerRollbackError if the store has no
+    log, and RunNotFoundError if that lacks the run. `ledger.operations` documents those without vectors.
     """
 
     is_phone_revoked = enrolment.is_phone_revoked
     list_revocations = enrolment.list_revocations
     list_rotations = enrolment.list_rotations
     list_used_tokens = enrolment.list_used_tokens
-    read_enrolment_policy = enrolment.read_enrolment_policy
-    read_metadata = enrolment.read_metadata
-    read_next_run_url = enrolment.read_next_run_url
+    is_phone_enrolled = enrolment.is_phone_enrolled
+    select_unrevoked_phones = enrolment.select_unrevoked_phones
+    list_runs = deployment.list_runs
+    read_deployment_view = deployment.read_deployment_view
+    read_metadata = deployment.read_metadata
     count_evaluation_reports = evaluation.count_evaluation_reports
     list_candidates = evaluation.list_candidates
     list_phone_reports = evaluation.list_phone_reports
     read_activity = lifecycle.read_activity
-    read_joint_version_count = lifecycle.read_joint_version_count
+    read_header = lifecycle.read_header
     read_manifest = lifecycle.read_manifest
-    read_moved_to = lifecycle.read_moved_to
+    read_moved_to = deployment.read_moved_to
     read_status = lifecycle.read_status
     read_view = lifecycle.read_view
     find_phone_update = phones.find_phone_update
@@ -75,7 +85,8 @@ class LedgerReader:
     has_receipt = phones.has_receipt
     list_saved_steps = phones.list_saved_steps
     peek_active_batches = phones.peek_active_batches
-    peek_completions = phones.peek_completions
+    peek_finished_phones = phones.peek_finished_phones
+    read_checkpoint = phones.read_checkpoint
     read_largest_participation = phones.read_largest_participation
     read_participation = phones.read_participation
     read_phone = phones.read_phone
@@ -90,6 +101,9 @@ class LedgerReader:
         self.connection = connection
         self.run_id = run_id
 
+    def call(self, operation: Operation[..., Result], *args: Any) -> Result:
+        return self.connection.call(operation, self.run_id, *args)
+
     def close(self) -> None:
         self.connection.close()
 
@@ -101,11 +115,11 @@ class LedgerReader:
 
     @functools.cached_property
     def run_constants(self) -> RunConstants:
-        return self.connection.call(lifecycle.read_run_constants)
+        return self.call(lifecycle.read_run_constants)
 
     @functools.cached_property
     def _joint_version_count(self) -> int:
-        return self.read_joint_version_count()
+        return self.read_header().joint_version_count
 
     def find_version(self, stream: Stream, number: int | None = None) -> AdapterVersion | None:
         """Return a version, by default the latest, or None if it is pruned or does not exist yet.
@@ -114,14 +128,14 @@ class LedgerReader:
         """
         return self._read_located(
             f"the {stream} version" if number is None else f"{stream} version {number}",
-            lambda: self.connection.call(rounds.locate_version, stream, number),
+            lambda: self.call(rounds.locate_version, stream, number),
             lambda found: decode_version(stream, found, self._read_blob(found.blob_name)) if found else None,
         )
 
     def read_version(self, stream: Stream, number: int | None = None) -> AdapterVersion:
         return self._read_located(
             f"the {stream} version" if number is None else f"{stream} version {number}",
-            lambda: self.connection.call(rounds.require_version, stream, number),
+            lambda: self.call(rounds.require_version, stream, number),
             functools.partial(self._load_version, stream),
         )
 
@@ -137,16 +151,16 @@ class LedgerReader:
         """Return the running average of the latest version, which is empty before the first round."""
         return self._read_located(
             f"the average of the {stream} stream",
-            lambda: self.connection.call(rounds.locate_heads)[stream],
+            lambda: self.call(rounds.locate_heads)[stream],
             functools.partial(self._load_average, stream),
         )
 
     def read_adapters(self, number: int | None = None) -> FullAdapters:
         """Return both streams' running averages, or shard version `number` with its phone version."""
         if number is None:
-            locate_heads = functools.partial(self.connection.call, rounds.locate_heads)
+            locate_heads = functools.partial(self.call, rounds.locate_heads)
             return self._read_located("a running average", locate_heads, self._load_averages)
-        locate_versions = functools.partial(self.connection.call, rounds.locate_adapters, number)
+        locate_versions = functools.partial(self.call, rounds.locate_adapters, number)
         return self._read_located(f"version {number}", locate_versions, self._load_adapters)
 
     def find_adapters(self, number: int) -> FullAdapters | None:
@@ -159,7 +173,7 @@ class LedgerReader:
             return None
 
     def read_candidate_adapters(self, candidate_index: int) -> FullAdapters:
-        candidate, blob_name = self.connection.call(evaluation.locate_candidate, candidate_index)
+        candidate, blob_name = self.call(evaluation.locate_candidate, candidate_index)
         blob = self._read_located(
             f"evaluation candidate {candidate_index}", lambda: blob_name, self._read_blob
         )
@@ -171,9 +185,14 @@ class LedgerReader:
         )
 
     def list_evaluation_reports(self, phone_id: bytes | None = None) -> list[EvaluationReport]:
-        if phone_id is None:
-            return self.connection.call(evaluation.list_all_reports)
-        return self.list_phone_reports(phone_id)
+        if phone_id is not None:
+            return self.list_phone_reports(phone_id)
+        indices = itertools.count(step=REPORT_PAGE_PHONE_COUNT)
+        pages = (self.call(evaluation.list_report_page, index, REPORT_PAGE_PHONE_COUNT) for index in indices)
+        return [report for page in itertools.takewhile(bool, pages) for report in page]
+
+    def iterate_file_parts(self, digests: Sequence[bytes]) -> Iterator[bytes]:
+        return map(self._read_blob, self.call(deployment.locate_file_parts, digests))
 
     def peek_gradient_sums(self, group_ids: Sequence[bytes]) -> dict[bytes, np.ndarray]:
         """Return the sums of those groups that are still unclaimed."""
@@ -182,19 +201,19 @@ class LedgerReader:
             blobs = self.connection.read_blobs(list(names.values()))
             return dict(zip(names, map(decode_compact_vector, blobs), strict=True))
 
-        locate_sums = functools.partial(self.connection.call, rounds.locate_sums, group_ids)
+        locate_sums = functools.partial(self.call, rounds.locate_sums, group_ids)
         return self._read_located("an acknowledged gradient sum", locate_sums, load_sums)
 
     def peek_head(self, stream: Stream) -> StreamHead:
         """A lost average restarts from the next version. Lost momentum and covariances restart from 0."""
         return self._read_located(
             f"the latest {stream} version",
-            lambda: self.connection.call(rounds.locate_heads)[stream],
+            lambda: self.call(rounds.locate_heads)[stream],
             functools.partial(self._load_head, stream),
         )
 
     def iterate_rounds(self, stream: Stream, start_number: int = 0) -> Iterator[RoundRecord]:
-        pages, recent_rounds = self.connection.call(rounds.locate_rounds, stream, start_number)
+        pages, recent_rounds = self.call(rounds.locate_rounds, stream, start_number)
         for page in pages:
             records = decode_value(self._read_blob(page.blob_name), list[RoundRecord])
             yield from records[max(start_number - page.start_number, 0) :]
@@ -207,16 +226,17 @@ class LedgerReader:
     def list_lost_segments(self) -> list[str]:
         """Read every blob of archived histories, and return the names of the lost ones."""
         lost_names = set()
-        for name in self.connection.call(phones.list_segments):
+        for name in self.call(phones.list_segments):
             try:
                 self._read_blob(name)
             except ObjectLostError:
                 lost_names.add(name)
-        return sorted(lost_names.intersection(self.connection.call(phones.list_segments)))
+        return sorted(lost_names.intersection(self.call(phones.list_segments)))
 
     def iterate_phone_rows(self) -> Iterator[PhoneRows]:
-        """Read the whole log, and yield the updates of each phone, all as of one position."""
-        return sort_update_rows(self.connection.iterate_records())
+        """Read the log since the run's start, and yield the updates of each phone, all as of one position."""
+        records = self.connection.iterate_records(self.call(lifecycle.read_first_log_index))
+        return sort_update_rows(records, self.run_id)
 
     def iterate_updates(self) -> Iterator[ShardUpdateRecord]:
         """Yield the shard updates ordered by phone ID and step index."""
@@ -299,7 +319,6 @@ class LedgerReader:
             optimizer=OptimizerState(
                 momentum=momentum, covariances=covariances, average=average, scalars=scalars
             ),
-            noise_seed=secrets.token_bytes(NOISE_SEED_BYTES),
             pending_average_weights=head.optimizer.pending_average_weights,
             is_average_damaged=is_average_damaged,
         )

@@ -7,8 +7,10 @@ from typing import ClassVar
 
 import numpy as np
 
+from splittune.config.audience import Audience
 from splittune.errors import RefusalCode
 from splittune.ledger.rotations import Rotation
+from splittune.ledger.vectors import decode_vector
 from splittune.training.optimizer_state import OptimizerState
 from splittune.training.progress import RunProgress
 
@@ -67,6 +69,7 @@ class ShardUpdate(Update):
     """A receipt of the phone whose signature the shard verified. If the store lacks it, the run halts."""
     lease_number: int | None = None
     """If set, a new step is saved only while this is its shard's value in `LedgerState.lease_numbers`."""
+    checkpoint: bytes = b""
 
     @property
     def step_indices(self) -> tuple[int, ...]:
@@ -120,6 +123,8 @@ class PhoneResumption:
     missing_receipts: dict[Stream, StoredReceipt]
     """Those that the phone holds and the ledger lacks."""
     saved_steps: list[SavedStep]
+    checkpoint: bytes
+    version_digests: dict[Stream, bytes | None]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -187,9 +192,9 @@ class Revocation:
     """False if the phone may continue to train."""
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(slots=True)
 class UpdateRecord:
-    """The row that an acknowledged update of either stream leaves in the ledger."""
+    """The row of an acknowledged update. It is not frozen, because `verify` creates millions."""
 
     phone_id: bytes
     step_index: int
@@ -200,13 +205,21 @@ class UpdateRecord:
     version_number: int
     weight: float
     group_id: bytes
-    sketch: np.ndarray
-    """Of the gradient times `weight`."""
+    encoded_sketch: bytes
+
+    @property
+    def sketch(self) -> np.ndarray:
+        """Of the gradient times `weight`."""
+        return decode_vector(self.encoded_sketch)
 
 
-@dataclass(frozen=True, kw_only=True)
-class ShardUpdateRecord(UpdateRecord, SavedStep):
-    """The row of a shard update."""
+@dataclass(slots=True)
+class ShardUpdateRecord(UpdateRecord):
+    """The row of a shard update. It has all fields of a `SavedStep`."""
+
+    batch_id: bytes
+    epoch_index: int
+    phone_update_index: int | None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -237,8 +250,6 @@ class StreamHead:
 
     version: AdapterVersion
     optimizer: OptimizerState
-    noise_seed: bytes = field(repr=False)
-    """Secret source of the next round's noise, with differential privacy. It is never stored."""
     pending_average_weights: tuple[float, ...] = ()
     """The averaging weights of the latest versions, which readers add to the stored average."""
     is_average_damaged: bool = False
@@ -265,29 +276,29 @@ class RoundRecord:
     """The round that produced version `number`. Round 0 is the initial version and has no updates."""
 
     stream: Stream
-    number: int
+    number: int = 0
     digest: bytes
     """`compute_version_digest` of the previous round's digest and this round's `content_digest`."""
     content_digest: bytes
     committed_at: float
     """Unix time on the leader's clock, for reports only."""
-    update_count: int
-    sample_count: int
-    token_count: int
-    weighted_token_count: float
-    total_update_count: int
-    total_sample_count: int
-    total_token_count: int
-    loss: float | None
+    update_count: int = 0
+    sample_count: int = 0
+    token_count: int = 0
+    weighted_token_count: float = 0.0
+    total_update_count: int = 0
+    total_sample_count: int = 0
+    total_token_count: int = 0
+    loss: float | None = None
     """Mean over the tokens whose loss was measured."""
-    learning_rate: float
-    gradient_norm: float
+    learning_rate: float = 0.0
+    gradient_norm: float = 0.0
     """Norm of the mean gradient before clipping."""
-    mean_staleness: float
+    mean_staleness: float = 0.0
     """Mean number of rounds between an update's version and this round's parent."""
-    progress: RunProgress | None
+    progress: RunProgress | None = None
     """What the optimizer was given. None for round 0 and for rounds from schema version 1."""
-    group_ids: tuple[bytes, ...]
+    group_ids: tuple[bytes, ...] = ()
     sketch: np.ndarray
     """Sketch of the gradient sum that the round applied, without noise and its groups' `rounding_sketch`."""
 
@@ -325,12 +336,22 @@ class RunStatus(StreamStatus):
     phone_stream: StreamStatus
     recent_loss: float | None
     has_reached_round_limit: bool = False
+    is_archived: bool = False
+    lost_object_count: int = 0
+    """Of those that the run needs. It takes no update until they are back."""
     shards: tuple[ShardLease, ...] = ()
     """The leader's soft state, which the log does not hold."""
 
 
 @dataclass(frozen=True, kw_only=True)
-class LedgerView:
+class ListedRun:
+    run_id: bytes
+    audience: Audience
+    status: RunStatus
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunView:
     """What every server follows of a run."""
 
     run_state: RunState
@@ -338,24 +359,24 @@ class LedgerView:
     version_numbers: Mapping[Stream, int]
     unclaimed_token_counts: Mapping[Stream, int]
     """Acknowledged tokens that await a round."""
-    revocation_count: int
-    """Number of entries in the list of phones that were revoked or had their references deleted."""
-    next_run_url: str
-    """Where phones find the run that follows this one; empty if none is announced."""
-    rotations: tuple[Rotation, ...]
+    manifest_digest: bytes
+    audience: Audience
+    is_blocked: bool = False
+    """Whether `run_state` is HALTED only until a lost object is restored."""
 
 
 @dataclass(frozen=True, kw_only=True)
-class PhoneCompletion:
-    """What decides which of a phone's references are obsolete. While it stays equal, so do those."""
-
-    phone_id: bytes
-    step_count: int
-    finished_step_index: int | None
-    has_finished: bool
-    """Whether the phone has finished at least once, or has no planned tokens left."""
-    former_shard_ids: tuple[str, ...]
-    """Shards that the phone has left, and that must delete all its references."""
+class DeploymentView:
+    generation: int
+    """After a recovery has changed it, `revocation_count` and `rotations` may be smaller than before."""
+    halt_reason: str
+    revocation_count: int
+    """Number of entries in the list of phones that were revoked or had their references deleted."""
+    next_run_url: str
+    """Where phones find the deployment that replaces this one; empty if none is announced."""
+    rotations: tuple[Rotation, ...]
+    runs: Mapping[bytes, RunView]
+    """Those that are not archived, oldest first."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -398,21 +419,6 @@ class RunActivity:
     tokens_per_second: float
     daily_tokens_per_second: float
     """The mean of the last day, since a fleet trains mostly at night."""
-
-
-@dataclass(frozen=True, kw_only=True)
-class RevokedPhone:
-    phone_id: bytes
-    token_id: bytes | None
-
-
-@dataclass(frozen=True, kw_only=True)
-class EnrolmentPolicy:
-    rotations: tuple[Rotation, ...]
-    revoked_phones: list[RevokedPhone]
-    """Those that the operator revoked. A user who withdrew may enrol again."""
-    former_phones: list[RevokedPhone] = field(default_factory=list)
-    """The other phones of all runs so far, as they would be revoked."""
 
 
 AnyUpdate = ShardUpdate | PhoneUpdate

@@ -1,4 +1,4 @@
-"""The rotations of a run's secrets. No value here is enough to authenticate or to sign."""
+"""The rotations of a deployment's secrets. No value here is enough to authenticate or to sign."""
 
 import enum
 
@@ -13,10 +13,6 @@ class SecretKind(enum.StrEnum):
     """Its values are salts for the key in `server.json`."""
     TOKEN_KEY = "token-key"
     """Its values are Ed25519 public keys. Once there is one, a new phone needs an enrolment token."""
-
-
-INHERITED_SECRET_KINDS = (SecretKind.ENROLMENT_SECRET, SecretKind.TOKEN_KEY)
-"""Those that a run passes to the next."""
 
 
 class Rotation(msgspec.Struct, frozen=True, array_like=True):

@@ -71,8 +71,18 @@ class StreamState(msgspec.Struct):
         start_time = now - window_seconds if index else self.token_samples[0][0]
         return (self.rounds[-1].total_token_count - self.token_samples[index][1]) / max(now - start_time, 1.0)
 
+    def list_blob_names(self) -> list[str]:
+        holders = (*self.groups.values(), *self.round_pages, *self.versions.values())
+        optimizer_names = filter(None, (self.optimizer.average_blob_name, self.optimizer.state_blob_name))
+        return [*(item.blob_name for item in holders), *optimizer_names]  # type: ignore[attr-defined]
+
     def find_page_index(self, number: int) -> int:
         return bisect.bisect(self.round_pages, number, key=lambda page: page.start_number) - 1
+
+    def list_dispensable_blobs(self) -> set[str]:
+        """Return the blobs without which rounds continue: earlier versions, and the optimizer's vectors."""
+        names = {item.blob_name for number, item in self.versions.items() if number != self.version_number}
+        return names | {self.optimizer.average_blob_name, self.optimizer.state_blob_name}
 
     def add_group(self, event: events.GroupSaved) -> None:
         self.groups[event.group.group_id] = UnclaimedGroup(event.group, event.blob_name)

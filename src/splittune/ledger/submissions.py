@@ -52,6 +52,7 @@ class StreamSum(msgspec.Struct, Generic[UpdateType], frozen=True):
 class Submission(msgspec.Struct, frozen=True):
     """The ledger saves all of these updates or none, because it cannot take a sum apart."""
 
+    run_id: bytes
     shard_id: str
     shard_sum: StreamSum[ShardUpdate] | None
     phone_sum: StreamSum[PhoneUpdate] | None
@@ -124,7 +125,7 @@ class UpdateGroup(list[AnyUpdate]):
             keys = [self._keys[index] for index in indices]
             sketches = [self._sketches[index] for index in indices]
             sums[stream] = StreamSum(keys, sketches, *_encode_sum(self._run, stream, exact_sum))
-        return Submission(shard_id, sums.get(Stream.SHARD), sums.get(Stream.PHONE))
+        return Submission(self._run.run_id, shard_id, sums.get(Stream.SHARD), sums.get(Stream.PHONE))
 
     def _add_to_sum(self, index: int, update: AnyUpdate) -> None:
         stream, gradient = update.stream, update.gradient

@@ -1,28 +1,34 @@
 """Sorts the updates' rows, which only the log holds, by phone."""
 
-import contextlib
-import itertools
+import operator
 import tempfile
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import IO
+
+import msgspec
 
 from splittune.ledger.encoding import decode_value, encode_value
 from splittune.ledger.events import UpdateRow, UpdatesSaved
 from splittune.ledger.records import ShardUpdateRecord, Stream, UpdateRecord
-from splittune.ledger.state import decode_record
-from splittune.ledger.vectors import decode_vector
+from splittune.ledger.state import iterate_events
 
-MAX_PARTITION_MEMORY_BYTES = 2**19
-"""A larger partition goes to a temporary file. There is one for each first byte of a phone ID."""
+CHUNK_BYTES = 2**16
+"""A partition is written in such chunks. There is one partition for each first byte of a phone ID."""
+MAX_MEMORY_BYTES = 2**26
+"""Above it, the chunks go to a temporary file."""
 _ARRAY_PREFIX = b"\xdd"
 """In MessagePack, it is followed by 4 bytes of length, and the items."""
 
-_GroupedRow = tuple[Stream, bytes, UpdateRow]
+
+class _GroupedRow(msgspec.Struct, array_like=True, gc=False):
+    stream: Stream
+    group_id: bytes
+    row: UpdateRow
 
 
-@dataclass(frozen=True)
+@dataclass
 class PhoneRows:
     """One phone's updates of both streams, each in step order."""
 
@@ -33,50 +39,63 @@ class PhoneRows:
     """The steps of each of `phone_updates`."""
 
 
-def sort_update_rows(records: Iterable[bytes]) -> Iterator[PhoneRows]:
+def sort_update_rows(records: Iterable[bytes], run_id: bytes) -> Iterator[PhoneRows]:
     """Yield the rows of each phone that has an update, in the order of the phone IDs."""
-    with contextlib.ExitStack() as stack:
-        partitions: dict[bytes, Any] = {}
-        row_counts = Counter[bytes]()
-        for event in itertools.chain.from_iterable(map(decode_record, records)):
-            for row in event.rows if isinstance(event, UpdatesSaved) else ():
-                key = row.phone_id[:1]
-                if key not in partitions:
-                    partitions[key] = stack.enter_context(
-                        tempfile.SpooledTemporaryFile(MAX_PARTITION_MEMORY_BYTES)
-                    )
-                partitions[key].write(encode_value((event.stream, event.group_id, row)))  # type: ignore[union-attr]
+    with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as file:
+        buffers = defaultdict[bytes, bytearray](bytearray)
+        extents = defaultdict[bytes, list[tuple[int, int]]](list)
+        row_counts = defaultdict[bytes, int](int)
+        for event in _iterate_saved_updates(records, run_id):
+            for row in event.rows:
+                buffer = buffers[key := row.phone_id[:1]]
+                buffer += encode_value(_GroupedRow(event.stream, event.group_id, row))
                 row_counts[key] += 1
-        for key, file in sorted(partitions.items()):
-            file.seek(0)
-            rows = decode_value(_ARRAY_PREFIX + row_counts[key].to_bytes(4) + file.read(), list[_GroupedRow])
-            file.close()
-            rows.sort(key=lambda item: (item[2].phone_id, item[2].step_indices))
-            for phone_id, phone_rows in itertools.groupby(rows, lambda item: item[2].phone_id):
-                yield _build_phone_rows(phone_id, list(phone_rows))
+                if len(buffer) >= CHUNK_BYTES:
+                    extents[key].append((file.tell(), file.write(buffer)))
+                    buffer.clear()
+        for key in sorted(buffers):
+            chunks = [_read_chunk(file, *extent) for extent in extents[key]]
+            encoded = b"".join([_ARRAY_PREFIX, row_counts[key].to_bytes(4), *chunks, buffers.pop(key)])
+            rows_by_phone = defaultdict[bytes, list[_GroupedRow]](list)
+            for item in decode_value(encoded, list[_GroupedRow]):
+                rows_by_phone[item.row.phone_id].append(item)
+            for phone_id in sorted(rows_by_phone):
+                yield _build_phone_rows(phone_id, rows_by_phone.pop(phone_id))
 
 
-def _build_phone_rows(phone_id: bytes, rows: list[_GroupedRow]) -> PhoneRows:
+def _iterate_saved_updates(records: Iterable[bytes], run_id: bytes) -> Iterator[UpdatesSaved]:
+    for record in records:
+        for event_run_id, event in iterate_events(record) if run_id in record else ():
+            if isinstance(event, UpdatesSaved) and event_run_id == run_id:
+                yield event
+
+
+def _read_chunk(file: IO[bytes], offset: int, byte_count: int) -> bytes:
+    file.seek(offset)
+    return file.read(byte_count)
+
+
+def _build_phone_rows(phone_id: bytes, items: list[_GroupedRow]) -> PhoneRows:
+    items.sort(key=operator.attrgetter("row.step_indices"))
     result = PhoneRows(phone_id)
-    result.covered_indices.extend(row.step_indices for stream, _, row in rows if stream is Stream.PHONE)
+    result.covered_indices += [item.row.step_indices for item in items if item.stream is Stream.PHONE]
     update_indices = {index: indices[0] for indices in result.covered_indices for index in indices}
-    for stream, group_id, row in rows:
-        fields: dict[str, Any] = {
-            "phone_id": phone_id,
-            "step_index": row.step_indices[0],
-            "attempt_id": row.attempt_id,
-            "sample_count": row.sample_count,
-            "token_count": row.token_count,
-            "version_number": row.version_number,
-            "weight": row.weight,
-            "group_id": group_id,
-            "sketch": decode_vector(row.sketch),
-        }
-        if stream is Stream.PHONE:
-            result.phone_updates.append(UpdateRecord(**fields))
+    for item in items:
+        row = item.row
+        fields = (
+            phone_id,
+            row.step_indices[0],
+            row.attempt_id,
+            row.sample_count,
+            row.token_count,
+            row.version_number,
+            row.weight,
+            row.group_id or item.group_id,
+            row.sketch,
+        )
+        if item.stream is Stream.PHONE:
+            result.phone_updates.append(UpdateRecord(*fields))
         else:
-            fields["phone_update_index"] = update_indices.get(row.step_indices[0])
-            result.steps.append(
-                ShardUpdateRecord(batch_id=row.batch_id, epoch_index=row.epoch_index, **fields)
-            )
+            update_index = update_indices.get(row.step_indices[0])
+            result.steps.append(ShardUpdateRecord(*fields, row.batch_id, row.epoch_index, update_index))
     return result

@@ -1,15 +1,14 @@
 """Keeps the leader's state equal to the records that it has submitted to the log."""
 
 from collections.abc import Callable
-from typing import Concatenate, ParamSpec, TypeVar
+from typing import Any, TypeVar
 
 from splittune.commitlog import LogLeader, write_blob
 from splittune.errors import NotLeaderError
 from splittune.ledger.encoding import encode_value
-from splittune.ledger.operations.lifecycle import require_unmoved
+from splittune.ledger.operations.routing import call_on_state
 from splittune.ledger.state import LedgerState
 
-Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 
@@ -18,26 +17,20 @@ class StateWriter:
         self.state = state
         self.leader = leader
         self.stores = leader.stores
-        self.record_count = 0
         self.has_diverged = False
         """Whether an operation failed after it had changed the state. The log lacks those changes."""
         state.check_blob = leader.check_blob
+        state.lost_names = leader.lost_names
+        state.get_log_index = lambda: leader.position.index
 
-    def apply(
-        self,
-        function: Callable[Concatenate[LedgerState, Parameters], Result],
-        *args: Parameters.args,
-        **kwargs: Parameters.kwargs,
-    ) -> Result:
-        """Call `function`, and submit its events as one record. Its result is not committed yet."""
+    def apply(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
+        """Do `call_on_state`, and submit its events as one record. Its result is not committed yet."""
         self.require_consistency()
-        require_unmoved(self.state, function)
         try:
-            result = function(self.state, *args, **kwargs)
+            result = call_on_state(self.state, function, run_id, args)
             changes = self.state.changes
-            if changes.events:
+            if changes.events or changes.removed_blobs:
                 self.leader.submit(encode_value(changes.events), changes.added_blobs, changes.removed_blobs)
-                self.record_count += 1
         except BaseException:
             self.has_diverged = bool(self.state.changes.events)
             raise

@@ -6,7 +6,6 @@ import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-import numpy as np
 import torch
 
 from splittune.config.model import ComputeSettings
@@ -146,11 +145,4 @@ def use_threads(thread_count: int) -> Iterator[None]:
 def use_single_thread() -> Iterator[None]:
     """Keep PyTorch from starting its OpenMP pool, on which a forked child would deadlock."""
     with use_threads(1):
-        yield
-
-
-@contextlib.contextmanager
-def use_default_arithmetic() -> Iterator[None]:
-    """Suspend the autocast and the NumPy error handling that an app has set for the calling thread."""
-    with torch.autocast("cpu", enabled=False), np.errstate(all="warn", under="ignore"):
         yield

@@ -7,7 +7,8 @@ from pathlib import Path
 import torch
 
 from splittune.errors import ModelError
-from splittune.model.checkpoint import Checkpoint, find_local_checkpoint
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.checkpoint_files import find_local_checkpoint
 from splittune.model.spec import ModelSpec
 
 _FINGERPRINT_ROW_COUNT = 16

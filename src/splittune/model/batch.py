@@ -1,15 +1,15 @@
-"""Batches of tokens, and their division into parts."""
+"""Batches of tokens, their division into parts, and their packing into one pass."""
 
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 
 from splittune.model.batch_layout import EARLIER_RUN_COPY_COUNT as EARLIER_RUN_COPY_COUNT
 from splittune.model.batch_layout import BatchLayout as BatchLayout
 from splittune.model.batch_layout import Repetitions as Repetitions
+from splittune.model.operations import Array, list_slices
 
 
 @dataclass(frozen=True)
@@ -17,14 +17,36 @@ class TokenBatch:
     """A batch with its tokens. It never leaves the phone."""
 
     layout: BatchLayout
-    input_ids: torch.Tensor
+    input_ids: np.ndarray
     """int64 [row_count]: the input token of each row."""
-    first_labels: torch.Tensor
+    first_labels: np.ndarray
     """int64 [sample_count]: the labels of row 0."""
-    labels: torch.Tensor
+    labels: np.ndarray
     """int64 [row_count - 1]: the labels of the other rows."""
     omitted_label_indices: tuple[int, ...] = ()
     """Into `first_labels`."""
+
+
+@dataclass(frozen=True)
+class PackedLayout:
+    """The steps of one pass. Its tensors concatenate theirs, so each step keeps its own BOS row."""
+
+    steps: tuple[BatchLayout, ...]
+
+    @property
+    def step_rows(self) -> list[slice]:
+        return list_slices([step.row_count for step in self.steps])
+
+    @property
+    def row_count(self) -> int:
+        return sum(step.row_count for step in self.steps)
+
+
+PassLayout = BatchLayout | PackedLayout
+
+
+def pack_layout(layout: PassLayout) -> PackedLayout:
+    return layout if isinstance(layout, PackedLayout) else PackedLayout((layout,))
 
 
 def build_token_batch(
@@ -38,9 +60,9 @@ def build_token_batch(
         layout=BatchLayout(
             tuple(len(sample) - 2 for sample in samples), repetitions, len(omitted_label_indices)
         ),
-        input_ids=torch.tensor([samples[0][0], *chain(sample[1:-1] for sample in samples)]),
-        first_labels=torch.tensor([sample[1] for sample in samples]),
-        labels=torch.tensor(list(chain(sample[2:] for sample in samples))),
+        input_ids=np.array([samples[0][0], *chain(sample[1:-1] for sample in samples)]),
+        first_labels=np.array([sample[1] for sample in samples]),
+        labels=np.array(list(chain(sample[2:] for sample in samples))),
         omitted_label_indices=omitted_label_indices,
     )
 
@@ -64,20 +86,16 @@ def split_layout(layout: BatchLayout, part_count: int) -> list[BatchLayout]:
     return parts
 
 
-def split_rows(rows: torch.Tensor, parts: Sequence[BatchLayout]) -> list[torch.Tensor]:
+def split_rows(rows: Array, parts: Sequence[BatchLayout]) -> list[Array]:
     """Return a copy of the rows of each result of `split_layout`. Each starts with the BOS row."""
-    return [torch.cat([rows[:1], part]) for part in rows[1:].split([part.row_count - 1 for part in parts])]
-
-
-def join_rows(parts: Sequence[torch.Tensor]) -> torch.Tensor:
-    """Invert `split_rows`, with the first part's BOS row."""
-    return torch.cat([parts[0], *(part[1:] for part in parts[1:])]) if len(parts) > 1 else parts[0]
+    ranges = list_slices([part.row_count - 1 for part in parts])
+    return [rows[np.r_[0, 1 + part_range.start : 1 + part_range.stop]] for part_range in ranges]
 
 
 def split_token_batch(batch: TokenBatch, part_count: int) -> list[TokenBatch]:
     if part_count == 1:
         return [batch]
     parts = split_layout(batch.layout, part_count)
-    first_labels = batch.first_labels.split([part.sample_count for part in parts])
-    labels = batch.labels.split([part.row_count - 1 for part in parts])
+    first_labels = [batch.first_labels[item] for item in list_slices([part.sample_count for part in parts])]
+    labels = [batch.labels[item] for item in list_slices([part.row_count - 1 for part in parts])]
     return list(map(TokenBatch, parts, split_rows(batch.input_ids, parts), first_labels, labels))

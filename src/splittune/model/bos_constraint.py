@@ -15,6 +15,7 @@ from splittune.model.blocks import BlockStack
 from splittune.model.linear import pad_rows
 from splittune.model.recording import RecordingCheckpoint
 from splittune.model.spec import AdapterLayout, ModelSpec
+from splittune.model.torch_operations import TorchOperations
 
 MIN_SINK_NORM_RATIO = 10.0
 """Of the BOS row's peak norm to the next row's norm at the same depth."""
@@ -51,7 +52,8 @@ def _find_bos_inputs(spec: ModelSpec) -> list[torch.Tensor]:
 
     checkpoint = RecordingCheckpoint(spec, record_input)
     backend = select_backend(ComputeSettings(precision="float32"))
-    plan = plan_attention(BatchLayout((1,)), architecture, backend.device)
+    operations = TorchOperations(checkpoint, backend)
+    plan = plan_attention(BatchLayout((1,)), operations)
     token_ids = [spec.bos_token_id, spec.vocabulary_size // 2]
     embedded = checkpoint.map_tensor(f"{names.token_embedding}.weight")[token_ids].float()
     embedded *= architecture.embedding_scale
@@ -64,7 +66,7 @@ def _find_bos_inputs(spec: ModelSpec) -> list[torch.Tensor]:
     )
     row_norms = []
     for index in range(spec.block_count):
-        block = BlockStack(spec, checkpoint, range(index, index + 1), layout, backend)
+        block = BlockStack(spec, operations, range(index, index + 1), layout)
         hidden, _ = block.forward(
             hidden, plan, torch.zeros(layout.value_count, dtype=torch.float32), keeps_state=False
         )

@@ -8,7 +8,8 @@ import torch
 from tokenizers import Tokenizer
 
 from splittune.errors import ModelError
-from splittune.model.checkpoint import Checkpoint, read_json_object
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.checkpoint_files import read_json_object
 from splittune.model.validation import read_special_tokens
 
 MIN_ROW_SEPARATION = 0.15

@@ -10,11 +10,12 @@ import torch
 from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_file, save_file
 
+from splittune.config.model import ModelSettings
 from splittune.errors import ConfigurationError, ModelError
 from splittune.model.base_identity import compute_weight_fingerprint, find_base_mismatch
-from splittune.model.checkpoint import (
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.checkpoint_files import (
     TOKENIZER_FILE_PATTERNS,
-    Checkpoint,
     download_missing_tokenizer_files,
     read_json_object,
     write_json_object,
@@ -31,7 +32,7 @@ from splittune.model.export_tokenizer import (
     list_tokenizer_files,
     write_tokenizer,
 )
-from splittune.model.spec import ModelSpec
+from splittune.model.spec import ModelSpec, inspect_model
 
 _CONFIG_FILE = "adapter_config.json"
 _WEIGHT_FILE = "adapter_model.safetensors"
@@ -152,6 +153,37 @@ def export_merged_model(
     write_model_card(spec, directory, _get_hub_model(spec) or origin, card_facts, is_merged=True)
     write_other_files()
     write_json_object(directory / "config.json", config)
+
+
+def is_adapter_directory(directory: Path) -> bool:
+    return (directory / _CONFIG_FILE).is_file()
+
+
+def inspect_adapter(directory: Path, base_model: str | None = None) -> ModelSpec:
+    """Return the model that a PEFT adapter fits. `base_model` replaces the one that its config names."""
+    config = read_json_object(directory / _CONFIG_FILE)
+    name = base_model or config.get("base_model_name_or_path")
+    rank, alpha, targets = (config.get(field) for field in ("r", "lora_alpha", "target_modules"))
+    if not isinstance(name, str):
+        raise ModelError(f"{directory / _CONFIG_FILE} names no base model; pass --model")
+    if not (isinstance(rank, int) and isinstance(alpha, int | float) and isinstance(targets, str | list)):
+        raise ModelError(
+            f"{directory / _CONFIG_FILE} lacks r, lora_alpha or target_modules; only LoRA is supported, "
+            "so merge the adapter into its model first"
+        )
+    settings = ModelSettings(
+        name=name,
+        revision=None if base_model else config.get("revision"),
+        cut_block=1,
+        lora_rank=rank,
+        lora_alpha=alpha,
+        lora_targets=targets if isinstance(targets, str) else tuple(map(str, targets)),
+    )
+    spec = inspect_model(settings)
+    fingerprint = _read_export_metadata(directory / _WEIGHT_FILE).get(_FINGERPRINT_KEY)
+    if fingerprint not in (None, compute_weight_fingerprint(spec, spec.directory)):
+        raise ModelError(f"{directory} was trained on other weights than {name!r}; pass its base as --model")
+    return spec
 
 
 def load_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:

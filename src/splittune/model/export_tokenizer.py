@@ -9,7 +9,7 @@ from typing import Any, Literal
 from tokenizers import Tokenizer, processors
 
 from splittune.errors import ModelError
-from splittune.model.checkpoint import TOKENIZER_FILE_PATTERNS, read_json_object, write_json_object
+from splittune.model.checkpoint_files import TOKENIZER_FILE_PATTERNS, read_json_object, write_json_object
 from splittune.model.spec import ModelSpec, load_tokenizer
 
 TokenizerTarget = Literal["messages", "chat", "llama_cpp"]

@@ -4,7 +4,7 @@ import copy
 import functools
 import math
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import torch
@@ -18,8 +18,10 @@ from splittune.model.linear import (
     RowReader,
     is_int8_faster,
     pad_rows,
-    round_up,
 )
+from splittune.model.loss import list_labels, subtract_label_terms
+from splittune.model.low_rank import factor_rows
+from splittune.model.operations import round_up
 from splittune.model.task_pool import map_tasks
 from splittune.model.weights import Weights
 
@@ -66,8 +68,7 @@ class OutputHead:
     offset (about -100 in GPT-2), at which bfloat16 would resolve only steps of 0.5.
     """
 
-    def __init__(self, weights: Weights, backend: Backend, is_streamed: bool = False) -> None:
-        """With `is_streamed`, every use reads the tiles from `weights` again."""
+    def __init__(self, weights: Weights, backend: Backend) -> None:
         self._read_rows = weights.create_row_reader(f"{weights.get_head_module()}.weight")
         self._backend = backend
         self._vocabulary_size = weights.architecture.vocabulary_size
@@ -80,16 +81,16 @@ class OutputHead:
         self._row_multiple = weights.architecture.row_multiple
         self._mean_row = mean_row.to(backend.device)
         shape = (round_up(self._vocabulary_size, 64), len(mean_row))
-        is_sampled = backend.samples_softmax and not is_streamed and math.prod(shape) >= _MIN_SAMPLED_SIZE
+        is_sampled = backend.samples_softmax and math.prod(shape) >= _MIN_SAMPLED_SIZE
         self._sampled_weight = torch.empty(shape, dtype=backend.matrix_dtype) if is_sampled else None
         """The centered weight, if the second product is sampled. The tiles then have no `backward`."""
         tile_size = _SAMPLED_TILE_TOKEN_COUNT if is_sampled else _TILE_TOKEN_COUNT[backend.device.type]
         self._tile_starts = range(0, self._vocabulary_size, tile_size)
         self._tiles: dict[int, Linear] = {}
         """By first token ID."""
-        self._int8_tiles: dict[int, Linear] = {}
+        self._int8_tiles: dict[int, Int8Linear] = {}
         """Only `compute_prediction` uses them."""
-        for start in () if is_streamed else self._tile_starts:
+        for start in self._tile_starts:
             weight = self._read_tile_weight(self._read_rows, start)
             if self._sampled_weight is not None:
                 weight = self._sampled_weight[start : start + len(weight)].copy_(weight)
@@ -107,13 +108,13 @@ class OutputHead:
         for start in self._tile_starts:
             weight = self._read_tile_weight(read_rows, start)
             logit_tile = head._create_tile(start, weight, is_forward_only=True)
-            head._tiles[start] = _MixedTile(logit_tile, self._get_tile(start))
+            head._tiles[start] = _MixedTile(logit_tile, self._tiles[start])
         return head
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
         """Return [row_count, vocabulary_size] logits, up to one constant per row. For a few rows only."""
         operand = hidden.to(self._backend.device, self._backend.matrix_dtype).contiguous()
-        parts = [self._get_tile(start).forward(operand) for start in self._tile_starts]
+        parts = [self._tiles[start].forward(operand) for start in self._tile_starts]
         return torch.cat(parts, dim=1)[:, : self._vocabulary_size].to("cpu", torch.float32)
 
     def iterate_row_chunks(self, row_count: int) -> Iterator[slice]:
@@ -123,15 +124,16 @@ class OutputHead:
         return (slice(start, min(start + chunk_size, row_count)) for start in range(0, row_count, chunk_size))
 
     @flush_denormals()
-    def compute_prediction(self, hidden: torch.Tensor) -> Prediction:
-        operand, expected_rows, log_normalizers = self._reduce_vocabulary(hidden, allows_int8=True)
+    def compute_prediction(self, hidden: torch.Tensor, step_rows: Sequence[slice] = ()) -> Prediction:
+        """If `hidden` concatenates several steps, `step_rows` keeps their results independent."""
+        operand, expected_rows, log_normalizers = self._reduce_vocabulary(hidden, step_rows, allows_int8=True)
         entropies = log_normalizers - (expected_rows * operand).sum(1)
         return Prediction(download_tensor(expected_rows.add_(self._mean_row)), download_tensor(entropies))
 
     @flush_denormals()
-    def compute_expected_rows(self, hidden: torch.Tensor) -> torch.Tensor:
+    def compute_expected_rows(self, hidden: torch.Tensor, step_rows: Sequence[slice] = ()) -> torch.Tensor:
         """It cancels a phone's term, so int8 logits would leave a bias (journal/gradient-bias.md)."""
-        return download_tensor(self._reduce_vocabulary(hidden)[1].add_(self._mean_row))
+        return download_tensor(self._reduce_vocabulary(hidden, step_rows)[1].add_(self._mean_row))
 
     @flush_denormals()
     def compute_loss_gradient(
@@ -139,18 +141,11 @@ class OutputHead:
     ) -> tuple[float, torch.Tensor]:
         """Return the cross-entropy summed over the batch's tokens, and its gradient at `final_hidden`."""
         operand, gradient, log_normalizers = self._reduce_vocabulary(final_hidden)
-        stored_rows = self._read_rows(torch.cat([batch.first_labels, batch.labels]))
+        stored_rows = self._read_rows(torch.from_numpy(list_labels(batch)))
         label_rows = upload_tensor(stored_rows, self._backend.device).float().sub_(self._mean_row)
         # Rounded like the tiles, so that the two terms cancel for a certain and correct prediction.
-        label_rows, sample_count = label_rows.to(operand.dtype).float(), batch.layout.sample_count
-        label_rows[list(batch.omitted_label_indices)] = 0
-        # Row 0 predicts the first token of every sample.
-        label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
-        label_rows = label_rows[sample_count - 1 :]
-        gradient[0] *= batch.layout.first_label_count
-        log_normalizers[0] *= batch.layout.first_label_count
-        gradient -= label_rows
-        losses = log_normalizers - label_rows.mul_(operand).sum(1)
+        label_rows = label_rows.to(operand.dtype).float()
+        losses = subtract_label_terms(batch, operand, gradient, log_normalizers, label_rows)
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
 
     @flush_denormals()
@@ -220,11 +215,6 @@ class OutputHead:
         mean_row = self._mean_row.cpu()
         return torch.cat([(self._read_rows(ids).float().cpu() - mean_row).norm(dim=1) for ids in sections])
 
-    def _get_tile(self, first_token_id: int) -> Linear:
-        return self._tiles.get(first_token_id) or FrozenLinear(
-            self._read_tile_weight(self._read_rows, first_token_id), None, self._backend
-        )
-
     def _create_tile(self, first_token_id: int, weight: torch.Tensor, is_forward_only: bool) -> Linear:
         """Also add the tile's entry of `_int8_tiles`."""
         tile = FrozenLinear(weight, None, self._backend, is_forward_only)
@@ -241,47 +231,71 @@ class OutputHead:
         return weight
 
     def _reduce_vocabulary(
-        self, hidden: torch.Tensor, allows_int8: bool = False
+        self, hidden: torch.Tensor, step_rows: Sequence[slice] = (), allows_int8: bool = False
     ) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
         """Return, on the device, `hidden` as it was rounded, the expected rows and the logits' logsumexp.
 
         A row's logits have mean 0, so the sum of their exponentials cannot underflow. It rarely overflows,
-        and only then are the rows' largest logits computed and subtracted.
+        and only then is the row's largest logit computed and subtracted.
         """
         backend = self._backend
         row_count = len(hidden)
         padded_row_count = round_up(row_count, self._row_multiple)
         operand = pad_rows(hidden, padded_row_count, backend.device, backend.matrix_dtype)
         if self._sampled_weight is not None:
-            tiles = self._tiles | self._int8_tiles if allows_int8 else self._tiles
-            return operand[:row_count], *self._sample_vocabulary(hidden, operand, tiles, self._sampled_weight)
+            compute_tile_logits = self._bind_tiles(hidden, step_rows, operand, allows_int8)
+            return operand[:row_count], *self._sample_vocabulary(hidden, step_rows, compute_tile_logits)
         totals, row_sums = self._sum_exponentials(operand, None)
         log_normalizers = totals.log()
-        if download_tensor((log_normalizers > _MAX_UNSHIFTED_LOGIT).any()):
+        overflows = log_normalizers > _MAX_UNSHIFTED_LOGIT
+        if download_tensor(overflows.any()):
             with map_tasks(
-                lambda start: self._get_tile(start).forward(operand).amax(1), self._tile_starts
+                lambda start: self._tiles[start].forward(operand).amax(1), self._tile_starts
             ) as tile_maxima:
-                maxima = torch.stack(list(tile_maxima), dim=1).amax(1, keepdim=True)
+                maxima = torch.stack(list(tile_maxima), dim=1).amax(1, keepdim=True).where(overflows, 0)
             totals, row_sums = self._sum_exponentials(operand, maxima)
             log_normalizers = totals.log().add_(maxima)
         return operand[:row_count], row_sums.div_(totals)[:row_count], log_normalizers[:row_count, 0]
 
+    def _bind_tiles(
+        self, hidden: torch.Tensor, step_rows: Sequence[slice], operand: torch.Tensor, allows_int8: bool
+    ) -> Callable[[int], torch.Tensor]:
+        """Return the function from a tile's first token ID to its logits."""
+        tiles, int8_tiles = self._tiles, self._int8_tiles
+        if allows_int8 and int8_tiles:
+            rows = int8_tiles[0].bind_steps(step_rows).prepare_operand(operand)
+            return lambda start: (
+                int8_tiles[start].multiply_operand(rows)
+                if start in int8_tiles
+                else tiles[start].forward(operand)
+            )
+        # One basis for several steps would let one step's values change another's result.
+        is_factored = not allows_int8 and operand.dtype is torch.float32 and len(step_rows) <= 1
+        if is_factored and (factors := factor_rows(hidden.numpy())):
+            coefficients, basis = map(torch.from_numpy, factors)
+            return lambda start: coefficients @ tiles[start].forward(basis)
+        return lambda start: tiles[start].forward(operand)
+
     def _sample_vocabulary(
-        self, hidden: torch.Tensor, operand: torch.Tensor, tiles: dict[int, Linear], weight: torch.Tensor
+        self,
+        hidden: torch.Tensor,
+        step_rows: Sequence[slice],
+        compute_tile_logits: Callable[[int], torch.Tensor],
     ) -> tuple[torch.Tensor, torch.Tensor]:
         """Return an estimate of the expected rows, and the logits' logsumexp."""
         # Imported on use, because numba takes time and memory that other heads do not need.
         from splittune.model.softmax_sampling import SoftmaxSampler, TileSample
 
-        sampler = SoftmaxSampler(hidden, self._vocabulary_size)
+        assert self._sampled_weight is not None
+        sampler = SoftmaxSampler(hidden, self._vocabulary_size, step_rows)
 
         def sample_tile(first_token_id: int) -> TileSample:
-            return sampler.sample_tile(tiles[first_token_id].forward(operand), first_token_id)
+            return sampler.sample_tile(compute_tile_logits(first_token_id), first_token_id)
 
         first_sample = sample_tile(0)
         with map_tasks(sample_tile, self._tile_starts[1:]) as other_samples:
             samples = [first_sample, *other_samples]
-        return sampler.estimate_expected_rows(samples, weight)
+        return sampler.estimate_expected_rows(samples, self._sampled_weight)
 
     def _sum_exponentials(
         self, operand: torch.Tensor, shifts: torch.Tensor | None
@@ -293,7 +307,7 @@ class OutputHead:
 
         @flush_denormals()
         def reduce_tile(first_token_id: int) -> tuple[torch.Tensor, torch.Tensor]:
-            tile = self._get_tile(first_token_id)
+            tile = self._tiles[first_token_id]
             logits = tile.forward(operand)
             exponentials = (logits if shifts is None else logits.sub_(shifts)).exp_()
             exponentials[:, self._vocabulary_size - first_token_id :] = 0

@@ -138,15 +138,17 @@ def _select_candidates(
 class SoftmaxSampler:
     """Samples the tokens of one evaluation of the head, on the CPU.
 
-    The seed is a checksum of `hidden`. With a fixed seed, some rare tokens would never be selected.
+    A step's seed is a checksum of its last row. With a fixed seed, some rare tokens would never be selected.
     """
 
-    def __init__(self, hidden: torch.Tensor, vocabulary_size: int) -> None:
-        random_generator = np.random.default_rng(zlib.crc32(hidden[-1].numpy().tobytes()))
-        self._noise_starts = random_generator.integers(_NOISE_COUNT, size=len(hidden))
+    def __init__(self, hidden: torch.Tensor, vocabulary_size: int, step_rows: Sequence[slice] = ()) -> None:
+        self._noise_starts = np.empty(len(hidden), np.int64)
         self._vocabulary_size = vocabulary_size
         self._log_sample_counts = np.full(len(hidden), math.log(SAMPLE_COUNT), np.float32)
-        self._log_sample_counts[0] = math.log(_BOS_SAMPLE_COUNT)
+        for rows in step_rows or [slice(0, len(hidden))]:
+            random_generator = np.random.default_rng(zlib.crc32(hidden[rows.stop - 1].numpy().tobytes()))
+            self._noise_starts[rows] = random_generator.integers(_NOISE_COUNT, size=rows.stop - rows.start)
+            self._log_sample_counts[rows.start] = math.log(_BOS_SAMPLE_COUNT)
         self._lower_bounds = np.full(len(hidden), -np.inf, np.float32)
 
     def sample_tile(self, logits: torch.Tensor, first_token_id: int) -> TileSample:

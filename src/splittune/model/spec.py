@@ -6,22 +6,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import torch
 from tokenizers import Tokenizer
 
 from splittune.config.model import ModelSettings
 from splittune.errors import ModelError
 from splittune.model.architecture import Architecture
-from splittune.model.backend import use_single_thread
-from splittune.model.boundary_tokens import is_text_token, select_eos_token
-from splittune.model.checkpoint import (
-    Checkpoint,
-    compute_checkpoint_digest,
-    locate_checkpoint,
-    read_json_object,
-)
+from splittune.model.checkpoint_files import compute_checkpoint_digest, locate_checkpoint, read_json_object
 from splittune.model.families.registry import parse_architecture
-from splittune.model.validation import check_tokenizer_files, check_unused_tensors, check_weight_files
+from splittune.model.operations import Array, list_slices
 
 
 @dataclass(frozen=True)
@@ -37,15 +29,15 @@ class AdapterLayout:
     def value_count(self) -> int:
         return sum(math.prod(shape) for shape in self.shapes)
 
-    def check_shape(self, values: torch.Tensor) -> None:
+    def check_shape(self, values: Array) -> None:
         if values.shape != (self.value_count,):
             raise ModelError(f"the adapters have shape {tuple(values.shape)}; expected ({self.value_count},)")
 
-    def split_matrices(self, values: torch.Tensor) -> list[torch.Tensor]:
+    def split_matrices(self, values: Array) -> list[Array]:
         """Return a view of each matrix in the flat vector `values`."""
         self.check_shape(values)
-        parts = values.split([math.prod(shape) for shape in self.shapes])
-        return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
+        ranges = list_slices([math.prod(shape) for shape in self.shapes])
+        return [values[part].reshape(shape) for part, shape in zip(ranges, self.shapes, strict=True)]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -100,6 +92,12 @@ class ModelSpec:
 
 def inspect_model(settings: ModelSettings) -> ModelSpec:
     """Return the model of a new run, which must pass more checks than a stored run's. Raises ModelError."""
+    # These import torch, which phones lack.
+    from splittune.model.backend import use_single_thread
+    from splittune.model.boundary_tokens import is_text_token, select_eos_token
+    from splittune.model.checkpoint import Checkpoint
+    from splittune.model.validation import check_unused_tensors
+
     spec = inspect_checkpoint(settings)
     checkpoint = Checkpoint(spec.directory, spec.architecture)
     tokenizer = load_tokenizer(spec)
@@ -119,6 +117,9 @@ def inspect_model(settings: ModelSettings) -> ModelSpec:
 
 def inspect_checkpoint(settings: ModelSettings) -> ModelSpec:
     """Download the checkpoint if necessary and validate it. The EOS token is that of `config.json`."""
+    from splittune.model.checkpoint import Checkpoint
+    from splittune.model.validation import check_tokenizer_files, check_weight_files
+
     try:
         spec = _read_checkpoint_spec(settings, locate_checkpoint(settings.name, settings.revision))
         check_weight_files(spec.directory, Checkpoint(spec.directory, spec.architecture))
@@ -194,6 +195,8 @@ def build_model_spec(
 
 
 def _read_checkpoint_spec(settings: ModelSettings, directory: Path) -> ModelSpec:
+    from splittune.model.checkpoint import Checkpoint
+
     config = read_json_object(directory / "config.json")
     spec = build_model_spec(settings, config, directory=directory, digest=b"", phone_weight_bytes=0)
     if not (directory / "tokenizer.json").is_file():

@@ -5,7 +5,8 @@ from pathlib import Path
 from tokenizers import Tokenizer
 
 from splittune.errors import ModelError
-from splittune.model.checkpoint import Checkpoint, read_json_object
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.checkpoint_files import read_json_object
 
 _SPACE_MARKERS = ("Ġ", "▁")
 """A leading space in the tokens of a byte-level and of a SentencePiece vocabulary."""

@@ -1,62 +1,21 @@
 """The source of a model part's frozen tensors: a checkpoint or a phone package."""
 
 import functools
-import operator
-from collections.abc import Callable, Sequence
-from pathlib import Path
-from typing import Any
+from collections.abc import Sequence
 
 import torch
-from safetensors import SafetensorError, safe_open
+from safetensors import safe_open
 
-from splittune.errors import ModelError
-from splittune.model.architecture import Architecture
 from splittune.model.backend import Backend
 from splittune.model.linear import Linear, RowReader, create_block_linear
-from splittune.model.task_pool import open_task_pool
+from splittune.model.tensor_files import TensorFiles
 
-_MAX_LOADING_THREAD_COUNT = 4
-_HEAD_MODULES = ("lm_head", "embed_out")
 _MAX_MAPPED_BYTES = 64 << 20
 """Of a matrix whose rows are looked up. Linux maps up to 2 MB around each row, so soon all of the matrix."""
 
 
-class Weights:
-    """The tensors of safetensors files by name, without the family's prefix, which some checkpoints omit."""
-
-    is_compact = False
-    """If true, a model must hold no expanded copy of a large matrix."""
-
-    def __init__(self, paths: Sequence[Path], architecture: Architecture) -> None:
-        self.architecture = architecture
-        self._locations: dict[str, tuple[Path, str]] = {}
-        for path in paths:
-            try:
-                with safe_open(path, "pt") as file:
-                    stored_names = file.keys()
-            except (OSError, SafetensorError) as error:
-                raise ModelError(f"cannot read {path}: {error}") from error
-            for stored_name in stored_names:
-                self._locations[stored_name.removeprefix(architecture.names.prefix)] = (path, stored_name)
-
-    def __contains__(self, name: str) -> bool:
-        return name in self._locations
-
-    def list_tensors(self) -> list[str]:
-        return sorted(self._locations)
-
-    def list_modules(self) -> list[str]:
-        return sorted(name.removesuffix(".weight") for name in self._locations if name.endswith(".weight"))
-
-    def get_location(self, name: str) -> tuple[Path, str]:
-        """Return the file of a tensor and its name in that file."""
-        if name not in self._locations:
-            raise ModelError(f"the checkpoint lacks the tensor {name}; it must be a causal language model")
-        return self._locations[name]
-
-    def get_head_module(self) -> str:
-        modules = (module for module in _HEAD_MODULES if f"{module}.weight" in self)
-        return next(modules, self.architecture.names.token_embedding)
+class Weights(TensorFiles):
+    """Reads the tensors with torch."""
 
     def map_tensor(self, name: str) -> torch.Tensor:
         """Return a memory-mapped tensor in its stored type. Its pages are released together with it."""
@@ -104,11 +63,3 @@ class Weights:
         return create_block_linear(
             weight[output_order], None if bias is None else bias[output_order], backend
         )
-
-
-def load_parts(weights: Weights, loaders: Sequence[Callable[[], Any]]) -> list[Any]:
-    """Return the results of `loaders`. They run at once, unless `weights` must use little memory."""
-    if weights.is_compact:
-        return [load_part() for load_part in loaders]
-    with open_task_pool(_MAX_LOADING_THREAD_COUNT) as pool:
-        return list(pool.map(operator.call, loaders))

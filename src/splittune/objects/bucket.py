@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 from collections.abc import AsyncIterator, Sequence
 from datetime import timedelta
@@ -56,20 +57,23 @@ class BucketStore:
         async with self._limit_request(response.meta["size"]):
             return bytes(await response.bytes_async())
 
-    async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
+    async def list_objects(self, prefix: str, start_after: str = "", min_count: float = math.inf) -> Listing:
+        """It requests no further page once it has `min_count` names."""
         offset = start_after if start_after > prefix else None
         pages = aiter(self._store.list(prefix or None, offset=offset, chunk_size=_PAGE_NAME_COUNT))
         names: list[str] = []
         while True:
             async with self._limit_request():
-                page = await anext(pages, None)
+                page = await anext(pages, None) if len(names) < min_count else None
             if page is None:
-                # obstore drops a final "/" from the offset.
-                return Listing(sorted(name for name in names if name > start_after))
-            names += [item["path"] for item in page]
+                return Listing(sorted(names))
+            # obstore drops a final "/" from the offset.
+            names += [item["path"] for item in page if item["path"] > start_after]
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
         for start in range(0, len(names), _PAGE_NAME_COUNT):
+            if required_name and await self.get_object(required_name) is None:
+                return
             page = list(names[start : start + _PAGE_NAME_COUNT])
             if not await self._delete_existing(page):
                 for name in page:

@@ -36,8 +36,8 @@ class DirectoryStore:
             await self._run_in_thread(lambda: self._directory.list_durable_names(prefix, start_after))
         )
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
-        await self._run_in_thread(lambda: self._directory.delete_objects(names))
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
+        await self._run_in_thread(lambda: self._directory.delete_objects(names, required_name))
 
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
         """The store is always confirmed."""

@@ -25,8 +25,8 @@ _ENTRY_PATTERN = re.compile(r"(.+)(.{3}).{2}\.entry")
 class ObjectDirectory:
     """A name's segments are directories. The methods block, and raise OSError.
 
-    The log's entries are never deleted, so they are spread over two more levels of partitions. The name of a
-    partition is the common start of its files' names, so a listing skips all that precede `start_after`.
+    Each commit lists the newest entries, so those are spread over two more levels of partitions. The name of
+    a partition is the common start of its files' names, so a listing skips all that precede `start_after`.
     """
 
     def __init__(self, path: Path, *, create: bool) -> None:
@@ -60,13 +60,24 @@ class ObjectDirectory:
         except FileNotFoundError:
             return None
 
-    def delete_objects(self, names: Iterable[str]) -> None:
+    def delete_objects(self, names: Iterable[str], required_name: str = "") -> None:
         paths = list(map(self.get_path, names))
-        for path in paths:
-            path.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
+            # The descriptor keeps referring to this directory if another one takes its path.
+            stack.callback(os.close, descriptor := os.open(self.path, os.O_RDONLY))
+            if required_name:
+                os.stat(self.get_path(required_name).relative_to(self.path), dir_fd=descriptor)
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(path.relative_to(self.path), dir_fd=descriptor)
         for directory in {path.parent for path in paths}:
             with contextlib.suppress(FileNotFoundError):
                 sync_directory(directory)
+            # `rmdir` fails unless the partition is empty. A concurrent writer creates it again.
+            with contextlib.suppress(OSError):
+                for partition in (directory, directory.parent):
+                    if partition.name.endswith(_PARTITION_SUFFIX):
+                        partition.rmdir()
         self.delete_partial_files(_MAX_PARTIAL_AGE_SECONDS)
 
     def delete_partial_files(self, min_age_seconds: float) -> None:
@@ -96,7 +107,9 @@ class ObjectDirectory:
 
         With each name, the result has all higher ones that were written before it.
         """
-        names: list[str] = []
+        # A reader that is paused between two directories can miss both the deleted and the newer names.
+        names = list(itertools.islice(self.iterate_names(prefix, start_after), limit))
+        start_after = names[0] if names else start_after
         while True:
             known_names = set(names)
             read_names = itertools.islice(self.iterate_names(prefix, start_after), limit)
@@ -118,8 +131,8 @@ class ObjectDirectory:
             try:
                 sync_directory(directory)
             except OSError as error:
-                # A backup may be on a read-only file system.
-                if error.errno not in (errno.EROFS, errno.EINVAL):
+                # A backup may be on a read-only file system, and a partition may have been deleted.
+                if error.errno not in (errno.EROFS, errno.EINVAL, errno.ENOENT):
                     raise
         self._remember_durable_names(names)
 

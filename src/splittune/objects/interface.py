@@ -28,10 +28,10 @@ class Listing(msgspec.Struct, frozen=True):
 
 
 class ObjectStore(Protocol):
-    """One store with read-after-write consistency. No operation is conditional.
+    """One store with read-after-write consistency. No PUT is conditional.
 
     A name consists of segments of `[a-z0-9._-]`, joined by `/`. It never gets two different intact
-    contents, and is never needed again after its deletion.
+    contents, and is never needed again after its deletion, unless `clear_tombstones` is called first.
 
     Each operation makes one attempt with a timeout, and raises `StoreUnavailableError` if it fails. A
     failed or cancelled operation may still take effect at any later time.
@@ -50,8 +50,12 @@ class ObjectStore(Protocol):
         in ascending order.
         """
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
-        """Delete the objects and their contents. A missing object is no error."""
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
+        """Delete the objects and their contents. A missing object is no error.
+
+        If `required_name` is given, a store that lacks that object deletes nothing. A bucket checks that in
+        a request of its own.
+        """
 
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
         """Set `is_confirmed` for `prefix`, in memory only, if `boot_id` is still the current one."""

@@ -1,5 +1,7 @@
 """From a store's URL to its object stores. Each kind imports its library only when it is used."""
 
+import math
+import os
 import socket
 from typing import TYPE_CHECKING
 
@@ -7,6 +9,8 @@ from splittune.config.replicated_store import MEMBER_COUNT, parse_address
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import StoreKind, get_store_directory, get_store_kind, parse_replicas_url
 from splittune.errors import ConfigurationError
+from splittune.objects.cache import CACHE_DIRECTORY_NAME, CacheStore
+from splittune.objects.cache_directory import DirectoryCache
 from splittune.objects.directory import DirectoryStore
 from splittune.objects.interface import ObjectStore
 
@@ -36,6 +40,27 @@ def open_object_stores(settings: StoreSettings, *, create: bool = False) -> list
             return list(open_replica_clients(url, timeout_seconds))
 
 
+def open_cache_stores(settings: StoreSettings, directory_budget_bytes: float = math.inf) -> list[CacheStore]:
+    """Return the stores of references, without connecting.
+
+    A directory that this process cannot write has none. Nor has PostgreSQL, whose commits they would delay.
+    """
+    url = settings.reference_url or settings.url
+    match get_store_kind(url):
+        case StoreKind.DIRECTORY if os.access(directory := get_store_directory(url), os.W_OK):
+            return [DirectoryCache(directory / CACHE_DIRECTORY_NAME, directory_budget_bytes)]
+        case StoreKind.BUCKET:
+            from splittune.objects.cache_bucket import BucketCache
+
+            return [BucketCache(url, settings.timeout_seconds)]
+        case StoreKind.REPLICAS:
+            from splittune.objects.cache_member import MemberCache
+
+            clients = open_replica_clients(url, settings.timeout_seconds)
+            return [MemberCache(client) for client in sorted(clients, key=lambda client: client.address)]
+    return []
+
+
 def open_replica_clients(url: str, timeout_seconds: float) -> "list[ReplicaClient]":
     from splittune.objects.replica_client import create_replica_clients
 
@@ -47,6 +72,16 @@ def open_replica_clients(url: str, timeout_seconds: float) -> "list[ReplicaClien
             f"the store url has the hosts {', '.join(hosts)}; it must name all {MEMBER_COUNT} members"
         )
     return create_replica_clients(addresses, password, timeout_seconds)
+
+
+async def clear_tombstones(settings: StoreSettings) -> None:
+    """Allow deleted objects to be written again. Only `splittune store` remembers deletions."""
+    if get_store_kind(settings.url) is StoreKind.REPLICAS:
+        for client in open_replica_clients(settings.url, settings.timeout_seconds):
+            try:
+                await client.clear_tombstones()
+            finally:
+                await client.close()
 
 
 def find_local_address(settings: StoreSettings) -> str:

@@ -23,6 +23,10 @@ _CREATE_STATEMENTS = (
 _UPSERT = (
     f"INSERT INTO {TABLE_NAME} VALUES ({{}}) ON CONFLICT (name) DO UPDATE SET content = excluded.content"
 )
+_DELETE_STATEMENT = (
+    f"DELETE FROM {TABLE_NAME} WHERE name = ANY(%s) "
+    f"AND (%s OR EXISTS (SELECT FROM {TABLE_NAME} WHERE name = %s))"
+)
 # A deposed primary answers reads from old data, and a row is visible before it is replicated if its writer's
 # wait was interrupted. After this write, COMMIT waits until a standby has all that the transaction read.
 _CONFIRM_STATEMENT = _UPSERT.format("'~' || pg_backend_pid() % 4096, ''")
@@ -67,8 +71,8 @@ class PostgresqlStore:
             if len(rows) < _PAGE_NAME_COUNT:
                 return Listing(names)
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
-        await self._run_transaction([(f"DELETE FROM {TABLE_NAME} WHERE name = ANY(%s)", [list(names)])])
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
+        await self._run_transaction([(_DELETE_STATEMENT, [list(names), not required_name, required_name])])
 
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
         """The store is always confirmed."""

@@ -41,10 +41,10 @@ class ReplicaClient:
         self._is_closed = False
 
     async def put_object(self, name: str, sealed: bytes) -> None:
-        await self._send_request("PUT", f"objects/{name}", sealed)
+        await self.send_request("PUT", f"objects/{name}", sealed)
 
     async def get_object(self, name: str) -> bytes | None:
-        return await self._send_request("GET", f"objects/{name}") or None
+        return await self.send_request("GET", f"objects/{name}") or None
 
     async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
         page = await self.list_page(prefix, start_after)
@@ -57,31 +57,35 @@ class ReplicaClient:
         return listing
 
     async def list_page(self, prefix: str, start_after: str) -> NamePage:
-        reply = await self._send_request("GET", "names", prefix=prefix, start_after=start_after)
+        reply = await self.send_request("GET", "names", prefix=prefix, start_after=start_after)
         return msgspec.msgpack.decode(reply, type=NamePage)
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
         for start in range(0, len(names), PAGE_NAME_COUNT):
             body = msgspec.msgpack.encode(names[start : start + PAGE_NAME_COUNT])
-            await self._send_request("POST", "deletions", body)
+            await self.send_request("POST", "deletions", body, required_name=required_name)
 
     async def select_deleted_names(self, names: Sequence[str]) -> list[str]:
         """Return those of at most `PAGE_NAME_COUNT` names whose deletion the member remembers."""
-        reply = await self._send_request("POST", "tombstones", msgspec.msgpack.encode(names))
+        reply = await self.send_request("POST", "tombstones", msgspec.msgpack.encode(names))
         return msgspec.msgpack.decode(reply, type=list[str])
 
+    async def clear_tombstones(self) -> None:
+        """Call it on all members before a deleted object is written again, or their repair deletes it."""
+        await self.send_request("DELETE", "tombstones")
+
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
-        await self._send_request("POST", "confirmations", prefix=prefix, boot_id=boot_id)
+        await self.send_request("POST", "confirmations", prefix=prefix, boot_id=boot_id)
 
     async def read_status(self) -> MemberStatus:
-        return msgspec.msgpack.decode(await self._send_request("GET", "status"), type=MemberStatus)
+        return msgspec.msgpack.decode(await self.send_request("GET", "status"), type=MemberStatus)
 
     async def close(self) -> None:
         self._is_closed = True
         if self._session:
             await self._session.close()
 
-    async def _send_request(self, method: str, path: str, body: bytes = b"", **query: str) -> bytes:
+    async def send_request(self, method: str, path: str, body: bytes = b"", **query: str) -> bytes:
         if self._is_closed:
             raise StoreUnavailableError(f"the connection to the store member {self.address} is closed")
         self._session = self._session or aiohttp.ClientSession(

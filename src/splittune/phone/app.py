@@ -1,58 +1,65 @@
 """The two calls of an app that leaves its package, its runs and its trained messages to the library."""
 
 import contextlib
+import dataclasses
 import functools
-import hashlib
+import gc
 import logging
 import random
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
 
-import msgspec
-
+from splittune.codec.decoded_file import DECODED_DIRECTORY_NAME, truncate_decoded_source
+from splittune.config.audience import select_audience
 from splittune.config.loading import Settings
-from splittune.config.phone import PhoneSettings
-from splittune.errors import ConfigurationError, DataError, DownloadError
-from splittune.files import replace_file
+from splittune.errors import (
+    ByteLimitError,
+    ConcurrentCallError,
+    ConfigurationError,
+    DataError,
+    PhoneStorageError,
+    RefusalError,
+    SplittuneError,
+)
 from splittune.phone.arguments import parse_path, require_methods
-from splittune.phone.client.downloader import Downloader, DownloadStoppedError
-from splittune.phone.client.stopping import StopEvent, require_limit
+from splittune.phone.client.shard_order import list_shard_urls
+from splittune.phone.client.stopping import CallStoppedError, StopEvent, raise_if_stopped
 from splittune.phone.client.transport import Link
 from splittune.phone.data.dataset import Message, parse_messages
-from splittune.phone.download import fetch_enrolment_file, fetch_package
+from splittune.phone.deployment_client import DeploymentClient, find_deployment, select_enrolment
+from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
-from splittune.phone.runtime import TextRuntime, load_phone_runtime, read_bundle
-from splittune.phone.session.erasure import erase_unlisted_messages, read_run_id
-from splittune.phone.session.opening import has_held_phone
-from splittune.phone.session.trainer import PhoneResult, train_phone
+from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.session.opening import has_held_phone, open_state
+from splittune.phone.session.trainer import PhoneResult, SessionOptions, run_session
 from splittune.phone.session.withdrawal import withdraw_identity
-from splittune.phone.state.phone_state import is_related_run, require_related_run
-from splittune.phone.storage import lock_phone_directory, report_storage_errors
-from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, EnrolmentFile, read_enrolment_file
-from splittune.protocol.manifest import PhoneBundle
-from splittune.upgrade.phone_app import import_app_files
+from splittune.phone.state.messages import ListedMessage
+from splittune.phone.state.phone_state import PhoneState, is_same_deployment
+from splittune.phone.storage import report_storage_errors
+from splittune.processes import share_one_heap
+from splittune.protocol.phone_ids import derive_phone_id
+from splittune.protocol.refusals import REFUSAL_RULES
+from splittune.protocol.runs import ListedRun
+from splittune.upgrade.phone_app import import_app_directory
 
-DOWNLOAD_DELAY_SECONDS = 900.0
+RETRY_DELAY_SECONDS = 900.0
 IDLE_DELAY_SECONDS = 86_400.0
-_CURRENT_FILE_NAME = "current-enrolment.json"
-"""Of the run that the phone follows. It is written before that run's package is downloaded."""
-_DIGEST_FILE_NAME = "shipped-enrolment-digest"
-"""Of the app's enrolment file at the last call, since only a changed one replaces the current one."""
 
 logger = logging.getLogger(__name__)
-
-Result = TypeVar("Result")
 
 
 @dataclass(frozen=True, kw_only=True)
 class SessionResult:
-    training: PhoneResult | None
-    """Of the latest run. None if `max_bytes` or `stop_event` ended the call during a download."""
+    runs: dict[str, PhoneResult]
+    """Of this call's sessions in their order, by run ID."""
     next_call_seconds: float
     """When the app should call again."""
+
+    @property
+    def training(self) -> PhoneResult | None:
+        """The last of `runs`."""
+        return next(reversed(self.runs.values()), None)
 
 
 def run_phone_session(
@@ -65,108 +72,187 @@ def run_phone_session(
     stop_event: StopEvent | None = None,
     observer: ProgressObserver | None = None,
     fetch_enrolment_token: Callable[[], str | None] | None = None,
+    hooks: PhoneHooks | None = None,
 ) -> SessionResult:
-    """Erase deleted messages, download or repair the package, follow the operator's runs, and train.
+    """Erase deleted messages, give new ones to the deployment's runs, download their package, and train.
 
-    `messages` are all that the app has, and `enrolment_path` may be from any earlier run.
+    `messages` are all that the app has, and `enrolment_path` may be of any run of the deployment.
     """
     messages = list(messages) if isinstance(messages, Iterator) else messages
-    if any(message_id is None for message_id, _ in parse_messages(messages)):
+    parsed_messages = parse_messages(messages)
+    if any(message.encoded_id is None for message in parsed_messages):
         raise DataError("a message is a plain string; pass Message(id, text), so that no run repeats it")
-    if not isinstance(settings, Settings | None):
+    if not isinstance(settings := Settings() if settings is None else settings, Settings):
         raise ConfigurationError(f"settings has type {type(settings).__name__}; pass build_settings(...)")
-    require_limit("max_bytes", max_bytes)
     require_methods("stop_event", stop_event, "is_set", "wait")
     require_methods("fetch_enrolment_token", fetch_enrolment_token, "__call__")
     shipped_path, directory = parse_path("enrolment_path", enrolment_path), _parse_app_directory(directory)
-    state_directory, package_directory = directory / "state", directory / "package"
-    timeout_seconds = (settings.phone if settings else PhoneSettings()).offline_timeout_seconds
-    link = Link()
+    options = SessionOptions(
+        settings=settings.phone,
+        max_bytes=max_bytes,
+        stop_event=stop_event,
+        observer=observer,
+        enrolment_token=None,
+        link=Link(),
+        hooks=hooks or PhoneHooks(),
+        epoch_interval_seconds=settings.phone.epoch_interval_seconds,
+    )
 
-    def count_unspent_bytes() -> int | None:
-        return None if max_bytes is None else max(max_bytes - link.uplink_bytes - link.downlink_bytes, 0)
-
-    def download(fetch: Callable[[Downloader], Result]) -> Result:
-        downloader = Downloader(link, count_unspent_bytes(), stop_event or threading.Event(), timeout_seconds)
-        with contextlib.closing(downloader):
-            return fetch(downloader)
-
-    def fetch_enrolment(known: EnrolmentFile, url: str | None = None) -> EnrolmentFile:
-        """By default, ask a shard for the run that it serves."""
-        url = url or f"{random.choice(known.shard_urls).rstrip('/')}/{ENROLMENT_FILE_NAME}"
-        fetched = download(
-            lambda downloader: fetch_enrolment_file(downloader, url, known.create_bundle(directory))
+    @functools.cache
+    def get_client() -> DeploymentClient:
+        return DeploymentClient(
+            directory=directory,
+            enrolment=select_enrolment(shipped_path, directory),
+            link=options.link,
+            max_bytes=max_bytes,
+            stop_event=stop_event,
+            timeout_seconds=options.settings.offline_timeout_seconds,
         )
-        require_related_run(read_run_id(state_directory), fetched.create_bundle(directory), directory)
-        return fetched
 
-    def erase_messages() -> None:
-        load_runtime = functools.cache(lambda: TextRuntime(read_bundle(package_directory)))
-        import_app_files(directory, state_directory, messages, load_runtime)
-        erase_unlisted_messages(load_runtime, messages, state_directory)
-
-    with (
-        lock_phone_directory(directory),
-        report_storage_errors(directory),
-        contextlib.suppress(DownloadStoppedError),
-    ):
-        is_erased = False
-        # The state of an earlier release cannot be read without its package.
-        with contextlib.suppress(ConfigurationError):
-            erase_messages()
-            is_erased = True
-        enrolment, shipped_digest = _select_enrolment(shipped_path, directory)
-        if not is_related_run(read_run_id(state_directory), enrolment.create_bundle(directory)):
-            enrolment = fetch_enrolment(enrolment)
-        result, manifests = None, set()
-        while enrolment.manifest not in manifests:
-            manifests.add(enrolment.manifest)
-            _update_file(directory / _CURRENT_FILE_NAME, msgspec.json.encode(enrolment))
-            _update_file(directory / _DIGEST_FILE_NAME, shipped_digest)
-            _delete_damaged_run_files(enrolment.create_bundle(package_directory))
-            try:
-                download(
-                    functools.partial(
-                        fetch_package, enrolment=enrolment, directory=package_directory, on_progress=None
-                    )
-                )
-            except DownloadError as error:
-                # The servers may have moved on to a run with another package.
-                if error.is_retryable or (enrolment := fetch_enrolment(enrolment)).manifest in manifests:
-                    raise
-                continue
-            if not is_erased:
-                erase_messages()
-            result = train_phone(
-                load_phone_runtime(package_directory, settings),
-                messages,
-                state_directory,
-                settings,
-                max_bytes=count_unspent_bytes(),
-                stop_event=stop_event,
-                observer=observer,
-                enrolment_token=_fetch_optional_token(fetch_enrolment_token),
-                link=link,
+    def train_in_run(state: PhoneState, run: ListedRun, new_messages: list[ListedMessage]) -> PhoneResult:
+        client = get_client()
+        raise_if_stopped(stop_event)
+        bundle = client.download_package(run)
+        # An ended session's reference cycles, such as its exceptions' tracebacks, still hold its runtime.
+        gc.collect()
+        runtime = PhoneRuntime(bundle, settings.compute, stop_event=stop_event)
+        for entry in bundle.files.entries.values():
+            truncate_decoded_source(
+                bundle.files.directory / entry.digest, bundle.directory / DECODED_DIRECTORY_NAME
             )
-            if result.is_run_closed and result.next_run_url:
-                enrolment = fetch_enrolment(enrolment, result.next_run_url)
-        assert result is not None
-        delay_seconds = result.retry_after_seconds
-        return SessionResult(
-            training=result, next_call_seconds=IDLE_DELAY_SECONDS if delay_seconds is None else delay_seconds
+        token = _fetch_optional_token(fetch_enrolment_token)
+        run_options = dataclasses.replace(
+            options, max_bytes=client.unspent_bytes, enrolment_token=token, listed_urls=list_shard_urls(run)
         )
-    return SessionResult(training=None, next_call_seconds=DOWNLOAD_DELAY_SECONDS)
+        return run_session(state, runtime, new_messages, run_options)
+
+    # The threads of the first requests would leave their arenas to the session.
+    share_one_heap()
+    results: dict[str, PhoneResult] = {}
+    with report_storage_errors(directory), contextlib.suppress(CallStoppedError, ByteLimitError):
+        load_runtime = import_app_directory(directory, messages, get_client)
+        with open_state(directory / "state", parsed_messages, load_runtime) as state:
+            if state.database.is_empty:
+                # The phone's ID selects its runs.
+                state.database.commit()
+            delays = [IDLE_DELAY_SECONDS, *_visit_runs(state, get_client(), train_in_run, results)]
+            if options.epoch_interval_seconds and not all(result.is_finished for result in results.values()):
+                delays.append(options.epoch_interval_seconds)
+            return SessionResult(runs=results, next_call_seconds=min(delays))
+    return SessionResult(runs=results, next_call_seconds=RETRY_DELAY_SECONDS)
 
 
 def withdraw_user(enrolment_path: str | Path, directory: str | Path) -> bool:
     """`withdraw_phone` for a directory of `run_phone_session`. It returns True if no phone was enrolled."""
     shipped_path, directory = parse_path("enrolment_path", enrolment_path), _parse_app_directory(directory)
-    with lock_phone_directory(directory), report_storage_errors(directory):
+    with report_storage_errors(directory):
         return not has_held_phone(directory / "state") or withdraw_identity(
-            lambda: _select_enrolment(shipped_path, directory)[0].create_bundle(directory),
+            functools.partial(find_deployment, shipped_path, directory),
             directory / "state",
             Link(),
         )
+
+
+def _visit_runs(
+    state: PhoneState,
+    client: DeploymentClient,
+    train_in_run: Callable[[PhoneState, ListedRun, list[ListedMessage]], PhoneResult],
+    results: dict[str, PhoneResult],
+) -> Iterator[float]:
+    """Add one session of each of the phone's runs to `results`, and yield the delays that they ask for.
+
+    A run's error leaves the others alone. It is raised if no open run had a session.
+    """
+    open_runs = [run for run in state.runs.values() if not run.record.is_text_erased]
+    known_urls = [shard.url for run in open_runs for shard in run.progress.shards[:1]]
+    held_runs = {run_id: state.has_text(run_id) for run_id in state.runs}
+    try:
+        listing = client.list_runs(state.identity, known_urls, held_runs)
+    except RefusalError as refusal:
+        if not REFUSAL_RULES[refusal.code].is_temporary:
+            raise
+        yield refusal.retry_after_seconds or RETRY_DELAY_SECONDS
+        return
+    errors: list[SplittuneError] = []
+    visited_ids: set[bytes] = set()
+    # Another deployment's list would end the phone's runs, although its announcement may lead back to them.
+    if (
+        not is_same_deployment(state.identity.deployment_id, client.enrolment.create_bundle(client.directory))
+        and all(run.state in ("halted", "closed") for run in listing.runs)
+        and listing.next_run_url
+        and client.follow_announcement(listing.next_run_url)
+    ):
+        yield from _visit_runs(state, client, train_in_run, results)
+        return
+    while True:
+        assignments = _assign_messages(state, listing.runs)
+        unvisited = [run for run in assignments if run.run_id not in visited_ids]
+        if not unvisited:
+            break
+        # A closed run returns its unsent messages. Among the others, none may always get `max_bytes` first.
+        run = min(unvisited, key=lambda item: (item.state != "closed", random.random()))
+        visited_ids.add(run.run_id)
+        try:
+            if run.state != "halted" and not run.shards:
+                yield RETRY_DELAY_SECONDS
+                continue
+            if run.run_id not in state.runs:
+                client.describe_run(run)
+                client.delete_unused_files(
+                    [item for item in listing.runs if item is run or state.has_text(item.run_id)]
+                )
+            result = results[run.run_id.hex()] = train_in_run(state, run, assignments[run])
+        except (PhoneStorageError, ConcurrentCallError, ByteLimitError):
+            raise
+        except SplittuneError as error:
+            errors.append(error)
+            if run.state == "closed" and not error.is_retryable:
+                state.close_run(state.runs[run.run_id])
+            yield RETRY_DELAY_SECONDS if error.is_retryable else IDLE_DELAY_SECONDS
+            continue
+        if result.retry_after_seconds is not None:
+            yield result.retry_after_seconds
+        if result.is_run_closed and run.state != "closed":
+            listing = client.list_runs(state.identity, known_urls)
+    # An evaluating phone keeps a closed run until it has scored the last version.
+    has_ended = all(
+        run.state == "halted" or (run.state == "closed" and run not in assignments) for run in listing.runs
+    )
+    if has_ended and listing.next_run_url and client.follow_announcement(listing.next_run_url):
+        yield from _visit_runs(state, client, train_in_run, results)
+        return
+    if errors and all(result.is_run_closed for result in results.values()):
+        raise errors[-1]
+    for cause in errors:
+        logger.warning("no training in one of the phone's runs: %s", cause)
+
+
+def _assign_messages(
+    state: PhoneState, listed_runs: Sequence[ListedRun]
+) -> dict[ListedRun, list[ListedMessage]]:
+    """Close the runs that have ended, and return the phone's other runs, each with its new messages."""
+    audiences = {run: run.audience for run in listed_runs if run.state in ("open", "paused")}
+    phone_id = derive_phone_id(state.identity.enrolment_key)
+    select_run = functools.cache(functools.partial(select_audience, audiences, phone_id))
+    runs_by_id = {run.run_id: run for run in listed_runs}
+    assignments: dict[ListedRun, list[ListedMessage]] = {}
+    for held in list(state.runs.values()):
+        run = runs_by_id.get(held.run_id)
+        if (
+            run is None
+            or (run.state == "closed" and not run.shards)
+            or (run.state == "halted" and select_run(next(iter(run.audience.locales), "")))
+        ):
+            state.close_run(held)
+        elif not held.record.is_text_erased:
+            assignments[run] = []
+        elif run in audiences:
+            # The operator has restored a store from before the run's end.
+            state.delete_run(held)
+    for message in filter(state.messages.is_available, state.listed_messages or ()):
+        if run := select_run(message.locale):
+            assignments.setdefault(run, []).append(message)
+    return assignments
 
 
 def _parse_app_directory(value: object) -> Path:
@@ -178,43 +264,6 @@ def _parse_app_directory(value: object) -> Path:
                 "move it to `state` in a new directory, and pass that one"
             )
     return directory
-
-
-def _select_enrolment(shipped_path: Path, directory: Path) -> tuple[EnrolmentFile, bytes]:
-    """Return the current enrolment, or a changed shipped one that is not older, and the digest to record."""
-    current, stored_digest = None, b""
-    with contextlib.suppress(ConfigurationError, OSError):
-        current = read_enrolment_file(directory / _CURRENT_FILE_NAME)
-        stored_digest = (directory / _DIGEST_FILE_NAME).read_bytes()
-    try:
-        shipped = read_enrolment_file(shipped_path)
-    except ConfigurationError as error:
-        if current is None:
-            raise
-        logger.warning("keeping the current run: %s", error)
-        return current, stored_digest
-    digest = hashlib.sha256(shipped_path.read_bytes()).digest()
-    if current is None or (
-        digest != stored_digest
-        and is_related_run(current.create_bundle(directory).run_id, shipped.create_bundle(directory))
-    ):
-        return shipped, digest
-    return current, digest
-
-
-def _delete_damaged_run_files(bundle: PhoneBundle) -> None:
-    """A download would take them for the app's own files."""
-    try:
-        read_bundle(bundle.directory)
-    except ConfigurationError:
-        for name in bundle.encode_run_files():
-            (bundle.directory / name).unlink(missing_ok=True)
-
-
-def _update_file(path: Path, content: bytes) -> None:
-    """An unchanged file needs no free space."""
-    if not (path.exists() and path.read_bytes() == content):
-        replace_file(path, content)
 
 
 def _fetch_optional_token(fetch_token: Callable[[], str | None] | None) -> str | None:

@@ -39,6 +39,7 @@ class SessionContext:
     retries: RetryPolicy
     workers: Workers
     enrolment_token: str | None
+    listed_urls: tuple[str, ...]
     report_sent_batch: Callable[[bytes], None]
     """Tells the app before a batch is first sent. An exception prevents the request."""
 
@@ -60,6 +61,7 @@ class SessionContext:
         on_progress: Callable[[int], None] | None = None,
     ) -> MessageType:
         """`ShardClient.send_request` to the shard that `join` selected, with the phone's credential."""
+        self.state.require_current()
         progress = self.run.progress
         assert progress.enrolment is not None
         url, token = progress.shards[0].url, progress.enrolment.credential

@@ -2,21 +2,22 @@
 
 import contextlib
 import numbers
-import random
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from http import HTTPStatus
 from pathlib import Path
 
-from splittune.errors import ConfigurationError, DownloadError
+from splittune.codec.decoded_file import DECODED_DIRECTORY_NAME, is_replaced_by_decoded_file
+from splittune.errors import ConfigurationError
 from splittune.phone.arguments import parse_path, require_methods
-from splittune.phone.client.downloader import Downloader, DownloadStoppedError
+from splittune.phone.client.downloader import Downloader
 from splittune.phone.client.file_source import FileSource
-from splittune.phone.client.stopping import StopEvent, require_limit
+from splittune.phone.client.shard_order import order_shard_urls
+from splittune.phone.client.stopping import CallStoppedError, StopEvent, require_limit
 from splittune.phone.client.transport import Link, create_client_context, create_public_context
 from splittune.phone.package_directory import PackageDirectory
-from splittune.phone.storage import lock_phone_directory, report_storage_errors
+from splittune.phone.storage import report_storage_errors
+from splittune.processes import share_one_heap
 from splittune.protocol.enrolment_file import (
     EnrolmentFile,
     decode_enrolment_file,
@@ -58,9 +59,10 @@ def download_phone_package(
     require_methods("stop_event", stop_event, "is_set", "wait")
     require_methods("on_progress", on_progress, "__call__")
     directory = parse_path("directory", directory)
+    share_one_heap()
     downloader = Downloader(link or Link(), max_bytes, stop_event or threading.Event(), timeout_seconds)
     is_complete = False
-    with contextlib.closing(downloader), contextlib.suppress(DownloadStoppedError):
+    with contextlib.closing(downloader), contextlib.suppress(CallStoppedError):
         if isinstance(enrolment_path, EnrolmentFile):
             enrolment = enrolment_path
         elif isinstance(enrolment_path, str) and "://" in enrolment_path:
@@ -72,35 +74,29 @@ def download_phone_package(
             path = parse_path("enrolment_path", enrolment_path)
             with report_storage_errors(path.parent):
                 enrolment = read_enrolment_file(path)
-        fetch_package(downloader, enrolment, directory, on_progress)
+        with report_storage_errors(directory):
+            fetch_files(downloader, enrolment, directory, on_progress).finish_download()
         is_complete = True
     return DownloadResult(is_complete=is_complete, downloaded_bytes=downloader.downloaded_bytes)
 
 
 def fetch_enrolment_file(downloader: Downloader, url: str, previous: PhoneBundle | None) -> EnrolmentFile:
-    """`previous` supplies a shard's authority, and the secret if the server asks for it."""
+    """`previous` supplies an authority that is trusted beside the system's."""
     require_enrolment_url(url)
     context = create_public_context(previous.authority_pem if previous else None)
-    try:
-        content = downloader.fetch_document(downloader.create_source(url, context), MAX_ENROLMENT_FILE_BYTES)
-    except DownloadError as error:
-        if previous is None or error.status != HTTPStatus.UNAUTHORIZED:
-            raise
-        # Only a shard may receive the secret, so public authorities are not trusted here.
-        context = create_client_context(previous.authority_pem)
-        source = downloader.create_source(url, context, previous.enrolment_secret)
-        content = downloader.fetch_document(source, MAX_ENROLMENT_FILE_BYTES)
+    content = downloader.fetch_document(downloader.create_source(url, context), MAX_ENROLMENT_FILE_BYTES)
     return decode_enrolment_file(content.decode("utf-8-sig", "replace"), url)
 
 
-def fetch_package(
+def fetch_files(
     downloader: Downloader,
     enrolment: EnrolmentFile,
     directory: Path,
     on_progress: Callable[[int, int], None] | None,
-) -> None:
+    listed_urls: Sequence[str] = (),
+) -> PackageDirectory:
     bundle = enrolment.create_bundle(directory)
-    sources = _create_sources(downloader, enrolment)
+    sources = _create_sources(downloader, enrolment, listed_urls)
     entries = list(dict.fromkeys(bundle.manifest.files.values()))
     total_bytes = sum(entry.byte_count for entry in entries)
     completed_bytes = 0
@@ -109,24 +105,31 @@ def fetch_package(
         if on_progress:
             on_progress(completed_bytes + file_bytes, total_bytes)
 
-    with lock_phone_directory(bundle.files.directory), report_storage_errors(directory):
+    with report_storage_errors(directory):
+        bundle.files.directory.mkdir(parents=True, exist_ok=True)
         package = PackageDirectory(bundle)
         for entry in entries:
-            if not entry.matches_file(package.get_path(entry)):
+            path = package.get_path(entry)
+            if not (
+                entry.matches_file(path)
+                or is_replaced_by_decoded_file(path, directory / DECODED_DIRECTORY_NAME)
+            ):
                 downloader.fetch_file(sources, package, entry, report_progress)
             completed_bytes += entry.byte_count
             report_progress(0)
-        package.finish_download()
+    return package
 
 
-def _create_sources(downloader: Downloader, enrolment: EnrolmentFile) -> list[FileSource]:
-    """Return the static servers, then the shards in random order. Only shards receive the secret."""
+def _create_sources(
+    downloader: Downloader, enrolment: EnrolmentFile, listed_urls: Sequence[str]
+) -> list[FileSource]:
+    """Return the static servers, then the shards. Only shards receive the secret."""
     sources = []
     if enrolment.package_urls:
         context = create_public_context(enrolment.authority_pem)
         sources += [downloader.create_source(url.rstrip("/"), context) for url in enrolment.package_urls]
     context = create_client_context(enrolment.authority_pem)
-    for url in random.SystemRandom().sample(enrolment.shard_urls, len(enrolment.shard_urls)):
+    for url in order_shard_urls(listed_urls, enrolment.shard_urls):
         files_url = f"{parse_shard_url(url)}/{FILES_DIRECTORY_NAME}"
         sources.append(downloader.create_source(files_url, context, enrolment.enrolment_secret))
     return sources

@@ -14,7 +14,7 @@ import msgspec
 from splittune.errors import DataError, RefusalError
 from splittune.files import DECODE_ERRORS
 from splittune.phone.client.transport import Link
-from splittune.upgrade.phone_history import convert_history_line
+from splittune.upgrade.phone_history import HistoryConverter
 
 HISTORY_FORMAT_VERSION = 3
 HISTORY_FILE_NAME = "history.jsonl"
@@ -35,7 +35,7 @@ class StartEvent(Event, tag="start"):
     """A session started."""
 
     format_version: int
-    """Of the events up to the next `start`. In format 1, versions are those of the single stream."""
+    """Of the events up to the next `start`."""
     run_id: str | None = None
     """Absent up to release 0.3.0."""
 
@@ -73,9 +73,6 @@ class JoinEvent(Event, tag="join"):
     attempt_key: str | None = None
     """Of the MACs in the attempt IDs of all steps from `first_proven_step_index` on, and of their updates."""
     first_proven_step_index: int = 0
-    version_number: int | None = None
-    """Only in format 1, as is `version_digest`."""
-    version_digest: str | None = None
 
 
 class GrantEvent(Event, tag="grant"):
@@ -89,6 +86,9 @@ class GrantEvent(Event, tag="grant"):
     offered_reference_version: int
     shard_reference_version: int
     shard_reference_digest: str
+    offered_page_count: int = 0
+    shard_page_count: int = 0
+    """Of the dictionary, in a grant that asks for keyframes."""
     """The reference that the shard decodes against."""
 
 
@@ -109,9 +109,6 @@ class CommitEvent(Event, tag="commit", kw_only=True):
     """Indexed by `TensorKind`; 0 for a tensor that has not crossed the link."""
     keyframe_bytes: int
     """Uplink only."""
-    adapter_gradient_bytes: int = 0
-    """Only in format 1, as is `audit_bytes`."""
-    audit_bytes: int = 0
     activation_error: float
     compute_seconds: float
     """Processor time, the codec included."""
@@ -255,15 +252,19 @@ _EVENT_DECODER = msgspec.json.Decoder(AnyEvent)
 
 
 def _iterate_events(path: Path, line_prefix: bytes = b"") -> Iterator[AnyEvent]:
+    converter = HistoryConverter()
     with path.open("rb") as file:
         for line_number, line in enumerate(file, start=1):
             try:
                 if line.startswith(line_prefix):
-                    yield _EVENT_DECODER.decode(convert_history_line(line))
+                    yield from map(_EVENT_DECODER.decode, converter.convert_line(line))
             except (msgspec.ValidationError, RecursionError) as error:
                 raise DataError(f"line {line_number} of {path} is not a phone's event: {error}") from None
             except DECODE_ERRORS:
-                continue
+                pass
+            if not line.endswith(b"\n"):
+                # A concurrent write may complete this line, and its remainder is not an event.
+                return
 
 
 def _apply_dataset_event(batch_sizes: dict[str, tuple[int, int]], event: DatasetEvent) -> None:

@@ -1,8 +1,6 @@
 """When a phone returns its free heap memory to the system (journal/process-memory.md)."""
 
-import psutil
-
-from splittune.processes import release_free_memory
+from splittune.processes import measure_resident_bytes, release_free_memory
 
 MAX_GROWTH_BYTES = 64 << 20
 """Growth of the resident set that a phone with steps in flight keeps. Released pages cost page faults."""
@@ -10,15 +8,14 @@ MAX_GROWTH_BYTES = 64 << 20
 
 class HeapTrimmer:
     def __init__(self) -> None:
-        self._process = psutil.Process()
         self.trim_heap()
 
     def trim_heap(self) -> None:
         """Call when no step is in flight, since the phone may then wait for a long time."""
         release_free_memory()
-        self._trimmed_resident_bytes = self._process.memory_info().rss
+        self._trimmed_resident_bytes = measure_resident_bytes()
 
     def limit_growth(self) -> None:
         """Call after each computation, since passes in flight fragment the heap."""
-        if self._process.memory_info().rss > self._trimmed_resident_bytes + MAX_GROWTH_BYTES:
+        if measure_resident_bytes() > self._trimmed_resident_bytes + MAX_GROWTH_BYTES:
             self.trim_heap()

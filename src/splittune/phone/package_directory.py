@@ -36,7 +36,7 @@ class _DownloadState(msgspec.Struct):
 
 
 class PackageDirectory:
-    """The caller holds the lock of the bundle's `files` directory. The methods raise OSError."""
+    """The methods raise OSError."""
 
     def __init__(self, bundle: PhoneBundle) -> None:
         self._bundle = bundle

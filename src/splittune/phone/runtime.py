@@ -1,27 +1,37 @@
 """The model, codec and tokenizer of a run. Simulated phones share one copy."""
 
-import dataclasses
 import gc
 from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.codec.blas_threads import use_single_blas_thread
-from splittune.codec.weights.package import PackageWeights, read_model_spec, read_tokenizer
+from splittune.codec.decoded_file import DECODED_DIRECTORY_NAME
+from splittune.codec.products import NUMPY_PRODUCTS, Products
+from splittune.codec.registry import create_codec
+from splittune.codec.stored_products import StoredProducts
+from splittune.codec.weights.package import PackageTensors, read_model_spec, read_tokenizer
 from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
-from splittune.errors import ConfigurationError
-from splittune.kernels.library import LIBRARY_DIRECTORY
-from splittune.model.backend import use_default_arithmetic
-from splittune.model.parts import PhoneModel
-from splittune.model.spec import flag_boundary_tokens, load_tokenizer
+from splittune.errors import ConfigurationError, ModelError
+from splittune.model.checkpoint_files import (
+    compute_checkpoint_digest,
+    list_weight_files,
+    locate_checkpoint,
+    read_json_object,
+)
+from splittune.model.phone.matrices import select_matrix_options
+from splittune.model.phone.model import NumpyPhoneModel
+from splittune.model.spec import ModelSpec, build_model_spec, flag_boundary_tokens, load_tokenizer
+from splittune.model.tensor_files import TensorFiles
 from splittune.phone.arguments import parse_path
+from splittune.phone.client.stopping import StopEvent, raise_if_stopped
 from splittune.phone.client.transport import create_client_context
 from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
 from splittune.phone.storage import report_storage_errors
+from splittune.phone.workers import use_default_arithmetic
+from splittune.processes import share_one_heap
 from splittune.protocol.enrolment_file import read_enrolment_file
 from splittune.protocol.manifest import PhoneBundle, read_phone_bundle
-
-DECODED_DIRECTORY_NAME = "decoded"
 
 
 class TextRuntime:
@@ -35,12 +45,27 @@ class TextRuntime:
             self.tokenizer = read_tokenizer(bundle.files)
             flag_boundary_tokens(self.tokenizer, self.spec)
         else:
-            self.spec = bundle.inspect_model(model_name)
+            self.spec = _read_checkpoint_spec(bundle, model_name)
             self.tokenizer = load_tokenizer(self.spec)
+
+
+def _read_checkpoint_spec(bundle: PhoneBundle, model_name: str | None) -> ModelSpec:
+    """For a run without a package. The digest proves that `init` has validated these files."""
+    settings = bundle.select_model(model_name)
+    try:
+        directory = locate_checkpoint(settings.name, settings.revision)
+    except ModelError as error:
+        raise ModelError(f"cannot use model {settings.name!r}: {error}") from error
+    config = read_json_object(directory / "config.json")
+    digest = compute_checkpoint_digest(directory)
+    return bundle.adopt_model(
+        build_model_spec(settings, config, directory=directory, digest=digest, phone_weight_bytes=0)
+    )
 
 
 class PhoneRuntime(TextRuntime):
     @use_default_arithmetic()
+    @use_single_blas_thread()
     def __init__(
         self,
         bundle: PhoneBundle,
@@ -49,22 +74,33 @@ class PhoneRuntime(TextRuntime):
         *,
         expands_weights: bool = False,
         decoded_directory: str | Path | None = None,
+        stop_event: StopEvent | None = None,
     ) -> None:
+        """Raises CallStoppedError between two stages of the load once `stop_event` is set."""
+        raise_if_stopped(stop_event)
         super().__init__(bundle, model_name)
+        raise_if_stopped(stop_event)
+        if not expands_weights:
+            share_one_heap()
         self.compute = compute or ComputeSettings()
-        if self.compute.precision == "int8" and LIBRARY_DIRECTORY.is_dir():
-            # The phone distribution lacks the shard's 8-bit kernels.
-            self.compute = dataclasses.replace(self.compute, precision="auto")
-        weights = None
+        options = select_matrix_options(self.compute, retains_tiles=expands_weights)
+        directory = (
+            None if expands_weights else Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
+        )
+        weights: TensorFiles
+        products: Products
         if bundle.has_package:
-            directory = Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
-            weights = PackageWeights(
-                bundle.files, self.spec.architecture, None if expands_weights else directory
-            )
-        self.model = PhoneModel(self.spec, self.compute, weights, streams_large_head=not expands_weights)
-        self.codec = bundle.create_codec(self.spec, None if self.compute.device == "cpu" else self.compute)
-        with use_single_blas_thread():
-            self.codec.prepare_phone()
+            weights = PackageTensors(bundle.files, self.spec.architecture, directory)
+            products = StoredProducts(weights.decoded_directory, bundle.manifest.profile_digest, options)
+        else:
+            weights = TensorFiles(list_weight_files(self.spec.directory), self.spec.architecture)
+            products = NUMPY_PRODUCTS
+        self.model = NumpyPhoneModel(self.spec, weights, options)
+        raise_if_stopped(stop_event)
+        self.codec = create_codec(
+            self.settings.codec, self.spec, bundle.read_profile(), self.settings.training, products=products
+        )
+        self.codec.prepare_phone()
         self.ssl_context = create_client_context(bundle.authority_pem)
 
     def build_batches(self, messages: Sequence[str]) -> list[list[Sample]]:
@@ -84,8 +120,9 @@ def load_phone_runtime(
 
     `model_name` is a local copy of the base model, which only a run without a package needs.
 
-    `expands_weights` holds the weights as floating point, for faster steps. It is off because that takes
-    several times the memory. Set it where many phones share one runtime. See journal/phone-memory.md.
+    `expands_weights` holds the weights and whole forward passes in memory, for faster steps. It is off
+    because that takes several times the memory. Set it where many phones share one runtime.
+    See journal/phone-speed.md.
 
     Otherwise the first call decodes the weights into `decoded_directory`, by default `decoded` in
     `bundle_directory`. If that cannot be created, every call decodes them into temporary files.

@@ -1,15 +1,18 @@
-"""Exclusive access to a directory that a phone shares with its app."""
+"""Errors and locks of a directory that a phone shares with its app."""
 
 import contextlib
 import errno
 import fcntl
 import os
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from splittune.errors import ConfigurationError, PhoneStorageError
-from splittune.files import lock_descriptor
+from splittune.errors import ConcurrentCallError, ConfigurationError, PhoneStorageError
 
+LOCK_TIMEOUT_SECONDS = 10.0
+_lock_holders: set[tuple[int, Path]] = set()
 _TRANSIENT_ERROR_NUMBERS = (errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE)
 
 
@@ -31,16 +34,33 @@ def report_storage_errors(directory: Path) -> Iterator[None]:
 
 @contextlib.contextmanager
 def lock_phone_directory(directory: Path) -> Iterator[None]:
-    """Create `directory` and lock its own descriptor, since the name of a lock file could be the app's."""
+    """Create and lock `directory` for one short change. It is reentrant.
+
+    iOS kills an app that is suspended with a lock, so the body must neither wait nor train.
+    """
+    key = (threading.get_ident(), directory)
     with contextlib.ExitStack() as stack:
-        with report_storage_errors(directory):
-            directory.mkdir(parents=True, exist_ok=True)
-            descriptor = os.open(directory, os.O_RDONLY)
+        if key not in _lock_holders:
+            with report_storage_errors(directory):
+                directory.mkdir(parents=True, exist_ok=True)
+                # The name of a lock file could be the app's.
+                descriptor = os.open(directory, os.O_RDONLY)
             stack.callback(os.close, descriptor)
-            lock_descriptor(descriptor, f"another download or session uses {directory}")
+            _wait_for_lock(descriptor, directory)
             # Closing would not release the lock if a process that was forked meanwhile has the descriptor.
             stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            _lock_holders.add(key)
+            stack.callback(_lock_holders.remove, key)
         yield
+
+
+def _wait_for_lock(descriptor: int, directory: Path) -> None:
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.005)
+    raise ConcurrentCallError(f"another call has locked {directory} for {LOCK_TIMEOUT_SECONDS:g} s")
 
 
 def build_foreign_path_error(path: Path) -> ConfigurationError:

@@ -6,7 +6,9 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import Any, TypeVar
 
-from splittune.model.backend import set_thread_count
+import numpy as np
+
+from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.phone.memory import HeapTrimmer
 from splittune.threads import ThreadPool, start_thread
 
@@ -15,10 +17,14 @@ CLOSE_TIMEOUT_SECONDS = 0.05
 Result = TypeVar("Result")
 
 
+def use_default_arithmetic() -> np.errstate:
+    """Suspend the NumPy error handling that an app has set for the calling thread."""
+    return np.errstate(all="warn", under="ignore")
+
+
 class Workers:
     def __init__(
         self,
-        thread_count: int,
         enter_compute: Callable[[], AbstractContextManager[object]],
         computation_count: int = 1,
     ) -> None:
@@ -26,9 +32,7 @@ class Workers:
         self._heap_trimmer = HeapTrimmer()
         self._is_closed = False
         self._jobs: set[concurrent.futures.Future[Any]] = set()
-        self._compute_threads = ThreadPool(
-            computation_count, "phone-compute", lambda: set_thread_count(thread_count)
-        )
+        self._compute_threads = ThreadPool(computation_count, "phone-compute", lambda: None)
 
     def run_computation(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Start `job` after the computations that were submitted before it."""
@@ -55,7 +59,7 @@ class Workers:
         return asyncio.wrap_future(job)
 
     def _compute(self, job: Callable[[], Result]) -> Result:
-        with self._enter_compute():
+        with self._enter_compute(), use_single_blas_thread():
             if self._is_closed:
                 raise asyncio.CancelledError
             result = job()

@@ -1,21 +1,19 @@
-"""The MessagePack messages that aggregators answer (docs/reference/aggregators.md)."""
+"""The MessagePack messages that aggregators answer (docs/reference/ledger.md)."""
 
-import functools
 import hmac
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 
 from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
+from splittune.ledger.encoding import decode_value, encode_value
+from splittune.ledger.operations.updates import Decision, build_decision
 from splittune.ledger.records import (
     AdapterVersion,
-    LedgerView,
+    DeploymentView,
     Outcome,
-    SavedPhoneUpdate,
-    SavedStep,
     ShardLease,
     Stream,
 )
@@ -27,6 +25,8 @@ LEDGER_PATH = "/v2/ledger/"
 """The name of an operation of the ledger follows."""
 POSITION_HEADER = "Log-Position"
 """In a request and in its reply, the sender's watermark."""
+SHARD_HEADER = "From-Shard"
+"""Marks a shard's request. Aggregators and commands use the same paths."""
 VERSION_WAIT_SECONDS = 1.0
 """An aggregator answers a version request with no body if no newer version appears within this time."""
 READ_BUFFER_BYTES = 2**22
@@ -34,6 +34,8 @@ READ_BUFFER_BYTES = 2**22
 Message = TypeVar("Message")
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
+EncodedCall = tuple[str, bytes]
+"""The name and the arguments of an operation of the ledger."""
 
 
 class AggregatorContact(msgspec.Struct, frozen=True):
@@ -58,33 +60,56 @@ class Demand(NamedTuple):
 
 
 class Shares(NamedTuple):
-    """What a shard may use of the fleet-wide limits, until its next renewal."""
+    """What a shard may use of the fleet-wide limits for one run, until its next renewal."""
 
     fraction: float
     """Of the limits that shards do not reserve."""
     token_count: int
     phone_count: int
     keyframe_bytes: int
-    """Beyond `ShardReport.keyframe_total_bytes`."""
+    """Beyond `RunReport.keyframe_total_bytes`."""
+    queued_phone_count: int = 0
+    """Of all shards."""
 
 
 NO_SHARES = Shares(1.0, 0, 0, 0)
 
 
-class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
-    """Renews a lease, or acquires a new one if the shard no longer has the one with `lease_number`."""
+class RunReport(msgspec.Struct, frozen=True, kw_only=True):
+    """A shard's use of one run. The first three fields are those of `ShardLease`."""
 
-    lease: ShardLease
-    lease_number: int = 0
-    sequence_number: int = 0
+    load: float = 0.0
+    computing_token_count: int = 0
+    admitted_token_count: int = 0
     demands: tuple[Demand, Demand, Demand] = (Demand(), Demand(), Demand())
     """For admitted tokens, active phones and keyframe bytes."""
     keyframe_total_bytes: int = 0
-    """Since the shard's start."""
+    """Since the shard began to serve the run."""
     token_limit: int = 0
-    """The three limits of the whole fleet, by this shard's view and settings."""
+    """This and the next are the run's limits for all shards, by this shard's view."""
     phone_limit: int = 0
     keyframe_bytes_per_second: float = 0.0
+    """The limit for all runs and shards, by this shard's settings."""
+    phone_count: int = 0
+    """Those in the shard's queue."""
+    deferred_phone_count: int = 0
+    token_seconds: float = 0.0
+    """A worker's recent time for each token of a gradient pass, or 0 if unknown."""
+    worker_count: int = 1
+
+
+class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
+    """Renews a lease, or acquires a new one if the shard no longer has the one with `lease_number`."""
+
+    shard_id: str
+    url: str = ""
+    is_draining: bool = False
+    lease_number: int = 0
+    sequence_number: int = 0
+    runs: dict[bytes, RunReport] = {}
+    """Those that the shard is ready to serve."""
+    membership_number: int = 0
+    """Of the last `Membership` that the shard has applied."""
 
 
 class Membership(msgspec.Struct, frozen=True):
@@ -93,14 +118,25 @@ class Membership(msgspec.Struct, frozen=True):
     """The leader is the first."""
     unreported_shard_ids: frozenset[str] = frozenset()
     """Those of `shards` that only the log names. In a restored copy, they are the original's."""
+    number: int = 0
+    removed_shard_ids: frozenset[str] | None = None
+    """If set, `shards` has only those that have changed since the report's number, and the loads of a few."""
 
 
 class Renewal(msgspec.Struct, frozen=True):
-    view: LedgerView
+    view: DeploymentView
     membership: Membership
     lease_number: int = 0
-    shares: Shares | None = None
-    """None leaves the lease's shares as they are."""
+    run_shards: dict[bytes, tuple[ShardLease, ...]] = {}
+    """For each run, those of `membership.shards` that serve it, with its loads, and the unreported ones."""
+    shares: dict[bytes, Shares] = {}
+    """A run that is missing keeps its shares."""
+
+
+class AggregatorRenewal(msgspec.Struct, frozen=True):
+    aggregator_count: int
+    shard_silence_seconds: float
+    """Since the leader's election, or since it last handled a shard's request that no follower answers."""
 
 
 @dataclass(frozen=True)
@@ -117,8 +153,13 @@ RENEW_SHARD = Method[ShardReport | None, Renewal]("/v2/renew-shard", ShardReport
 """Without a report, it only reads."""
 RELEASE_SHARD = Method[ShardReport, None]("/v2/release-shard", ShardReport, None)
 DRAIN_SHARD = Method[str, None]("/v2/drain-shard", str, None)
-RENEW_AGGREGATOR = Method[AggregatorContact, int]("/v2/renew-aggregator", AggregatorContact, int)
-"""Returns the number of aggregators."""
+RENEW_AGGREGATOR = Method[AggregatorContact, AggregatorRenewal](
+    "/v2/renew-aggregator", AggregatorContact, AggregatorRenewal
+)
+CALL_OPERATIONS = Method[list[EncodedCall], list[bytes | None]](
+    "/v2/call-operations", list[EncodedCall], list[bytes | None]
+)
+"""A follower answers it too, through the leader. The calls are independent. One that fails has None."""
 READ_BLOBS = Method[list[str], list[bytes]]("/v2/read-blobs", list[str], list[bytes])
 WRITE_BLOBS = Method[list[bytes], list[str]]("/v2/write-blobs", list[bytes], list[str])
 METHODS: dict[str, Method[Any, Any]] = {
@@ -129,6 +170,7 @@ METHODS: dict[str, Method[Any, Any]] = {
         RELEASE_SHARD,
         DRAIN_SHARD,
         RENEW_AGGREGATOR,
+        CALL_OPERATIONS,
         READ_BLOBS,
         WRITE_BLOBS,
     )
@@ -146,6 +188,7 @@ class ErrorReply(msgspec.Struct, frozen=True):
 class VersionRequest(msgspec.Struct, frozen=True):
     """Asks for the latest version of a stream, once its number exceeds `held_number`."""
 
+    run_id: bytes
     stream: Stream
     held_number: int
     is_rounded: bool
@@ -160,19 +203,8 @@ class _VersionReply(msgspec.Struct, frozen=True):
     weights: bytes
 
 
-class _UpdateReply(msgspec.Struct, frozen=True, omit_defaults=True):
-    """At most one field is set. With none, the shard must submit the update again."""
-
-    step: SavedStep | None = None
-    phone_update: SavedPhoneUpdate | None = None
-    refusal: RefusalCode | None = None
-
-
-_OUTCOME_FIELDS = {SavedStep: "step", SavedPhoneUpdate: "phone_update", RefusalCode: "refusal"}
-
-
 def build_authorization(signing_key: bytes, contact: AggregatorContact) -> str:
-    """Return the `Authorization` header. Building it takes both the run's key and access to the store."""
+    """Return the `Authorization` header. It takes both the deployment's key and access to the store."""
     return "Bearer " + hmac.digest(signing_key, b"aggregator" + contact.access_token, "sha256").hex()
 
 
@@ -186,24 +218,22 @@ def decode_address(address: str) -> AggregatorContact:
 
 
 def encode_message(message: object) -> bytes:
-    return msgspec.msgpack.encode(message, enc_hook=_encode_numpy_value)
+    return encode_value(message)
 
 
 def decode_message(body: bytes, message_type: type[Message]) -> Message:
     try:
-        return _create_decoder(message_type).decode(body)  # type: ignore[arg-type]
+        return decode_value(body, message_type)
     except DECODE_ERRORS as error:
         raise FrameError(f"a message to or from an aggregator is malformed: {error}") from None
 
 
 def encode_outcomes(outcomes: list[Outcome | None]) -> bytes:
-    return encode_message([{_OUTCOME_FIELDS[type(item)]: item} if item else {} for item in outcomes])
+    return encode_message(list(map(build_decision, outcomes)))
 
 
 def decode_outcomes(body: bytes) -> list[Outcome | None]:
-    return [
-        item.step or item.phone_update or item.refusal for item in decode_message(body, list[_UpdateReply])
-    ]
+    return [item.outcome for item in decode_message(body, list[Decision])]
 
 
 def encode_version(version: AdapterVersion, *, is_rounded: bool) -> bytes:
@@ -214,12 +244,3 @@ def encode_version(version: AdapterVersion, *, is_rounded: bool) -> bytes:
 def decode_version(body: bytes) -> AdapterVersion:
     fields = msgspec.structs.asdict(decode_message(body, _VersionReply))
     return AdapterVersion(weights=decode_compact_vector(fields.pop("weights")), **fields)
-
-
-def _encode_numpy_value(value: Any) -> object:
-    return value.item() if isinstance(value, np.generic) else np.asarray(value, "<f4").tobytes()
-
-
-@functools.cache
-def _create_decoder(message_type: type) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(message_type, dec_hook=lambda _, values: np.frombuffer(values, "<f4"))

@@ -23,6 +23,10 @@ class CommitPipeline:
         """The duration of the last commit."""
         self._has_changed = asyncio.Event()
 
+    @property
+    def commit_count(self) -> int:
+        return self._commit_count
+
     def announce_work(self) -> None:
         self._has_changed.set()
 

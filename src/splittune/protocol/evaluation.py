@@ -1,6 +1,6 @@
 """Messages of the routes under `evaluation/`. A phone has at most one evaluation in progress."""
 
-from splittune.evaluation.sums import EvaluationSums
+from splittune.evaluation.sums import PhoneReport
 from splittune.protocol.messages import Bytes16, Count, Message
 
 
@@ -30,4 +30,4 @@ class EvaluationOutput(Message, frozen=True):
 
 
 class EvaluationResult(Message, frozen=True):
-    sums: EvaluationSums
+    sums: PhoneReport

@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from splittune.codec.weights.package_files import PROFILE_FILE, FileEntry, PackageFiles
-from splittune.config.model import ComputeSettings
+from splittune.config.audience import Audience
+from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.run import RunSettings
 from splittune.config.training import ClipNorms
 from splittune.errors import ConfigurationError, ModelError
@@ -44,6 +45,11 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
 
     format_version: int = MANIFEST_FORMAT_VERSION
     run_id: str
+    deployment_id: str = ""
+    """Absent up to release 0.4.0, so use `get_deployment_id`."""
+    audience: Audience = Audience()
+    has_initial_adapter: bool | None = None
+    """Up to release 0.4.0, only `server.json` had it."""
     model_digest: str
     model_revision: str | None = None
     """The base model's commit on the Hugging Face Hub, unless it is a directory."""
@@ -53,16 +59,21 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
     files: dict[str, FileEntry] = {}
     """The phone package, by logical name."""
     previous_runs: dict[str, str] = {}
-    """The manifest digests of the runs that this one follows, by run ID, oldest first."""
+    """The manifest digests of the runs that this one was created from, by run ID, oldest first."""
     clip_norms: ClipNorms | None = None
     """Without this field, each shard measures them when it starts."""
     settings: RunSettings
+
+    def get_deployment_id(self) -> str:
+        """A chain of runs from release 0.4.0 or earlier is one deployment, with the ID of its first run."""
+        return self.deployment_id or next(iter(self.previous_runs), self.run_id)
 
 
 def encode_manifest(manifest: RunManifest) -> bytes:
     """Write every setting, so that neither other clients nor later releases depend on today's defaults."""
     # msgspec omits the defaulted fields of a dataclass that it constructed itself.
     fields = msgspec.structs.asdict(manifest) | {"settings": dataclasses.asdict(manifest.settings)}
+    fields["audience"] = dataclasses.asdict(manifest.audience)
     return msgspec.json.format(msgspec.json.encode(fields)) + b"\n"
 
 
@@ -152,7 +163,7 @@ class PhoneBundle:
         byte_count = sum(map(len, self.encode_run_files().values()))
         if self.has_package:
             return byte_count + sum(entry.byte_count for entry in set(self.manifest.files.values()))
-        from splittune.model.checkpoint import list_checkpoint_files
+        from splittune.model.checkpoint_files import list_checkpoint_files
 
         checkpoint_bytes = sum(path.stat().st_size for path in list_checkpoint_files(spec.directory))
         return byte_count + len(self.read_profile()) + checkpoint_bytes
@@ -179,10 +190,16 @@ class PhoneBundle:
         """Return the run's base model, from `model_name` if this machine keeps it under another name."""
         from splittune.model.spec import inspect_checkpoint
 
+        return self.adopt_model(inspect_checkpoint(self.select_model(model_name)))
+
+    def select_model(self, model_name: str | None) -> ModelSettings:
         settings = dataclasses.replace(self.manifest.settings.model, revision=self.manifest.model_revision)
         if model_name and model_name != settings.name:
-            settings = dataclasses.replace(settings, name=model_name, revision=None)
-        spec = inspect_checkpoint(settings)
+            return dataclasses.replace(settings, name=model_name, revision=None)
+        return settings
+
+    def adopt_model(self, spec: "ModelSpec") -> "ModelSpec":
+        """Return `spec` with the run's EOS token. Raises ModelError unless it is the run's model."""
         if spec.digest.hex() != self.manifest.model_digest:
             raise ModelError(
                 f"the weights of {spec.settings.name} differ from those that the run was created with; "

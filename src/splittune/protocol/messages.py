@@ -9,6 +9,7 @@ from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
+from splittune.config.codec import PAGE_NAME_BYTES, PAGE_SLOT_COUNT
 from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
 
@@ -27,6 +28,10 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 AttemptId = Annotated[bytes, msgspec.Meta(min_length=ATTEMPT_ID_BYTES, max_length=ATTEMPT_ID_BYTES)]
 Bytes16 = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 Bytes32 = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+SealedCheckpoint = Annotated[bytes, msgspec.Meta(max_length=48)]
+"""Opaque to servers. It tells a restored phone what it has lost (journal/phone-restores.md)."""
+PageName = Annotated[bytes, msgspec.Meta(min_length=PAGE_NAME_BYTES, max_length=PAGE_NAME_BYTES)]
+"""A slot, and a prefix of its page's digest."""
 BatchIds = Annotated[tuple[Bytes16, ...], msgspec.Meta(max_length=MAX_LIST_LENGTH)]
 
 
@@ -106,6 +111,8 @@ class JoinRequest(Message, frozen=True):
     role: Literal["auto", "train", "evaluate"] = "auto"
     """Read at the phone's first enrolment only, as is `enrolment_token`."""
     enrolment_token: str | None = None
+    is_deferrable: bool = False
+    """Whether the phone only starts a session to ask for steps, so that `too_many_phones` may answer it."""
 
 
 class RenewedRecords(Message, frozen=True):
@@ -129,18 +136,30 @@ class JoinReply(Message, frozen=True):
     shards: Annotated[list[ShardAddress], msgspec.Meta(min_length=1)]
     """The shard to use, which needs no second `join`, then some others to ask if it fails."""
     enrolment: Enrolment | None
-    """Set if the request had an `enrolment_key`, unless the run is closed to this phone, or replaced."""
+    """Set if the request had an `enrolment_key`."""
     saved_steps: tuple[ListedStep, ...] = ()
     """In index order. If there are `MAX_LIST_LENGTH`, a further `join` lists those that follow."""
     is_run_closed: bool = False
-    next_run_url: str | None = None
-    """Location of the next run's enrolment file, if the operator has announced one."""
     renewed_records: RenewedRecords | None = None
     """Set with `enrolment`."""
     phrase_key: Bytes16 | None = None
     """The key of the phone's phrase counts. It is set until the run closes."""
     phrase_filter_key: Bytes16 | None = None
     """Set with `phrase_key`. The key of the phone's phrase filter, which is equal in all runs of a chain."""
+    checkpoint: SealedCheckpoint = b""
+    """The greatest of the phone's saved steps in all runs."""
+
+
+class DictionaryOffer(Message, frozen=True):
+    """The pages from which the step's keyframes may be predicted, and where the shard stores its page."""
+
+    key: Bytes32
+    """Encrypts the pages."""
+    page_names: Annotated[tuple[PageName, ...], msgspec.Meta(max_length=PAGE_SLOT_COUNT)]
+    slot: Annotated[int, msgspec.Meta(ge=0, lt=PAGE_SLOT_COUNT)]
+    merges_pages: bool
+    replaced_mask: Count = 0
+    """The shard deletes the page of each slot whose bit is set."""
 
 
 class StepOffer(Message, frozen=True):
@@ -160,6 +179,7 @@ class StepOffer(Message, frozen=True):
     """For each of those rows, the number of earlier copies."""
     omitted_label_count: Count = 0
     """Samples whose first label is a repetition, and is not in row 0 of the head gradient."""
+    dictionary: DictionaryOffer | None = None
 
 
 def encode_row_mask(rows: Iterable[int]) -> bytes:
@@ -191,7 +211,7 @@ class AdmitRequest(Message, frozen=True):
     remaining_step_count: Count = 0
     """The steps that hold `remaining_token_count`, or 0 if the phone does not count them."""
     is_displaced: bool = False
-    """Whether the phone has had a grant from another shard, and none from this one."""
+    """Whether the session has moved to this shard, and has had no grant since."""
     interrupted_step_count: Count = 0
     """Steps that had a grant and are neither saved nor in flight, those of `offers` included."""
 
@@ -200,6 +220,8 @@ class Grant(Message, frozen=True):
     reference_version: Count
     """Version of the reference that the shard will decode against. 0 asks for keyframes."""
     reference_digest: bytes
+    page_mask: Count = 0
+    """At version 0, bit `slot` is set for each offered page that the shard holds."""
 
 
 class AdapterSync(Message, frozen=True):
@@ -224,7 +246,7 @@ class AdmitReply(Message, frozen=True):
     """Of the first offer without a grant."""
     next_step_delay_milliseconds: Count | None = None
     """If set, the phone offers no step until this time has passed, and then sends `admit`."""
-    gradient_noise_percent: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 100
+    gradient_noise_percent: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 100
     """Encoders multiply the noise energy of gradients by this over 100."""
 
 
@@ -259,6 +281,8 @@ class StepRequest(Message, frozen=True):
     """For the phone's next steps. It never waits for a slot."""
     update: UpdateRequest | None = None
     audit_rows: bytes | None = None
+    checkpoint: SealedCheckpoint = b""
+    """That of the attempt's last request is saved with the step."""
 
 
 class StepReply(Message, frozen=True):
@@ -285,7 +309,6 @@ class LeaveRequest(Message, frozen=True):
     reason: LeaveReason
     update: UpdateRequest | None = None
     dropped_batch_ids: BatchIds = ()
-    former_shard_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_LIST_LENGTH)] = ()
     """Other shards that admitted a step since the last acknowledged `leave`. They delete its references."""
 
 
@@ -293,7 +316,10 @@ class WithdrawRequest(Message, frozen=True):
     """Revokes the phone and has every shard delete its references. Its token is an enrolment secret."""
 
     enrolment_key: Bytes32
-    run_id: Bytes16
+
+
+class WithdrawReply(Message, frozen=True):
+    checkpoint: SealedCheckpoint = b""
 
 
 AdminAction = Literal[
@@ -305,6 +331,8 @@ class AdminRequest(Message, frozen=True):
     action: AdminAction
     target: str
     """A shard ID, a phone ID in hexadecimal, a URL, or empty."""
+    run_id: bytes = b""
+    """For `pause`, `resume` and `finish`."""
 
 
 MessageType = TypeVar("MessageType", bound=Message)

@@ -29,7 +29,7 @@ def _hash_parts(*parts: bytes) -> bytes:
 
 def compute_root_digest(run_id: bytes, profile_digest: bytes, phone_id: bytes, batch_id: bytes) -> bytes:
     """Return the digest of the empty reference, which is `Reference(digest=root_digest)`."""
-    return _hash_parts(b"splittune reference v3", run_id, profile_digest, phone_id, batch_id)
+    return _hash_parts(b"splittune reference v4", run_id, profile_digest, phone_id, batch_id)
 
 
 def compute_chain_digest(digest: bytes, links: Iterable[bytes]) -> bytes:

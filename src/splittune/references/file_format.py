@@ -9,6 +9,7 @@ import os
 
 import msgspec
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from splittune.codec.interface import Reference
@@ -17,22 +18,30 @@ from splittune.references.chain import compute_chain_digest
 _MAGIC = b"STR\x01"
 _NONCE_BYTES = 12
 _HEADER_BYTES = len(_MAGIC) + _NONCE_BYTES
+_CHUNK_BYTES = 1 << 18
+_PLAINTEXT_ENCODER = msgspec.msgpack.Encoder()
 _PLAINTEXT_DECODER = msgspec.msgpack.Decoder(tuple[tuple[bytes, ...], bytes, bytes])
 
 
-def _create_cipher(key: bytes) -> AESGCM:
-    return AESGCM(hmac.digest(key, b"splittune reference file", "sha256"))
+def _derive_key(key: bytes) -> bytes:
+    return hmac.digest(key, b"splittune reference file", "sha256")
 
 
 def _build_associated_data(phone_id: bytes, batch_id: bytes) -> bytes:
     return _MAGIC + msgspec.msgpack.encode((phone_id, batch_id))
 
 
-def encrypt_reference(reference: Reference, phone_id: bytes, batch_id: bytes, key: bytes) -> bytes:
+def encrypt_reference(reference: Reference, phone_id: bytes, batch_id: bytes, key: bytes) -> bytearray:
+    """It encrypts in place, because a phone has no memory for several copies of a merged page."""
     nonce = os.urandom(_NONCE_BYTES)
-    plaintext = msgspec.msgpack.encode((reference.links, reference.digest, reference.derived))
-    ciphertext = _create_cipher(key).encrypt(nonce, plaintext, _build_associated_data(phone_id, batch_id))
-    return _MAGIC + nonce + ciphertext
+    content = bytearray(_MAGIC + nonce)
+    _PLAINTEXT_ENCODER.encode_into((reference.links, reference.digest, reference.derived), content, -1)
+    encryptor = Cipher(algorithms.AES(_derive_key(key)), modes.GCM(nonce)).encryptor()
+    encryptor.authenticate_additional_data(_build_associated_data(phone_id, batch_id))
+    for start in range(_HEADER_BYTES, len(content), _CHUNK_BYTES):
+        content[start : start + _CHUNK_BYTES] = encryptor.update(content[start : start + _CHUNK_BYTES])
+    content += encryptor.finalize() + encryptor.tag
+    return content
 
 
 def decrypt_reference(
@@ -44,7 +53,9 @@ def decrypt_reference(
     nonce = content[len(_MAGIC) : _HEADER_BYTES]
     ciphertext = memoryview(content)[_HEADER_BYTES:]
     try:
-        plaintext = _create_cipher(key).decrypt(nonce, ciphertext, _build_associated_data(phone_id, batch_id))
+        plaintext = AESGCM(_derive_key(key)).decrypt(
+            nonce, ciphertext, _build_associated_data(phone_id, batch_id)
+        )
     except InvalidTag:
         return None
     links, digest, derived = _PLAINTEXT_DECODER.decode(plaintext)

@@ -48,6 +48,7 @@ class MemberApi:
                 web.get(PATH_PREFIX + "names", self._list_names),
                 web.post(PATH_PREFIX + "deletions", self._delete_objects),
                 web.post(PATH_PREFIX + "tombstones", self._select_deleted_names),
+                web.delete(PATH_PREFIX + "tombstones", self._clear_tombstones),
                 web.post(PATH_PREFIX + "confirmations", self._confirm_boot),
                 web.get(PATH_PREFIX + "status", self._send_status),
             ]
@@ -70,7 +71,7 @@ class MemberApi:
         return response
 
     async def _put_object(self, request: web.Request) -> web.Response:
-        name, byte_count = _require_name(request.match_info["name"]), request.content_length
+        name, byte_count = require_name(request.match_info["name"]), request.content_length
         if byte_count is None or byte_count > MAX_OBJECT_BYTES:
             raise web.HTTPBadRequest(text=f"Content-Length is {byte_count}; the limit is {MAX_OBJECT_BYTES}")
         is_large = byte_count > MAX_SMALL_BODY_BYTES
@@ -96,43 +97,50 @@ class MemberApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         """An empty body stands for no object, since each object has a checksum."""
-        return web.Response(body=await self._member.get_object(_require_name(request.match_info["name"])))
+        return web.Response(body=await self._member.get_object(require_name(request.match_info["name"])))
 
     async def _list_names(self, request: web.Request) -> web.Response:
-        page = await self._member.list_page(_get_prefix(request), request.query.get("start_after", ""))
+        page = await self._member.list_page(get_prefix(request), request.query.get("start_after", ""))
         return web.Response(body=msgspec.msgpack.encode(page))
 
     async def _delete_objects(self, request: web.Request) -> web.Response:
-        await self._member.delete_objects(await _read_names(request))
+        required_name = request.query.get("required_name", "")
+        await self._member.delete_objects(
+            await read_names(request), required_name and require_name(required_name)
+        )
         return web.Response()
 
     async def _select_deleted_names(self, request: web.Request) -> web.Response:
-        names = [name for name in await _read_names(request) if name in self._member.tombstones]
+        names = [name for name in await read_names(request) if name in self._member.tombstones]
         return web.Response(body=msgspec.msgpack.encode(names))
 
+    async def _clear_tombstones(self, request: web.Request) -> web.Response:
+        self._member.tombstones.clear()
+        return web.Response()
+
     async def _confirm_boot(self, request: web.Request) -> web.Response:
-        await self._member.confirm_boot(_get_prefix(request), request.query.get("boot_id", ""))
+        await self._member.confirm_boot(get_prefix(request), request.query.get("boot_id", ""))
         return web.Response()
 
     async def _send_status(self, request: web.Request) -> web.Response:
         return web.Response(body=msgspec.msgpack.encode(self._get_status()))
 
 
-def _require_name(name: str) -> str:
+def require_name(name: str) -> str:
     if not is_valid_name(name):
         raise web.HTTPBadRequest(text=f"{name[:200]!r} is not a valid object name")
     return name
 
 
-def _get_prefix(request: web.Request) -> str:
+def get_prefix(request: web.Request) -> str:
     if not is_valid_prefix(prefix := request.query.get("prefix", "")):
         raise web.HTTPBadRequest(text=f"{prefix[:200]!r} is not a valid prefix")
     return prefix
 
 
-async def _read_names(request: web.Request) -> list[str]:
+async def read_names(request: web.Request) -> list[str]:
     try:
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-            return list(map(_require_name, msgspec.msgpack.decode(await request.read(), type=list[str])))
+            return list(map(require_name, msgspec.msgpack.decode(await request.read(), type=list[str])))
     except msgspec.DecodeError as error:
         raise web.HTTPBadRequest(text=f"the body is no list of names: {error}") from None

@@ -43,6 +43,11 @@ class _LogTail:
             if len(self.names) > TAIL_NAME_COUNT:
                 self.floor = self.names.pop(0)
 
+    def remove_names(self, names: set[str]) -> None:
+        """Keep the highest entry's name, which may be a lagging member's only trace of an epoch."""
+        highest_name = next((name for name in reversed(self.names) if name.endswith(".entry")), "")
+        self.names = [name for name in self.names if name not in names or name == highest_name]
+
 
 class Member:
     """The coroutines run on one event loop, and raise OSError if the disk fails."""
@@ -87,15 +92,17 @@ class Member:
             names = older_names + names
         return NamePage(Listing(names, self.boot_id, is_confirmed), True)
 
-    async def delete_objects(self, names: Sequence[str]) -> None:
+    async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
+        if required_name and not await self.run_in_thread(self.disk.has_intact_object, required_name):
+            return
         for name in names:
             self.tombstones[name] = None
             self.damaged_names.discard(name)
-            if (tail := self._tails.get(get_log_prefix(name) or "")) and name in tail.names:
-                tail.names.remove(name)
+        for prefix in {get_log_prefix(name) or "" for name in names} & self._tails.keys():
+            self._tails[prefix].remove_names(set(names))
         while len(self.tombstones) > MAX_TOMBSTONE_COUNT:
             self.tombstones.popitem(last=False)
-        await self.run_in_thread(self.disk.objects.delete_objects, names)
+        await self.run_in_thread(self.disk.objects.delete_objects, names, required_name)
 
     async def confirm_boot(self, prefix: str, boot_id: str) -> None:
         if boot_id == self.boot_id and get_log_prefix(prefix):

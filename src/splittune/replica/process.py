@@ -25,6 +25,7 @@ from splittune.objects.replica_protocol import (
 )
 from splittune.processes import raise_open_file_limit
 from splittune.replica.api import MemberApi
+from splittune.replica.cache_api import CacheApi
 from splittune.replica.disk import MemberDisk
 from splittune.replica.member import Member
 from splittune.replica.repair import Repairer
@@ -61,6 +62,8 @@ class _MemberProcess:
         self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
         self._repairer = Repairer(self._member, self._peers)
         self._api = MemberApi(self._member, str(settings.address), lambda: self._status)
+        self._cache_api = CacheApi(disk.directory)
+        self._api.application.add_routes(self._cache_api.list_routes())
         self._disk_error = ""
         self._disk_metrics: dict[str, float] = {}
         self._probe_time = time.monotonic()
@@ -78,6 +81,7 @@ class _MemberProcess:
         runner = web.AppRunner(self._api.application, access_log=None, read_bufsize=2**22)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._member.close)
+            stack.push_async_callback(self._cache_api.cache.close)
             for peer in self._peers:
                 stack.push_async_callback(peer.close)
             await runner.setup()

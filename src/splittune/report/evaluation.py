@@ -1,5 +1,6 @@
 """Perplexity and next-word accuracy of the unsplit model."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cached_property, partial
@@ -10,7 +11,7 @@ import torch
 from splittune.config.model import ComputeSettings
 from splittune.errors import DataError
 from splittune.evaluation.keyboard import Keyboard
-from splittune.evaluation.scoring import score_batch
+from splittune.evaluation.scoring import score_samples
 from splittune.evaluation.sums import Evaluation, EvaluationSums
 from splittune.model.backend import use_single_thread
 from splittune.model.batch import TokenBatch, build_token_batch
@@ -40,13 +41,22 @@ class Evaluator:
     def evaluate_all(
         self, weight_sets: Sequence[torch.Tensor | None], batches: Sequence[TokenBatch]
     ) -> list[Evaluation]:
+        return [
+            sum(sums, EvaluationSums()).compute_evaluation()
+            for sums in self.score_samples(weight_sets, batches)
+        ]
+
+    def score_samples(
+        self, weight_sets: Sequence[torch.Tensor | None], batches: Sequence[TokenBatch]
+    ) -> list[list[EvaluationSums]]:
+        """Return each sample's sums, for each of `weight_sets`."""
         if not batches:
             raise DataError("the evaluation data has no samples; add at least one message with text")
         score = partial(self._score_batch, self._keyboard)
         # One thread for each batch: threads that share an operation stall each other on a busy machine.
         with open_task_pool(MAX_THREAD_COUNT) as executor:
             sum_sets = [executor.map(partial(score, weights), batches) for weights in weight_sets]
-            return [sum(sums, EvaluationSums()).compute_evaluation() for sums in sum_sets]
+            return [list(itertools.chain.from_iterable(sums)) for sums in sum_sets]
 
     @use_single_thread()
     def suggest_words(self, weights: torch.Tensor | None, texts: Sequence[str]) -> list[list[str]]:
@@ -72,8 +82,8 @@ class Evaluator:
 
     def _score_batch(
         self, keyboard: Keyboard, weights: torch.Tensor | None, batch: TokenBatch
-    ) -> EvaluationSums:
-        return score_batch(self._phone.head, keyboard, self._compute_final_hidden(weights, batch), batch)
+    ) -> list[EvaluationSums]:
+        return score_samples(self._phone.head, keyboard, self._compute_final_hidden(weights, batch), batch)
 
     def _compute_final_hidden(self, weights: torch.Tensor | None, batch: TokenBatch) -> torch.Tensor:
         if weights is None:

@@ -5,7 +5,7 @@ import itertools
 import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,16 +14,17 @@ import numpy as np
 import torch
 
 from splittune.config.data import DataFileSettings, SampleSettings
-from splittune.evaluation.sums import Evaluation
+from splittune.evaluation.sums import Evaluation, EvaluationSums
 from splittune.files import replace_file
 from splittune.ledger.client import Ledger
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.model.task_pool import open_task_pool
-from splittune.phone.data.batches import group_samples, tokenize_messages
-from splittune.phone.data.reader import iterate_messages, read_messages
+from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
+from splittune.phone.data.reader import iterate_rows
 from splittune.report.evaluation import Evaluator
 from splittune.report.overlap import measure_overlap
+from splittune.report.user_sums import UserKey, UserSums
 from splittune.run.directory import RunDirectory
 
 HELD_OUT_FILE_NAME = "held_out.jsonl"
@@ -37,6 +38,8 @@ MAX_PROMPT_CHARACTERS = 24
 
 Item = TypeVar("Item")
 Messages = Mapping[str, Collection[str]]
+Locales = Mapping[str, Sequence[str]]
+"""The locale of each of a user's messages. Users without any may be absent."""
 
 
 @dataclass(frozen=True)
@@ -44,10 +47,27 @@ class HeldOutText:
     messages: Messages
     training_overlap: float | None
     """The result of `measure_overlap`, or None if the training text is unknown."""
+    locales: Locales = field(default_factory=dict)
 
     def compute_digest(self) -> str:
         """Return a SHA-256 of the messages, in which their order and their users do not matter."""
         return hashlib.sha256(msgspec.json.encode(sorted(iterate_texts(self.messages)))).hexdigest()
+
+
+@dataclass(frozen=True)
+class EvaluationBatches:
+    batches: list[TokenBatch]
+    samples: list[tuple[UserKey, Sample]]
+    """In the order of `batches`."""
+
+    def sum_by_user(self, evaluator: Evaluator, weight_sets: Sequence[torch.Tensor | None]) -> list[UserSums]:
+        results = []
+        for sample_sums in evaluator.score_samples(weight_sets, self.batches):
+            user_sums = defaultdict[UserKey, EvaluationSums](EvaluationSums)
+            for (key, _), sums in zip(self.samples, sample_sums, strict=True):
+                user_sums[key] += sums
+            results.append(dict(sorted(user_sums.items())))
+        return results
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,44 +79,68 @@ class Suggestion:
     """The word that most often follows the prompt in the held-out text."""
 
 
-def write_messages(path: Path, messages: Messages) -> None:
+def write_messages(path: Path, messages: Messages, locales: Locales | None = None) -> None:
     """Write JSON Lines with the default column names."""
-    rows_by_user = ([{"user": user, "text": text} for text in texts] for user, texts in messages.items())
+    rows_by_user = (
+        [
+            {"user": user, "text": text} | ({"locale": locale} if locale else {})
+            for text, locale in _pair_locales(texts, (locales or {}).get(user))
+        ]
+        for user, texts in messages.items()
+    )
     replace_file(path, map(msgspec.json.Encoder().encode_lines, rows_by_user))
+
+
+def _pair_locales(texts: Collection[str], locales: Sequence[str] | None) -> Iterator[tuple[str, str]]:
+    return zip(texts, locales or itertools.repeat(""), strict=False)
 
 
 def iterate_texts(messages: Messages) -> Iterator[str]:
     return itertools.chain.from_iterable(messages.values())
 
 
+def read_held_out_file(path: Path, settings: DataFileSettings) -> HeldOutText:
+    messages: dict[str, list[str]] = {}
+    locales: dict[str, list[str]] = {}
+    for user, text, locale in iterate_rows(path, settings):
+        messages.setdefault(user, []).append(text)
+        locales.setdefault(user, []).append(locale)
+    return HeldOutText(messages, None, locales)
+
+
 def read_held_out(run: RunDirectory, path: Path | None, settings: DataFileSettings) -> HeldOutText | None:
     """Return the text of `path`, or by default the text that the run's simulation was evaluated on."""
     if path is not None:
-        messages = read_messages(path, settings)
+        text = read_held_out_file(path, settings)
     elif (run.path / HELD_OUT_FILE_NAME).exists():
-        messages = read_messages(run.path / HELD_OUT_FILE_NAME, DataFileSettings())
+        text = read_held_out_file(run.path / HELD_OUT_FILE_NAME, DataFileSettings())
     else:
         return None
     if not (run.path / TRAINING_TEXT_PATH).exists():
-        return HeldOutText(messages, None)
-    training_texts = (text for _, text in iterate_messages(run.path / TRAINING_TEXT_PATH, DataFileSettings()))
-    return HeldOutText(messages, measure_overlap(iterate_texts(messages), training_texts))
+        return text
+    training_texts = (row.text for row in iterate_rows(run.path / TRAINING_TEXT_PATH, DataFileSettings()))
+    return replace(text, training_overlap=measure_overlap(iterate_texts(text.messages), training_texts))
 
 
 def build_evaluation_batches(
-    messages: Messages, spec: ModelSpec, settings: SampleSettings
-) -> list[TokenBatch]:
+    held_out: HeldOutText, spec: ModelSpec, settings: SampleSettings
+) -> EvaluationBatches:
     """Each message is evaluated alone, so that the figures do not depend on the run's `pack`."""
     tokenizer = load_tokenizer(spec)
     settings = replace(settings, pack=False)
-    samples = [
-        sample
-        for texts in messages.values()
-        for sample in tokenize_messages(texts, tokenizer, spec, settings)
-    ]
+    samples: list[tuple[UserKey, Sample]] = []
+    for user_index, user in enumerate(sorted(held_out.messages)):
+        user_samples = [
+            (locale, sample)
+            for text, locale in _pair_locales(held_out.messages[user], held_out.locales.get(user))
+            for sample in tokenize_messages([text], tokenizer, spec, settings)
+        ]
+        token_count = sum(len(sample) - 1 for _, sample in user_samples)
+        samples += [(UserKey(user_index, locale, token_count), sample) for locale, sample in user_samples]
     # Any few batches then represent all users.
     random.Random(0).shuffle(samples)
-    return [build_token_batch(batch) for batch in group_samples(samples, settings)]
+    batches = group_samples([sample for _, sample in samples], settings)
+    return EvaluationBatches(list(map(build_token_batch, batches)), samples)
 
 
 def _select_evenly(items: Sequence[Item], count: int) -> list[Item]:
@@ -144,7 +188,10 @@ def select_prompts(messages: Messages) -> dict[str, str]:
 
 
 def build_suggestions(
-    evaluator: Evaluator, initial_weights: torch.Tensor | None, weights: torch.Tensor, messages: Messages
+    evaluator: Evaluator,
+    initial_weights: torch.Tensor | None,
+    weights: torch.Tensor | None,
+    messages: Messages,
 ) -> list[Suggestion]:
     prompts = select_prompts(messages)
     with open_task_pool(2) as pool:

@@ -13,6 +13,7 @@ from splittune.ledger.records import RunStatus
 from splittune.model.spec import ModelSpec
 from splittune.protocol.manifest import RunManifest
 from splittune.report import charts
+from splittune.report.group_table import build_group_table
 from splittune.report.held_out import Suggestion
 from splittune.report.quality import PERPLEXITY_LABELS
 from splittune.report.records import PACING_COUNTER_NAME, select_refusal_counts
@@ -95,7 +96,7 @@ def _render_charts(data: ReportData) -> dict[str, str]:
                 for code in select_refusal_counts(timeline.sum_counters())
             },
             "evictions": {
-                "Evicted phones": get_increases("reference_evicted_phones_total"),
+                "Refused writes": get_increases("reference_refused_writes_total"),
                 "Misses": get_increases("reference_mismatches_total"),
                 "Refreshes": get_increases("reference_refreshes_total"),
             },
@@ -133,6 +134,7 @@ def render_page(data: ReportData) -> str:
         images=_render_charts(data),
         settings=flatten_settings(data.manifest.settings),
         perplexity_title=PERPLEXITY_LABELS[data.summary.evaluation_source],
+        group_table=build_group_table(data.summary.groups),
         counters=counters,
         paced_step_count=counters[PACING_COUNTER_NAME] if counters else 0,
     )

@@ -5,8 +5,6 @@ import json
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-import torch
-
 from splittune.config.model import ComputeSettings
 from splittune.evaluation.sums import Evaluation
 from splittune.files import replace_file
@@ -25,14 +23,14 @@ from splittune.report.held_out import (
     evaluate_versions,
 )
 from splittune.report.page import ReportData, render_page
-from splittune.report.quality import get_federated_quality, measure_held_out_quality, read_initial_weights
+from splittune.report.quality import get_federated_quality
 from splittune.report.records import group_record_copies, is_foreign_history, read_history_run_id
 from splittune.report.rounds import summarize_rounds
+from splittune.report.subjects import evaluate_subjects, read_run_subjects
 from splittune.report.summary import Summary, build_summary
 from splittune.report.timeline import build_timeline
 from splittune.report.traffic import TrafficTotals
-from splittune.report.verdicts import record_verdict
-from splittune.report.version_selection import select_version
+from splittune.report.user_sums import write_user_sums
 from splittune.run.directory import RunDirectory
 from splittune.run.privacy_guarantee import read_privacy_guarantee
 
@@ -51,7 +49,6 @@ def write_report(
 ) -> Summary:
     """Evaluate the adapters that `export` writes, and summarize the records under `record_directories`."""
     settings = run.bundle.manifest.settings
-    has_initial_adapter = run.server_configuration.has_initial_adapter
     with run.open_ledger() as ledger:
         record_copies = group_record_copies(record_directories, ledger)
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -61,26 +58,25 @@ def write_report(
     with run.open_ledger() as ledger:
         status = ledger.read_status()
         shard_counts = ledger.read_traffic()
-        selection = select_version(ledger, settings.evaluation)
+        subjects = read_run_subjects(run, ledger, spec)
+        selection = subjects.selection
         rounds = {stream: summarize_rounds(ledger.iterate_rounds(stream)) for stream in Stream}
         if held_out is None:
-            quality = get_federated_quality(selection, has_initial_adapter)
+            quality = get_federated_quality(selection, run.has_initial_adapter())
         else:
             evaluator = Evaluator(spec, ComputeSettings(device=device))
-            initial_weights = read_initial_weights(ledger, has_initial_adapter)
-            batches = build_evaluation_batches(held_out.messages, spec, settings.samples)
-            weights = torch.tensor(selection.adapters.weights)
+            text = build_evaluation_batches(held_out, spec, settings.samples)
+            compared_weights = (subjects.starts[-1].weights, subjects.selected.weights)
             with open_task_pool(2) as pool:
                 pending_suggestions = pool.submit(
-                    build_suggestions, evaluator, initial_weights, weights, held_out.messages
+                    build_suggestions, evaluator, *compared_weights, held_out.messages
                 )
                 pending_curve = pool.submit(
-                    evaluate_versions, evaluator, ledger, status.version_number, batches
+                    evaluate_versions, evaluator, ledger, status.version_number, text.batches
                 )
-                quality = measure_held_out_quality(
-                    evaluator, batches, held_out.training_overlap, selection, initial_weights
-                )
-                record_verdict(run, selection, quality)
+                sums = evaluate_subjects([*subjects.starts, subjects.selected], text, lambda _: evaluator)
+                write_user_sums(output_directory, held_out.compute_digest(), sums[-1])
+                quality, _ = subjects.record_quality(sums, held_out)
                 on_progress("Evaluating", 0.7)
             curve = pending_curve.result()
             suggestions = pending_suggestions.result()

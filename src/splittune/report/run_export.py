@@ -29,7 +29,7 @@ def export_selection(
     manifest = run.bundle.manifest
     revision = manifest.model_revision
     guarantee = read_privacy_guarantee(run)
-    start = "an initial adapter" if run.server_configuration.has_initial_adapter else "the base model"
+    start = "an initial adapter" if run.has_initial_adapter() else "the base model"
     facts = [
         f"Run: `{manifest.run_id}`, which started from {start}.",
         f"Version: {selection.describe_version()}.",

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from splittune.evaluation.groups import GroupResult
 from splittune.evaluation.results import CandidateResult
 from splittune.ledger.records import RunStatus, Stream
 from splittune.model.spec import ModelSpec
@@ -98,6 +99,8 @@ class Summary:
     base_end_of_message_accuracy: float | None
     initial_end_of_message_accuracy: float | None
     end_of_message_accuracy: float | None
+    groups: tuple[GroupResult, ...] = ()
+    """The export against the run's start: for all users, each locale, and light and heavy users."""
     federated_results: tuple[CandidateResult, ...]
     is_worse_than_start: bool
     """Of the run's latest version, even if an earlier one was exported."""
@@ -175,6 +178,7 @@ def build_summary(
         evaluation_source=quality.source,
         evaluation_token_count=quality.tuned.token_count if quality.tuned else 0,
         **figures,
+        groups=quality.groups,
         federated_results=selection.federated.results,
         is_worse_than_start=quality.is_worse_than_start,
         warnings=quality.warnings,

@@ -140,7 +140,9 @@ class TrafficTotals:
                     commits[event.attempt_id] = event
                     sync_bytes = 0
                 case StepEndEvent():
-                    self._add_step_part(event, {"cut_gradient": event.cut_gradient_bytes})
+                    self._add_step_part(
+                        event, {"cut_gradient": event.cut_gradient_bytes, "audit": event.audit_bytes}
+                    )
                 case PhoneUpdateEvent():
                     self.payload_bytes["adapter_gradient"][event.epoch_index] += event.frame_bytes
                 case ReceiptEvent():
@@ -160,13 +162,11 @@ class TrafficTotals:
 
     def _add_commit(self, event: CommitEvent, sync_bytes: int) -> None:
         sizes = {kind.name.lower(): event.frame_bytes[kind] for kind in TensorKind}
-        self._add_step_part(
-            event, sizes | {"adapter_gradient": event.adapter_gradient_bytes, "adapter_sync": sync_bytes}
-        )
+        self._add_step_part(event, sizes | {"adapter_gradient": 0, "audit": 0, "adapter_sync": sync_bytes})
         self.activation_errors.append(event.activation_error)
 
     def _add_step_part(self, event: CommitEvent | StepEndEvent, sizes: dict[str, int]) -> None:
-        for name, byte_count in (sizes | {"audit": event.audit_bytes}).items():
+        for name, byte_count in sizes.items():
             self.payload_bytes[name][event.epoch_index] += byte_count
         self.compute_seconds += event.compute_seconds
         self.codec_seconds += event.codec_seconds

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Sequence
 from typing import Any
 
@@ -12,6 +13,7 @@ from splittune.errors import (
     LogNotFoundError,
     NotLeaderError,
     ObjectLostError,
+    RunNotFoundError,
     StaleBlobError,
     StoreUnavailableError,
 )
@@ -30,19 +32,22 @@ from splittune.rpc.watermark import Watermark
 
 class _CommandConnection(StandaloneConnection):
     def __init__(self, access: RunAccess, resources: contextlib.ExitStack, is_read_only: bool) -> None:
-        super().__init__(open_node(access.store, access.run_id, access.manifest), self._find_remote_call)
+        super().__init__(
+            open_node(access.store, access.run_id, access.manifest, log_id=access.log_id),
+            self.find_remote_call,
+        )
         self._access = access
         self._resources = resources
         self._is_read_only = is_read_only
         self._transport = Transport(access.signing_key, Watermark())
         self._leader: AggregatorContact | None = None
 
-    async def call_operation(self, operation: Operation[..., Any], args: Sequence[Any]) -> Any:
+    async def call_operation(self, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]) -> Any:
         if self._is_read_only and operation.kind is OperationKind.COMMAND:
             raise ConfigurationError(
                 "the run's store is of an older release; start an aggregator to upgrade it"
             )
-        return await super().call_operation(operation, args)
+        return await super().call_operation(operation, run_id, args)
 
     def close(self) -> None:
         if not self._loop.is_closed():
@@ -50,7 +55,7 @@ class _CommandConnection(StandaloneConnection):
         super().close()
         self._resources.close()
 
-    async def _find_remote_call(self, node: LedgerNode) -> RemoteCall | None:
+    async def find_remote_call(self, node: LedgerNode) -> RemoteCall | None:
         if self._leader is None:
             # The node reports a store that is missing or damaged.
             with contextlib.suppress(
@@ -60,16 +65,19 @@ class _CommandConnection(StandaloneConnection):
                     contact = aggregation.decode_address(address)
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         await verify_leader(self._transport, node.stores, contact)
-                        manifest = await self._call_leader(contact, lifecycle.read_manifest, ())
-                    require_manifest(node.run_id, manifest, self._access.manifest)
+                        with contextlib.suppress(RunNotFoundError):
+                            stored = await self._call_leader(
+                                contact, lifecycle.read_manifest, node.run_id, ()
+                            )
+                            require_manifest(node.run_id, stored, self._access.manifest)
                     self._leader = contact
         leader = self._leader
-        return None if leader is None else lambda operation, args: self._call_leader(leader, operation, args)
+        return None if leader is None else functools.partial(self._call_leader, leader)
 
     async def _call_leader(
-        self, contact: AggregatorContact, operation: Operation[..., Any], args: Sequence[Any]
+        self, contact: AggregatorContact, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]
     ) -> Any:
-        path, body = aggregation.LEDGER_PATH + operation.name, operation.encode_arguments(args)
+        path, body = aggregation.LEDGER_PATH + operation.name, operation.encode_arguments(run_id, args)
         try:
             reply = await self._transport.send_request(
                 contact,
@@ -84,6 +92,12 @@ class _CommandConnection(StandaloneConnection):
             self._leader = None
             raise NotLeaderError(str(error)) from None
         return operation.decode_result(reply)
+
+
+def has_leader(access: RunAccess) -> bool:
+    """Return whether an aggregator answers as the leader of the run's log."""
+    with contextlib.closing(_CommandConnection(access, contextlib.ExitStack(), True)) as connection:
+        return connection.run_coroutine(connection.find_remote_call(connection.node)) is not None
 
 
 def open_command_ledger(

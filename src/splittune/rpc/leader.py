@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import secrets
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -30,6 +32,8 @@ MIN_STORE_INTERVAL_SECONDS = 0.25
 MAX_STORE_INTERVAL_SECONDS = 5.0
 MAX_FLEET_STORE_READS_PER_SECOND = 10
 """The election needs the store too, so the searching clients must not overload it."""
+STORE_INTERVAL_RATIO = 5
+"""To the duration of the last read. Clients that start together do not know their number."""
 
 
 async def verify_leader(transport: Transport, stores: StoreSet, contact: AggregatorContact) -> None:
@@ -63,14 +67,16 @@ class LeaderClient:
         self.client_count = 1
         self._open_stores = open_stores
         self._search: asyncio.Task[None] | None = None
+        self._probes: dict[AggregatorContact, asyncio.Task[None]] = {}
         self._attempts: set[asyncio.Timeout] = set()
+        self._reply_count = 0
         self._failure: Exception = StoreUnavailableError("no aggregator runs")
         self._rollback: Exception | None = None
 
     async def close(self) -> None:
-        if self._search is not None:
-            self._search.cancel()
-            await asyncio.wait([self._search])
+        for task in filter(None, (self._search, *self._probes.values())):
+            task.cancel()
+            await asyncio.wait([task])
         await self.transport.close()
 
     async def call_method(
@@ -79,9 +85,10 @@ class LeaderClient:
         body = await self.send_request(method.path, aggregation.encode_message(request), timeout_seconds)
         return aggregation.decode_message(body, method.reply_type)
 
-    async def call_operation(self, operation: Operation[..., Reply], *arguments: Any) -> Reply:
+    async def call_operation(self, operation: Operation[..., Reply], run_id: bytes, *arguments: Any) -> Reply:
         path = aggregation.LEDGER_PATH + operation.name
-        return operation.decode_result(await self.send_request(path, operation.encode_arguments(arguments)))
+        body = operation.encode_arguments(run_id, arguments)
+        return operation.decode_result(await self.send_request(path, body))
 
     async def send_request(self, path: str, body: bytes, timeout_seconds: float | None = None) -> bytes:
         """Repeat the request until a leader answers. So it must be idempotent.
@@ -106,7 +113,9 @@ class LeaderClient:
             try:
                 async with asyncio.timeout(None) as attempt:
                     self._attempts.add(attempt)
-                    return await self.transport.send_request(self.leader, path, body)
+                    reply = await self.transport.send_request(self.leader, path, body)
+                    self._reply_count += 1
+                    return reply
             except TimeoutError:
                 return None
             except (ObjectLostError, StaleBlobError):
@@ -153,23 +162,41 @@ class LeaderClient:
             while self._attempts:
                 self._attempts.pop().reschedule(0.0)
 
-    async def _wait_between_store_reads(self) -> None:
+    async def _wait_between_store_reads(self, read_seconds: float = 0.0) -> None:
         interval_seconds = max(
-            self.client_count / MAX_FLEET_STORE_READS_PER_SECOND, MIN_STORE_INTERVAL_SECONDS
+            self.client_count / MAX_FLEET_STORE_READS_PER_SECOND,
+            STORE_INTERVAL_RATIO * read_seconds,
+            MIN_STORE_INTERVAL_SECONDS,
         )
         await asyncio.sleep(min(interval_seconds, MAX_STORE_INTERVAL_SECONDS) * random.uniform(0.5, 1.0))
 
     async def _probe_until_leader(self, contact: AggregatorContact) -> AggregatorContact:
+        reply_count = self._reply_count
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            if contact == self.leader and self._reply_count > reply_count:
+                return contact
+            if contact == self.leader and self._attempts:
+                # A request in progress serves as the probe, which would cost a slow leader a handshake.
+                continue
+            if contact not in self._probes:
+                self._probes[contact] = suppress_exception_log(asyncio.create_task(self._send_probe(contact)))
+            # A probe outlasts the search, because cancelling it would close its connection.
+            await asyncio.wait([probe := self._probes[contact]])
             try:
-                async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                    await self.transport.call_method(contact, aggregation.CONFIRM_LEADERSHIP, None)
+                probe.result()
                 return contact
             except (StoreUnavailableError, LedgerRollbackError) as error:
                 self._record_failure(error)
             except TimeoutError:
                 pass
+
+    async def _send_probe(self, contact: AggregatorContact) -> None:
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                await self.transport.call_method(contact, aggregation.CONFIRM_LEADERSHIP, None)
+        finally:
+            del self._probes[contact]
 
     async def _watch_store(self, known: set[AggregatorContact]) -> AggregatorContact:
         """Return a leader that is not in `known`."""
@@ -179,8 +206,10 @@ class LeaderClient:
             stores = self._open_stores()
             stack.push_async_callback(stores.close)
             while True:
+                start_time, end_time = time.monotonic(), math.inf
                 try:
                     address = (await read_tip(stores)).address
+                    end_time = time.monotonic()
                     if address and (contact := aggregation.decode_address(address)) not in known:
                         async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                             await verify_leader(self.transport, stores, contact)
@@ -189,4 +218,4 @@ class LeaderClient:
                     self._record_failure(error)
                 except TimeoutError:
                     pass
-                await self._wait_between_store_reads()
+                await self._wait_between_store_reads(min(end_time, time.monotonic()) - start_time)

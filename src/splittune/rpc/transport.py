@@ -13,6 +13,7 @@ from splittune.errors import (
     NotLeaderError,
     ObjectLostError,
     RefusalError,
+    RunNotFoundError,
     SplittuneError,
     StaleBlobError,
     StoreUnavailableError,
@@ -23,13 +24,13 @@ from splittune.protocol.aggregation import AggregatorContact, ErrorReply, Method
 from splittune.rpc.watermark import Watermark, decode_position, encode_position
 
 ERROR_STATUS = 422
-MAX_CONNECTION_COUNT = 64
+MAX_CONNECTION_COUNT = 256
 """To one aggregator. Each request in progress needs its own."""
 _ERROR_TYPES: dict[str, type[SplittuneError]] = {
     error_type.__name__: error_type
     for error_type in (
         *(NotLeaderError, ObjectLostError, StaleBlobError, StoreUnavailableError, LedgerRollbackError),
-        *(DamagedWeightsError, ConfigurationError, FrameError, SplittuneError),
+        *(DamagedWeightsError, RunNotFoundError, ConfigurationError, FrameError, SplittuneError),
     )
 }
 """The classes that a reply preserves. Subclasses come first."""
@@ -42,8 +43,9 @@ class AggregatorGoneError(StoreUnavailableError):
 class Transport:
     """Use it on one event loop. After StoreUnavailableError, a request's outcome is unknown."""
 
-    def __init__(self, signing_key: bytes, watermark: Watermark) -> None:
+    def __init__(self, signing_key: bytes, watermark: Watermark, *, is_shard: bool = False) -> None:
         self.watermark = watermark
+        self._sender_headers = {aggregation.SHARD_HEADER: "1"} if is_shard else {}
         self._signing_key = signing_key
         self._session: aiohttp.ClientSession | None = None
 
@@ -89,6 +91,7 @@ class Transport:
                 headers={
                     "Authorization": aggregation.build_authorization(self._signing_key, contact),
                     aggregation.POSITION_HEADER: encode_position(position),
+                    **self._sender_headers,
                 },
                 ssl=_get_fingerprint(contact.certificate_digest),
                 allow_redirects=False,

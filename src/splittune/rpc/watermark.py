@@ -1,8 +1,13 @@
-"""The latest position of the log that a server has seen. It outlasts a restart, and the log's storage."""
+"""What a server has seen of the log: its latest position, and the revoked phones.
 
+Both outlast a restart, and the log's storage.
+"""
+
+import binascii
 import contextlib
 import logging
 import os
+import re
 import threading
 import zlib
 from pathlib import Path
@@ -18,42 +23,59 @@ MIN_SAVE_INTERVAL_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
-def encode_position(position: LogPosition | None) -> str:
+class LedgerPosition(LogPosition, frozen=True):
+    generation: int = 0
+    """Of the deployment. It counts before the index."""
+
+
+def encode_position(position: LedgerPosition | None) -> str:
     return msgspec.json.encode(position).decode()
 
 
-def decode_position(text: str) -> LogPosition | None:
-    return msgspec.json.decode(text, type=LogPosition | None)
+def decode_position(text: str) -> LedgerPosition | None:
+    return msgspec.json.decode(text, type=LedgerPosition | None)
 
 
-def read_watermark(path: Path, run_id: bytes) -> LogPosition | None:
-    """Return None for a file that is missing, damaged or of another run, which must not halt this one."""
+def read_watermark(path: Path, log_id: bytes) -> LedgerPosition | None:
+    """Return None for a file that is missing, damaged or of another log, which must not halt this one."""
     with contextlib.suppress(OSError, *DECODE_ERRORS):
         checksum, content = msgspec.json.decode(path.read_bytes(), type=tuple[int, msgspec.Raw])
-        if checksum == zlib.crc32(run_id + bytes(content)):
-            return msgspec.json.decode(content, type=LogPosition)
+        if checksum == zlib.crc32(log_id + bytes(content)):
+            return msgspec.json.decode(content, type=LedgerPosition)
     return None
 
 
 class Watermark:
-    """Every request carries `position`, and the leader halts the run if its log lacks it.
+    """Every request carries `position`, and the leader halts the deployment if its log lacks it.
 
     A thread saves it, so that a disk that is full, read-only or hung delays nothing.
     """
 
-    def __init__(self, path: Path | None = None, run_id: bytes = b"") -> None:
-        self.position = read_watermark(path, run_id) if path else None
-        self._run_id = run_id
+    def __init__(self, path: Path | None = None, log_id: bytes = b"") -> None:
+        self.position = read_watermark(path, log_id) if path else None
+        self.is_current = False
+        """Whether a position was recorded since this process started."""
+        self._revocations_path = path and path.with_name(f"revoked-phones-{log_id.hex()}")
+        self.revoked_phone_ids = _read_phone_ids(self._revocations_path)
+        self._unsaved_phone_ids: list[bytes] = []
+        self._log_id = log_id
         self._has_changed = threading.Event()
         self._is_closed = threading.Event()
         self._writer = threading.Thread(target=self._save_changes, args=[path], daemon=True)
         if path:
             self._writer.start()
 
-    def record_position(self, position: LogPosition | None) -> None:
+    def record_position(self, position: LedgerPosition | None) -> None:
         """`position` is committed, in a log that was checked against this watermark."""
-        if position is not None and (self.position is None or position.index > self.position.index):
+        self.is_current |= position is not None
+        if position is not None and (self.position is None or _is_later(position, self.position)):
             self.position = position
+            self._has_changed.set()
+
+    def record_revocations(self, phone_ids: set[bytes]) -> None:
+        if new_ids := phone_ids - self.revoked_phone_ids:
+            self.revoked_phone_ids |= new_ids
+            self._unsaved_phone_ids += new_ids
             self._has_changed.set()
 
     def close(self, timeout_seconds: float = 0.5) -> None:
@@ -72,6 +94,9 @@ class Watermark:
                 if (position := self.position) != saved:
                     self._write_file(path, position)
                     saved = position
+                if self._revocations_path and (phone_ids := self._unsaved_phone_ids.copy()):
+                    _append_phone_ids(self._revocations_path, phone_ids)
+                    del self._unsaved_phone_ids[: len(phone_ids)]
             except OSError as error:
                 if not has_warned:
                     logger.warning("cannot save the watermark to %s: %s", path, error.strerror)
@@ -80,15 +105,35 @@ class Watermark:
                 return
             self._is_closed.wait(MIN_SAVE_INTERVAL_SECONDS)
 
-    def _write_file(self, path: Path, position: LogPosition | None) -> None:
+    def _write_file(self, path: Path, position: LedgerPosition | None) -> None:
         """The aggregators of one machine may share the file, which then has the latest of their positions."""
-        stored = read_watermark(path, self._run_id)
-        if position is None or (stored is not None and stored.index > position.index):
+        stored = read_watermark(path, self._log_id)
+        if position is None or (stored is not None and _is_later(stored, position)):
             return
         content = msgspec.json.encode(position)
         own_path = path.with_suffix(f".{os.getpid()}")
         path.parent.mkdir(parents=True, exist_ok=True)
         replace_file(
-            own_path, msgspec.json.encode((zlib.crc32(self._run_id + content), msgspec.Raw(content)))
+            own_path, msgspec.json.encode((zlib.crc32(self._log_id + content), msgspec.Raw(content)))
         )
         own_path.replace(path)
+
+
+def _read_phone_ids(path: Path | None) -> set[bytes]:
+    """The delimiters exclude a line that was cut off."""
+    with contextlib.suppress(OSError):
+        values = re.findall(rb"\[((?:[0-9a-f]{2})+)]", path.read_bytes()) if path else []
+        return set(map(binascii.unhexlify, values))
+    return set()
+
+
+def _append_phone_ids(path: Path, phone_ids: list[bytes]) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("a") as file:
+        file.writelines(f"[{phone_id.hex()}]\n" for phone_id in phone_ids)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _is_later(position: LedgerPosition, other: LedgerPosition) -> bool:
+    return (position.generation, position.index) > (other.generation, other.index)

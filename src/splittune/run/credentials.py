@@ -7,17 +7,13 @@ import secrets
 from splittune.errors import FrameError, RefusalCode, RefusalError
 from splittune.ledger.records import Stream
 from splittune.protocol.messages import Receipt, VersionStamp
+from splittune.protocol.phone_ids import PHONE_ID_BYTES
 
-PHONE_ID_BYTES = 16
 SIGNATURE_BYTES = 16
 RETIREMENT_PROOF_BYTES = 8
 # Phones store signatures, so these tags never change. None is a prefix of another.
 _RECEIPT_TAGS = {Stream.SHARD: b"receipt", Stream.PHONE: b"update receipt"}
 _VERSION_TAGS = {Stream.PHONE: b"version", Stream.SHARD: b"shard version"}
-
-
-def derive_phone_id(enrolment_key: bytes) -> bytes:
-    return hashlib.sha256(enrolment_key).digest()[:PHONE_ID_BYTES]
 
 
 def create_secret() -> str:

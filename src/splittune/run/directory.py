@@ -17,7 +17,7 @@ from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS, get_partial_path, read_text_file, replace_file, sync_directory
 from splittune.ledger.client import Ledger
 from splittune.protocol.enrolment_file import ENROLMENT_FILE_NAME, read_enrolment_file, write_enrolment_file
-from splittune.protocol.manifest import PhoneBundle, read_phone_bundle, write_phone_bundle
+from splittune.protocol.manifest import PhoneBundle, RunManifest, read_phone_bundle, write_phone_bundle
 from splittune.rpc.access import RunAccess
 from splittune.rpc.commands import open_command_ledger
 from splittune.run.certificates import find_authority, is_issued_by
@@ -33,18 +33,20 @@ class ServerConfiguration(msgspec.Struct, frozen=True, kw_only=True):
     enrolment_secret_hash: str
     admin_secret_hash: str
     store: StoreSettings
+    log_id: str = ""
+    """The ID of the first run in the deployment's log, unless that is this directory's run."""
     has_initial_adapter: bool = False
+    """Of the log's first run, if release 0.4.0 or earlier created it."""
     package_urls: tuple[str, ...] = ()
-    enrolment_url: str = ""
-    """Where the phones of earlier runs find this run's enrolment file, if not on a shard."""
     inherited_filter_seed: bytes = b""
+    """Set in a chain of runs from release 0.4.0 or earlier, each of which had its own `signing_key`."""
     prior_digest: str = ""
     """Of the `package.prior_file` that the package was built with. Absent up to release 0.3.0."""
     calibration_digest: str = ""
     """Likewise, of the profile's `calibration_file`."""
 
     def get_filter_seed(self) -> bytes:
-        """Return the secret behind the keys of the phones' phrase filters. `init --after` keeps it."""
+        """Return the secret behind the keys of the phones' phrase filters."""
         return self.inherited_filter_seed or hmac.digest(
             self.signing_key, b"seed of phrase filters", "sha256"
         )
@@ -130,9 +132,10 @@ class RunDirectory:
                 raise ConfigurationError(f"a new run would overwrite {path}; choose a new directory")
 
     def begin_initialization(self) -> None:
-        """Create the manifest's partial file as a marker. Writing the manifest removes it atomically."""
+        """Create the manifest's partial file as an empty marker. It becomes the manifest at the end."""
         self.phone_path.mkdir(parents=True, exist_ok=True)
         get_partial_path(self.manifest_path).touch(mode=0o600)
+        os.truncate(get_partial_path(self.manifest_path), 0)
         sync_directory(self.phone_path)
         for path in (self.certificate_path, self.admin_secret_path):
             path.parent.mkdir(mode=0o700, exist_ok=True)
@@ -155,6 +158,11 @@ class RunDirectory:
                 f"{path} has format version {configuration.format_version}; upgrade splittune"
             )
         return configuration
+
+    def has_initial_adapter(self, manifest: RunManifest | None = None) -> bool:
+        """`manifest` is that of another run of the deployment."""
+        stated = (manifest or self.bundle.manifest).has_initial_adapter
+        return self.server_configuration.has_initial_adapter if stated is None else stated
 
     def resolve_store(self, settings: StoreSettings) -> StoreSettings:
         """A relative path starts at this directory, wherever the directory is moved."""
@@ -197,18 +205,27 @@ class RunDirectory:
 
     @property
     def ledger_access(self) -> RunAccess:
-        configuration, bundle = self.server_configuration, self.bundle
+        return self.build_access(self.bundle)
+
+    def build_access(self, bundle: PhoneBundle) -> RunAccess:
+        configuration = self.server_configuration
         store = self.resolve_store(configuration.store)
-        return RunAccess(store, bundle.run_id, bundle.manifest_json, configuration.signing_key)
+        return RunAccess(
+            store,
+            bundle.run_id,
+            bundle.manifest_json,
+            configuration.signing_key,
+            bytes.fromhex(configuration.log_id),
+        )
 
     def upgrade_store(self) -> None:
         """Convert the store of an older release. Only a command that is meant to write calls this."""
-        upgrade_store(self.ledger_access.store, self.bundle.run_id)
+        upgrade_store(self.ledger_access.store, self.ledger_access.log_id)
 
     def open_ledger(self) -> Ledger:
         """The store of an older release is read through a temporary copy, which refuses writes."""
         access = self.ledger_access
         with contextlib.ExitStack() as stack:
-            store = stack.enter_context(open_readable_store(access.store, access.run_id))
+            store = stack.enter_context(open_readable_store(access.store, access.log_id))
             readable = dataclasses.replace(access, store=store)
             return open_command_ledger(readable, stack.pop_all(), is_read_only=store != access.store)

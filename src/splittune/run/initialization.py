@@ -1,36 +1,53 @@
 """Creation of a run: its phone package, first adapter version, secrets and certificates."""
 
+import contextlib
+import logging
 import secrets
+import shutil
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-import numpy as np
+import msgspec
 import torch
 
 from splittune.codec.registry import build_profile, create_adapter_codec
 from splittune.codec.weights.builder import build_model_files
 from splittune.codec.weights.package_files import PROFILE_FILE, write_package_files
+from splittune.config.audience import Audience
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
-from splittune.files import compute_file_digest, read_text_file, replace_file
-from splittune.ledger.creation import create_run
+from splittune.errors import LedgerRollbackError
+from splittune.files import (
+    compute_file_digest,
+    get_partial_path,
+    read_text_file,
+    replace_file,
+    sync_directory,
+)
+from splittune.ledger.creation import add_run, create_deployment
 from splittune.model.adapters import initialize_adapters
 from splittune.model.backend import use_threads
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.export import load_initial_adapter
 from splittune.model.spec import inspect_model
 from splittune.processes import release_free_memory, select_thread_count
-from splittune.protocol.enrolment_file import require_http_url, require_no_credentials, write_enrolment_file
+from splittune.protocol.enrolment_file import (
+    read_enrolment_file,
+    require_http_url,
+    require_no_credentials,
+    write_enrolment_file,
+)
 from splittune.protocol.manifest import (
     FILES_DIRECTORY_NAME,
     PhoneBundle,
     RunManifest,
     encode_manifest,
     extract_certificates,
-    write_phone_bundle,
 )
 from splittune.protocol.shard_url import parse_shard_url
+from splittune.rpc.commands import open_command_ledger
+from splittune.run.background_calibration import calibrate_in_background
 from splittune.run.certificates import (
     create_authority,
     create_server_context,
@@ -40,8 +57,12 @@ from splittune.run.certificates import (
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory, ServerConfiguration
 from splittune.run.previous_run import PreviousRun
+from splittune.run.recovery import require_current_store
+from splittune.run.stored_files import store_files
 from splittune.training.clip_norms import measure_clip_norms
 from splittune.training.round_plan import compute_max_round_count, require_private_plan
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -102,45 +123,65 @@ def initialize_run(
     certificates: OperatorCertificates | None = None,
     initial_adapter: Path | None = None,
     previous: PreviousRun | None = None,
+    audience: Audience | None = None,
     on_progress: Callable[[str, float], None] = lambda task, fraction: None,
 ) -> RunDirectory:
-    """Create a run in the store and write its directory. The manifest, written last, marks completion."""
+    """Create a run in the deployment of `previous`, or in a new one, and write its directory.
+
+    The manifest, written last, marks completion.
+    """
     run = RunDirectory(directory)
     run.require_unused()
+    if _has_created_run(run):
+        logger.warning("an interrupted `init` has created this run, so it has that command's options")
+        return _complete_directory(run, previous)
     require_private_plan(settings.training)
     host_names = list(dict.fromkeys([*(parse_shard_url(url).host for url in shard_urls), *extra_host_names]))
     for url in package_urls:
         require_http_url(url)
         require_no_credentials(url)
-    start_weights: np.ndarray | None
     model_revision, prior_digest = None, compute_file_digest(settings.package.prior_file)
     calibration_digest = compute_file_digest(settings.codec.calibrated.calibration_file)
     if previous is None:
         spec = inspect_model(settings.model)
-        start_weights = BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
         profile, model_files = {}, None
     else:
+        store = previous.select_store(store, directory)
+        with previous.directory.open_ledger() as ledger:
+            require_current_store(previous.directory, ledger)
         spec = previous.inspect_model(settings.model)
-        start_weights = previous.weights
-        profile, model_files = previous.read_profile(settings), previous.read_model_files(settings)
+        if previous.has_same_model(spec) and (
+            model_revision := previous.directory.bundle.manifest.model_revision
+        ):
+            # Another `model.name` is only this machine's copy of the Hub model.
+            own = previous.settings.model
+            settings = replace(settings, model=replace(settings.model, name=own.name, revision=own.revision))
+        profile, model_files = (
+            previous.read_profile(settings, spec),
+            previous.read_model_files(settings, spec),
+        )
         if profile:
             calibration_digest = previous.directory.server_configuration.calibration_digest
         if model_files:
             prior_digest = previous.directory.server_configuration.prior_digest
-        if model_revision := previous.directory.bundle.manifest.model_revision:
-            # Another `model.name` is only this machine's copy of the Hub model.
-            settings = replace(settings, model=previous.settings.model)
-    weights = (
-        torch.tensor(start_weights)
-        if initial_adapter is None
-        else load_initial_adapter(spec, initial_adapter)
-    )
-    has_initial_adapter = initial_adapter is not None or previous is not None
+    has_initial_adapter = True
+    if initial_adapter is not None:
+        weights = load_initial_adapter(spec, initial_adapter)
+    elif previous is not None and previous.weights is not None:
+        weights = torch.tensor(previous.weights)
+    else:
+        has_initial_adapter = False
+        weights = torch.tensor(
+            BosConstraint(spec).project_vector(initialize_adapters(spec, settings.seed).numpy())
+        )
     run.begin_initialization()
     authority_pem = _install_certificates(run, host_names, certificates, previous)
 
     with use_threads(select_thread_count(spec.hidden_size)):
-        model_files = model_files or build_model_files(spec, settings, on_progress)
+        with calibrate_in_background(spec, settings, has_initial_adapter, on_progress) as report_progress:
+            # A reused profile needs no calibration.
+            callback = on_progress if profile else report_progress
+            model_files = model_files or build_model_files(spec, settings, callback)
         contents = profile or {PROFILE_FILE: build_profile(settings.codec, spec, on_progress)}
         clip_norms = measure_clip_norms(
             spec, settings.training, weights.numpy() if has_initial_adapter else None
@@ -148,10 +189,15 @@ def initialize_run(
     # The calibration of a 1B model leaves about 18 GB on the heap, and `simulate` then starts its shards.
     release_free_memory()
     files = write_package_files(contents | model_files.contents, run.phone_path / FILES_DIRECTORY_NAME)
+    run.repair_path.unlink(missing_ok=True)
     if model_files.repair is not None:
         replace_file(run.repair_path, model_files.repair)
+    run_id = secrets.token_hex(16)
     manifest = RunManifest(
-        run_id=secrets.token_hex(16),
+        run_id=run_id,
+        deployment_id=previous.directory.bundle.manifest.get_deployment_id() if previous else run_id,
+        audience=audience or Audience(),
+        has_initial_adapter=has_initial_adapter,
         model_digest=spec.digest.hex(),
         model_revision=model_revision or spec.revision,
         eos_token_id=spec.eos_token_id,
@@ -170,40 +216,83 @@ def initialize_run(
     )
     phone_weights = weights[: spec.phone_layout.value_count]
     canonical = create_adapter_codec(settings.codec, spec).quantize(phone_weights.numpy(), None)
-    create_run(
-        run.resolve_store(store),
-        bundle.run_id,
-        bundle.manifest_json,
-        epoch_count=settings.training.epochs,
-        phone_weights=phone_weights.numpy(),
-        shard_weights=weights[len(phone_weights) :].numpy(),
-        phone_canonical=canonical,
-        privacy=settings.training.differential_privacy,
-        max_round_count=compute_max_round_count(settings.training),
-        policy=previous.policy if previous else None,
-    )
-
-    first_secret_hash = hash_secret(bundle.enrolment_secret).hex()
-    if previous is not None:
-        first_secret_hash = previous.directory.server_configuration.enrolment_secret_hash
-        if previous.directory.token_key_path.exists():
-            replace_file(run.token_key_path, previous.directory.token_key_path.read_bytes())
-
-    admin_secret = create_secret()
-    configuration = ServerConfiguration(
-        signing_key=secrets.token_bytes(32),
-        enrolment_secret_hash=first_secret_hash,
-        admin_secret_hash=hash_secret(admin_secret).hex(),
+    configuration = msgspec.structs.replace(
+        _copy_secrets(previous.directory, run) if previous else _create_secrets(run, bundle, store),
         store=store,
-        has_initial_adapter=has_initial_adapter,
         package_urls=tuple(package_urls),
-        enrolment_url=previous.next_run_url if previous else "",
-        inherited_filter_seed=previous.directory.server_configuration.get_filter_seed() if previous else b"",
         prior_digest=prior_digest,
         calibration_digest=calibration_digest,
     )
-    replace_file(run.admin_secret_path, admin_secret.encode())
     run.write_server_configuration(configuration)
     write_enrolment_file(run.enrolment_path, bundle, package_urls)
-    write_phone_bundle(bundle)
-    return run
+    # Phones train as soon as the store has the run, so nothing but a rename may remain to be done.
+    *run_files, _ = bundle.encode_run_files().items()
+    for name, content in run_files:
+        replace_file(run.phone_path / name, content)
+    replace_file(get_partial_path(run.manifest_path), bundle.manifest_json)
+    access = run.build_access(bundle)
+    if previous is None:
+        create_deployment(access.store, access.log_id)
+    else:
+        previous.directory.upgrade_store()
+    with open_command_ledger(access) as ledger:
+        add_run(
+            ledger,
+            bundle.manifest_json,
+            epoch_count=settings.training.epochs,
+            phone_weights=phone_weights.numpy(),
+            shard_weights=weights[len(phone_weights) :].numpy(),
+            phone_canonical=canonical,
+            privacy=settings.training.differential_privacy,
+            max_round_count=compute_max_round_count(settings.training),
+            audience=manifest.audience,
+            **store_files(ledger, run, bundle),
+        )
+    return _complete_directory(run, previous)
+
+
+def _has_created_run(run: RunDirectory) -> bool:
+    """Return whether the deployment has the run whose manifest an interrupted call left in the marker."""
+    marker_path = get_partial_path(run.manifest_path)
+    if not (marker_path.exists() and marker_path.stat().st_size):
+        return False
+    # No phone can know a deployment whose first directory is incomplete, and its store may be a wrong one.
+    if not RunDirectory(run.path).server_configuration.log_id:
+        return False
+    bundle = read_enrolment_file(run.enrolment_path).create_bundle(run.phone_path)
+    with (
+        contextlib.suppress(LedgerRollbackError),
+        open_command_ledger(RunDirectory(run.path).build_access(bundle)) as ledger,
+    ):
+        return any(item.run_id == bundle.run_id for item in ledger.list_runs())
+    return False
+
+
+def _complete_directory(run: RunDirectory, previous: PreviousRun | None) -> RunDirectory:
+    if previous is not None and previous.is_continued:
+        with previous.directory.open_ledger() as ledger:
+            ledger.archive_run()
+    get_partial_path(run.manifest_path).replace(run.manifest_path)
+    sync_directory(run.phone_path)
+    return RunDirectory(run.path)
+
+
+def _create_secrets(run: RunDirectory, bundle: PhoneBundle, store: StoreSettings) -> ServerConfiguration:
+    admin_secret = create_secret()
+    replace_file(run.admin_secret_path, admin_secret.encode())
+    return ServerConfiguration(
+        signing_key=secrets.token_bytes(32),
+        enrolment_secret_hash=hash_secret(bundle.enrolment_secret).hex(),
+        admin_secret_hash=hash_secret(admin_secret).hex(),
+        store=store,
+    )
+
+
+def _copy_secrets(source: RunDirectory, run: RunDirectory) -> ServerConfiguration:
+    """Each run's directory has all the deployment's secrets, and so stands for the deployment."""
+    for path in (source.admin_secret_path, source.token_key_path):
+        if path.exists():
+            replace_file(run.path / path.relative_to(source.path), path.read_bytes())
+    if source.revocation_records_path.exists():
+        shutil.copytree(source.revocation_records_path, run.revocation_records_path, dirs_exist_ok=True)
+    return msgspec.structs.replace(source.server_configuration, log_id=source.ledger_access.log_id.hex())

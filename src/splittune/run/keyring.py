@@ -1,6 +1,7 @@
-"""The secrets that are valid after a run's rotations."""
+"""The secrets that are valid after a deployment's rotations."""
 
 import hmac
+import weakref
 from collections.abc import Iterable, Sequence
 
 from splittune.errors import RefusalCode, RefusalError
@@ -33,22 +34,31 @@ def prepend_initial_secrets(
 
 
 class Keyring:
-    def __init__(self, configuration: ServerConfiguration, run_id: bytes) -> None:
-        self.signer = Signer(configuration.signing_key, run_id)
-        """Always has the current key."""
+    def __init__(self, configuration: ServerConfiguration, log_id: bytes) -> None:
+        self.signer = Signer(configuration.signing_key, log_id)
+        """For credentials, which are valid in all runs. Every signer always has the current key."""
+        self._signers = weakref.WeakValueDictionary({log_id: self.signer})
         self._configuration = configuration
         self.apply_rotations(())
 
     def apply_rotations(self, rotations: Sequence[Rotation]) -> None:
-        """`rotations` are all since the run was created."""
+        """`rotations` are all since the deployment was created."""
         configuration = self._configuration
         self._rotations = prepend_initial_secrets(configuration, rotations)
         proofs = []
-        self.signer.replace_key(configuration.signing_key)
+        self._key = configuration.signing_key
+        self.signer.replace_key(self._key)
         for salt in self._list_all_values(SecretKind.SIGNING_KEY):
             proofs.append(self.signer.sign_retirement())
-            self.signer.replace_key(hmac.digest(configuration.signing_key, salt, "sha256"))
+            self._key = hmac.digest(configuration.signing_key, salt, "sha256")
+            self.signer.replace_key(self._key)
+        for signer in self._signers.values():
+            signer.replace_key(self._key)
         self.retirement_proofs = tuple(proofs[-MAX_RETIREMENT_PROOF_COUNT:])
+
+    def get_run_signer(self, run_id: bytes) -> Signer:
+        """Return the signer of a run's receipts and versions."""
+        return self._signers.setdefault(run_id, Signer(self._key, run_id))
 
     def derive_phrase_key(self, phone_id: bytes) -> bytes:
         """Return the key of a phone's phrase counts. No rotation changes it, or the counts would be lost."""

@@ -41,7 +41,7 @@ def read_privacy_guarantee(run: RunDirectory) -> PrivacyGuarantee | None:
     # The inner rounding removes the error of the accountant's root search.
     epsilon = math.ceil(round(1000 * epsilon, 5)) / 1000
     return PrivacyGuarantee(
-        epsilon=None if run.server_configuration.has_initial_adapter else epsilon,
+        epsilon=None if run.has_initial_adapter() else epsilon,
         run_epsilon=epsilon,
         delta=settings.delta,
         target_epsilon=settings.epsilon,

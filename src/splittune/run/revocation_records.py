@@ -1,4 +1,4 @@
-"""The operator's record of revoked phones and retired secrets, which outlasts a restore of the store.
+"""The operator's record of revoked phones and replaced secrets, which outlasts a loss of the store.
 
 Each record is an empty file, so concurrent or interrupted commands cannot damage another record.
 """
@@ -11,7 +11,7 @@ from splittune.files import sync_directory
 from splittune.run.directory import RunDirectory
 
 PHONE_KIND = "phone"
-"""The other kinds are values of `SecretKind`."""
+"""The other kinds are values of `SecretKind`. A record of the signing key is a new salt, after its index."""
 
 
 def record_revoked_values(run: RunDirectory, kind: str, values: Iterable[bytes]) -> None:

@@ -5,7 +5,7 @@ import secrets
 
 from splittune.errors import ConfigurationError
 from splittune.files import lock_directory, replace_file
-from splittune.ledger.rotations import INHERITED_SECRET_KINDS, Rotation, SecretKind
+from splittune.ledger.rotations import Rotation, SecretKind
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import create_token_key
@@ -36,12 +36,13 @@ def retire_previous_values(run: RunDirectory, kind: SecretKind) -> None:
 
 
 def _record_retired_values(run: RunDirectory, kind: SecretKind) -> None:
-    if kind not in INHERITED_SECRET_KINDS:
-        return
     with run.open_ledger() as ledger:
         rotations = prepend_initial_secrets(run.server_configuration, ledger.list_rotations())
-    values = {rotation.value for rotation in rotations if rotation.kind is kind}
-    record_revoked_values(run, kind, values.difference(list_valid_values(rotations, kind)))
+    values = [rotation.value for rotation in rotations if rotation.kind is kind]
+    if kind is SecretKind.SIGNING_KEY:
+        record_revoked_values(run, kind, (index.to_bytes(4) + salt for index, salt in enumerate(values)))
+    else:
+        record_revoked_values(run, kind, set(values).difference(list_valid_values(rotations, kind)))
 
 
 def _read_valid_values(run: RunDirectory, kind: SecretKind) -> list[bytes]:

@@ -1,4 +1,4 @@
-"""Backups of a run's log, and moves to another store after which only that store accepts updates."""
+"""Backups of a deployment's log, and moves to another store after which only that store accepts updates."""
 
 import asyncio
 import contextlib
@@ -21,6 +21,7 @@ from splittune.errors import (
 from splittune.ledger.client import Ledger
 from splittune.ledger.opening import open_stores
 from splittune.ledger.records import RunState
+from splittune.objects.opening import clear_tombstones
 from splittune.rpc.access import RunAccess
 from splittune.rpc.commands import open_command_ledger
 from splittune.upgrade.store.migration import open_readable_store, upgrade_store
@@ -33,13 +34,15 @@ Result = TypeVar("Result")
 
 def back_up_run(access: RunAccess, backup: StoreSettings) -> LogPosition:
     """Copy all that was acknowledged before the call. Servers may run, and the store is not written."""
-    # While a copy is being extended it cannot be opened, so the store's loss then would destroy both.
-    if _has_whole_log(backup, access.run_id):
+    if _has_whole_log(backup, access.log_id, must_be_finished=True):
         raise ConfigurationError(
-            f"{describe_store(backup.url)} already has a log of this run; choose a new location"
+            f"{describe_store(backup.url)} already has a log of this deployment; choose a new location"
         )
-    with open_readable_store(access.store, access.run_id) as source:
-        return _copy_log(source, backup, access.run_id)
+    with open_readable_store(access.store, access.log_id) as source:
+        with open_command_ledger(dataclasses.replace(access, store=source)) as ledger:
+            # This raises for a store that `set-store` has closed, which lacks all later commits.
+            ledger.list_rotations()
+        return _copy_log(source, backup, access.log_id)
 
 
 def restore_run(access: RunAccess, backup: StoreSettings) -> tuple[LogPosition | None, int]:
@@ -47,13 +50,16 @@ def restore_run(access: RunAccess, backup: StoreSettings) -> tuple[LogPosition |
 
     Return the last position unless the store has later commits, and the number of objects that were lost.
     """
-    if not _has_whole_log(backup, access.run_id):
+    if not _has_whole_log(backup, access.log_id):
         raise ConfigurationError(
             f"{describe_store(backup.url)} has no complete backup of run {access.run_id.hex()}"
         )
-    repaired_count = _transfer_log(repair_log, backup, access.store, access.run_id)
+    # A log would hide an older release's tables, which may have later commits unless they are damaged.
+    with contextlib.suppress(LedgerRollbackError):
+        upgrade_store(access.store, access.log_id)
+    repaired_count = _transfer_log(repair_log, backup, access.store, access.log_id)
     try:
-        return _copy_log(backup, access.store, access.run_id), repaired_count
+        return _copy_log(backup, access.store, access.log_id), repaired_count
     except LogExistsError:
         if repaired_count:
             return None, repaired_count
@@ -75,7 +81,7 @@ def move_run(access: RunAccess, target: StoreSettings, *, is_source_lost: bool =
         open_command_ledger(dataclasses.replace(access, store=target)) as target_ledger,
     ):
         try:
-            upgrade_store(access.store, access.run_id)
+            upgrade_store(access.store, access.log_id)
             moved_to = source_ledger.read_moved_to()
         except (LedgerRollbackError, StoreUnavailableError) as error:
             # A store without the run, such as a directory that was renamed, has nothing to close.
@@ -85,13 +91,13 @@ def move_run(access: RunAccess, target: StoreSettings, *, is_source_lost: bool =
                     "writable. If it is lost, add --old-store-lost, which gives up all that the new one lacks"
                 ) from None
             source_error, moved_to = str(error), None
-            upgrade_store(target, access.run_id)
+            upgrade_store(target, access.log_id)
         if moved_to == "":
             moved_to = _close_source(access, target, source_ledger, target_ledger, is_source_lost)
         if moved_to == target_name:
             # A target that is ahead was opened by an earlier attempt.
             with contextlib.suppress(LogExistsError):
-                _copy_log(access.store, target, access.run_id)
+                _copy_log(access.store, target, access.log_id)
         # The closing entry is copied with the rest, so only a copy that was made for this move names itself.
         if target_moved_to := target_ledger.read_moved_to():
             if target_moved_to != target_name and not is_source_lost:
@@ -100,6 +106,11 @@ def move_run(access: RunAccess, target: StoreSettings, *, is_source_lost: bool =
                     "name that store. If it is lost, or no store has the run open, add --old-store-lost"
                 )
             target_ledger.set_moved_to("")
+        elif moved_to and not (moved_to.endswith(target_name) or is_source_lost):
+            raise ConfigurationError(
+                f"the run has moved to {moved_to}, so the new store may be an old copy; name that store. If "
+                "it is lost, or the run has moved on to the new store, add --old-store-lost"
+            )
     return source_error
 
 
@@ -120,14 +131,14 @@ def _close_source(
     is_source_lost: bool,
 ) -> str | None:
     """Return the name of the target if it is to get all of the source, and None if it stays as it is."""
-    status, target_name = source_ledger.read_status(), describe_store(target.url)
-    is_halted = status.state is RunState.HALTED
+    view, target_name = source_ledger.read_deployment_view(), describe_store(target.url)
+    is_halted = bool(view.halt_reason) or {run.run_state for run in view.runs.values()} == {RunState.HALTED}
     # A store that has rolled back may give way to a newer backup, and a halted one to any.
     is_superseded = (
         (is_halted or is_source_lost)
-        and _has_whole_log(target, access.run_id)
+        and _has_whole_log(target, access.log_id)
         and not target_ledger.read_moved_to()
-        and (is_halted or target_ledger.read_status().token_count > status.token_count)
+        and (is_halted or _count_tokens(target_ledger) > _count_tokens(source_ledger))
     )
     if is_superseded and not is_source_lost:
         raise ConfigurationError(
@@ -136,7 +147,7 @@ def _close_source(
     if not is_superseded:
         # Most is copied while the run is still open. This also proves that the target is usable.
         try:
-            _copy_log(access.store, target, access.run_id)
+            _copy_log(access.store, target, access.log_id)
         except LogExistsError:
             raise ConfigurationError(
                 "the new store has commits that the old one lacks; use an empty store. If the old store has "
@@ -146,23 +157,33 @@ def _close_source(
     return None if is_superseded else target_name
 
 
-def _open_for_copy(settings: StoreSettings, run_id: bytes, *, create: bool = False) -> StoreSet:
+def _count_tokens(ledger: Ledger) -> int:
+    return sum(run.status.token_count for run in ledger.list_runs())
+
+
+def _extend_timeout(settings: StoreSettings) -> StoreSettings:
     timeout_seconds = max(settings.timeout_seconds, MIN_COPY_TIMEOUT_SECONDS)
-    return open_stores(dataclasses.replace(settings, timeout_seconds=timeout_seconds), run_id, create=create)
+    return dataclasses.replace(settings, timeout_seconds=timeout_seconds)
 
 
-def _copy_log(source: StoreSettings, destination: StoreSettings, run_id: bytes) -> LogPosition:
-    return _transfer_log(copy_log, source, destination, run_id)
+def _open_for_copy(settings: StoreSettings, log_id: bytes, *, create: bool = False) -> StoreSet:
+    return open_stores(_extend_timeout(settings), log_id, create=create)
+
+
+def _copy_log(source: StoreSettings, destination: StoreSettings, log_id: bytes) -> LogPosition:
+    return _transfer_log(copy_log, source, destination, log_id)
 
 
 def _transfer_log(
     transfer: Callable[[StoreSet, StoreSet], Awaitable[Result]],
     source: StoreSettings,
     destination: StoreSettings,
-    run_id: bytes,
+    log_id: bytes,
 ) -> Result:
     async def transfer_and_close() -> Result:
-        stores = [_open_for_copy(source, run_id), _open_for_copy(destination, run_id, create=True)]
+        # A later part of the history, which the destination has lost, may have deleted the source's objects.
+        await clear_tombstones(_extend_timeout(destination))
+        stores = [_open_for_copy(source, log_id), _open_for_copy(destination, log_id, create=True)]
         try:
             return await transfer(stores[0], stores[1])
         finally:
@@ -171,13 +192,16 @@ def _transfer_log(
     return asyncio.run(transfer_and_close())
 
 
-def _has_whole_log(settings: StoreSettings, run_id: bytes) -> bool:
-    """An interrupted copy has a gap."""
+def _has_whole_log(settings: StoreSettings, log_id: bytes, *, must_be_finished: bool = False) -> bool:
+    """A copy is whole once it has its partial pack, and finished once it also has its last entry."""
 
     async def replay_log() -> bool:
-        stores = _open_for_copy(settings, run_id)
+        stores = _open_for_copy(settings, log_id)
         try:
-            await LogFollower(stores).catch_up()
+            follower = LogFollower(stores)
+            await follower.catch_up()
+            if must_be_finished:
+                await stores.read_object(follower.chain.get_entry_name(follower.position.index))
         except (LogNotFoundError, ObjectLostError):
             return False
         finally:

@@ -2,9 +2,8 @@
 
 import math
 
-STOP_TIMEOUT_SECONDS = 4.0
-EXIT_TIMEOUT_SECONDS = 4.7
-"""After a signal, the process ends then, even if a pass or a call to the store has not returned."""
+EXIT_MARGIN_SECONDS = 0.7
+"""This long after its stop timeout, the process ends, even if a pass or a store call has not returned."""
 DRAIN_GRACE_SECONDS = 10.0
 """How long a drained shard still answers `join`, since its phones may know no other shard."""
 MAX_AWAITED_HINT_SECONDS = 120.0
@@ -21,10 +20,10 @@ class DrainState:
     def start_drain(self) -> None:
         self.is_draining = True
 
-    def request_stop(self, now: float) -> None:
-        """Drain with no grace period, and for at most `STOP_TIMEOUT_SECONDS`."""
+    def request_stop(self, deadline: float) -> None:
+        """Drain with no grace period, and at most until `deadline`."""
         self.is_draining = True
-        self._stop_deadline = now + STOP_TIMEOUT_SECONDS
+        self._stop_deadline = deadline
 
     def record_hint(self, hint_seconds: float, now: float) -> None:
         if hint_seconds <= MAX_AWAITED_HINT_SECONDS:

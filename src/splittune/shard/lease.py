@@ -1,79 +1,67 @@
-"""A shard's lease: what it reports to the leader, and the shares of the fleet's limits that it gets."""
+"""A shard's lease: what it reports to the leader, and the shares of the fleet's limits that its runs get."""
 
 import contextlib
 import itertools
+from collections.abc import Mapping
+from typing import Protocol
 
-from splittune.config.training import TrainingSettings
 from splittune.errors import SplittuneError
-from splittune.ledger.records import ShardLease
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import NO_SHARES, Renewal, ShardReport
-from splittune.shard.admission.service import Admission
+from splittune.protocol.aggregation import NO_SHARES, Renewal, RunReport, ShardReport, Shares
+from splittune.rpc.leader import LeaderClient
 from splittune.shard.drain import DrainState
-from splittune.shard.options import ShardOptions
-from splittune.shard.run_gate import RunGate
-from splittune.shard.step.attempts import AttemptTable
 
 RELEASE_TIMEOUT_SECONDS = 0.5
 
 
+class LeasedRun(Protocol):
+    def build_report(self) -> RunReport | None:
+        """Return None until the shard can serve the run, since a report attracts phones."""
+
+    def apply_shares(self, shares: Shares, report: RunReport) -> None: ...
+
+    def expire_attempts(self) -> None: ...
+
+
 class LeaseHolder:
-    def __init__(
-        self,
-        options: ShardOptions,
-        settings: TrainingSettings,
-        gate: RunGate,
-        admission: Admission,
-        attempts: AttemptTable,
-        drain: DrainState,
-    ) -> None:
+    def __init__(self, shard_id: str, url: str, drain: DrainState, runs: Mapping[bytes, LeasedRun]) -> None:
+        """`runs` changes as the shard loads and drops runs."""
         self.lease_number = 0
         """The ledger saves a step only while its shard has the lease under which it was admitted."""
-        self._options = options
-        self._settings = settings
-        self._gate = gate
-        self._admission = admission
-        self._attempts = attempts
+        self._shard_id = shard_id
+        self._url = url
         self._drain = drain
+        self._runs = runs
         self._sequence_numbers = itertools.count()
 
     def build_report(self) -> ShardReport:
-        admission = self._admission
         return ShardReport(
-            lease=ShardLease(
-                shard_id=self._options.resolved_shard_id,
-                url=self._options.url,
-                load=admission.load,
-                computing_token_count=round(admission.mean_gradient_token_count),
-                admitted_token_count=round(admission.mean_admitted_token_count),
-                is_draining=self._drain.is_draining,
-            ),
+            shard_id=self._shard_id,
+            url=self._url,
+            is_draining=self._drain.is_draining,
             lease_number=self.lease_number,
             sequence_number=next(self._sequence_numbers),
-            demands=admission.measure_demands(),
-            keyframe_total_bytes=admission.keyframe_total_bytes,
-            token_limit=self._gate.compute_round_plan().max_admitted_token_count,
-            phone_limit=self._settings.active_phone_limit,
-            keyframe_bytes_per_second=self._options.settings.keyframe_bytes_per_second,
+            runs={run_id: report for run_id, run in self._runs.items() if (report := run.build_report())},
         )
 
     def apply_renewal(self, report: ShardReport, renewal: Renewal) -> None:
-        shares = renewal.shares
-        if renewal.lease_number != self.lease_number:
-            self.lease_number = renewal.lease_number
-            self._attempts.expire_admitted_attempts()
-            shares = shares or NO_SHARES
-        if shares is not None:
-            self._admission.apply_shares(shares, report.keyframe_total_bytes)
-        shard_id = report.lease.shard_id
-        if any(lease.is_draining and lease.shard_id == shard_id for lease in renewal.membership.shards):
+        is_new_lease = renewal.lease_number != self.lease_number
+        self.lease_number = renewal.lease_number
+        for run_id, run in self._runs.items():
+            if is_new_lease:
+                run.expire_attempts()
+            shares = renewal.shares.get(run_id, NO_SHARES if is_new_lease else None)
+            if shares is not None and run_id in report.runs:
+                run.apply_shares(shares, report.runs[run_id])
+        if any(lease.is_draining and lease.shard_id == self._shard_id for lease in renewal.membership.shards):
             self._drain.start_drain()
 
-    async def release_lease(self) -> None:
+    async def release_lease(self, leader: LeaderClient) -> None:
         """Call it after the last renewal. Without an answer, the lease expires."""
         if self.lease_number:
-            self._admission.apply_shares(NO_SHARES, self._admission.keyframe_total_bytes)
+            for run_id, report in self.build_report().runs.items():
+                self._runs[run_id].apply_shares(NO_SHARES, report)
             with contextlib.suppress(SplittuneError):
-                await self._gate.tracker.store.leader.call_method(
+                await leader.call_method(
                     aggregation.RELEASE_SHARD, self.build_report(), RELEASE_TIMEOUT_SECONDS
                 )

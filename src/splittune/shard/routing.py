@@ -1,5 +1,6 @@
 """The choice of a shard for a phone."""
 
+import math
 import random
 import statistics
 from collections.abc import Sequence
@@ -13,11 +14,13 @@ REFERRAL_HALF_LIFE_SECONDS = 1.0
 OWN_LOAD_FACTOR = 0.8
 """Favours this shard for a phone that has lost its own, which spares the phone a second TLS handshake."""
 MAX_TARGET_LOAD_RATIO = 0.75
-"""A phone that loses no reference moves to a shard that has less than this part of its own shard's load."""
+"""A phone moves to a shard that then has less than this part of the load that its own shard has now."""
+BUSY_MOVE_INTERVAL_SECONDS = 30.0
+"""A phone with steps in flight can take this long to leave, and until then no shard's load shows its move."""
 
 
 class Router:
-    """Keeps a phone on the shard that holds its references, and sends other phones to lightly loaded shards.
+    """Keeps a phone on the shard that has queued it, and sends other phones to lightly loaded shards.
 
     Reported loads lag. So recent referrals count as load, and the choice is the better of two random shards,
     which keeps a wave of phones from all going to the same one.
@@ -30,6 +33,8 @@ class Router:
         self._random = random_source
         self._referrals: dict[str, float] = {}
         self._decay_time = 0.0
+        self._overload_time = math.inf
+        """Since when this shard's load has been above the mean without a phone's move."""
 
     def choose_shards(
         self, request: JoinRequest, leases: Sequence[ShardLease], now: float
@@ -58,22 +63,32 @@ class Router:
         return [ShardAddress(lease.shard_id, lease.url) for lease in shards]
 
     def choose_rebalancing_target(
-        self, remaining_token_count: int, keyframe_fraction: float, leases: Sequence[ShardLease], now: float
+        self,
+        remaining_token_count: int,
+        leases: Sequence[ShardLease],
+        now: float,
+        *,
+        has_step_in_flight: bool = False,
     ) -> ShardLease | None:
-        """Return the shard to which one of this shard's phones should move, if any.
-
-        `keyframe_fraction` of its remaining tokens would lose their references, which needs a larger gain.
-        """
+        """Return the shard to which one of this shard's phones should move, if any."""
         loads = self._estimate_loads([lease for lease in leases if not lease.is_draining], now)
         if self._shard_id not in loads or loads[self._shard_id] < statistics.fmean(loads.values()):
+            self._overload_time = math.inf
             return None
-        target_id = min(loads, key=loads.__getitem__)
+        self._overload_time = min(self._overload_time, now)
+        if not has_step_in_flight:
+            target_id = min(loads, key=loads.__getitem__)
+        elif now >= self._overload_time + BUSY_MOVE_INTERVAL_SECONDS:
+            # The referral decays before the phone arrives, so all shards would choose the least loaded one.
+            target_id = self._random.choice(list(loads))
+        else:
+            return None
         phone_load = remaining_token_count / self._worker_count
-        max_load = MAX_TARGET_LOAD_RATIO * (1 - keyframe_fraction) * (loads[self._shard_id] - phone_load)
-        if loads[target_id] + phone_load >= max_load:
+        if loads[target_id] + phone_load >= MAX_TARGET_LOAD_RATIO * loads[self._shard_id]:
             return None
         # Every shard sees the same target, and may send it a phone at the same time.
         self._referrals[target_id] += len(loads) * phone_load
+        self._overload_time = now
         return next(lease for lease in leases if lease.shard_id == target_id)
 
     def _is_own(self, lease: ShardLease) -> bool:
@@ -86,11 +101,6 @@ class Router:
         }
         self._decay_time = now
         return {lease.shard_id: lease.load + self._referrals[lease.shard_id] for lease in leases}
-
-
-def estimate_keyframe_fraction(epoch_index: int, epoch_count: int) -> float:
-    """Return the part of a phone's remaining tokens that have a reference, in the middle of an epoch."""
-    return min(min(epoch_index + 0.5, 1) / (epoch_count - epoch_index - 0.5), 1) if epoch_count > 1 else 0.0
 
 
 def _add_fallbacks(chosen: ShardLease, others: Sequence[ShardLease]) -> list[ShardLease]:

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+import math
 import time
 from collections.abc import AsyncIterator
 from typing import NoReturn
@@ -9,10 +11,10 @@ from typing import NoReturn
 from splittune.config.training import TrainingSettings
 from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.records import RunState, Stream
-from splittune.protocol.messages import AdmitRequest, JoinRequest
-from splittune.protocol.refusals import MIN_BACKOFF_SECONDS, draw_backoff_seconds
+from splittune.protocol.messages import AdmitRequest, JoinRequest, VersionStamp
 from splittune.run.credentials import Signer
 from splittune.shard.drain import DrainState
+from splittune.shard.outage import OutageTimer
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_tracker import RunTracker
 from splittune.training.progress import RunProgress
@@ -20,8 +22,8 @@ from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.traffic_plan import TrafficPlanner
 
 CONTACT_CHECK_INTERVAL_SECONDS = 0.1
-MIN_PAUSE_HINT_SECONDS = 5.0
-"""A pause ends a phone's session, so each retry costs a TLS handshake and a `join`."""
+
+logger = logging.getLogger(__name__)
 
 
 class RunGate:
@@ -38,9 +40,10 @@ class RunGate:
         self._settings = settings
         self._drain = drain
         self._signer = signer
-        self._timeouts: set[asyncio.Timeout] = set()
-        self._outage_code: RefusalCode | None = None
-        self._outage_start_time = 0.0
+        self._timeouts: dict[asyncio.Timeout, float] = {}
+        """With the time from which each may expire, or 0 if it has no minimum."""
+        self._is_excluded = False
+        self.outage = OutageTimer(self._find_outage)
 
     @property
     def is_run_closed(self) -> bool:
@@ -64,7 +67,7 @@ class RunGate:
             view.progress,
             sum(lease.computing_token_count for lease in self.tracker.shards),
             sum(lease.admitted_token_count for lease in self.tracker.shards),
-            phone_end_token_count=self.plan_traffic(view.progress).phone_end_token_count,
+            phone_step_fraction=self.plan_traffic(view.progress).phone_step_fraction,
         )
 
     def require_open_run(self) -> None:
@@ -75,30 +78,16 @@ class RunGate:
             raise build_retryable_refusal(code)
 
     def require_future_steps(self) -> None:
-        """Refuse if the shard will never start another step."""
+        """Refuse if the phone must not wait for another step on this shard."""
         if self.tracker.has_view and self.is_run_closed:
             raise RefusalError(RefusalCode.RUN_CLOSED, "the run is finished")
-        if self._drain.is_draining:
+        if self._drain.is_draining or self._is_excluded:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING)
-
-    def draw_outage_hint(self, code: RefusalCode) -> float | None:
-        """Return the hint in seconds for a refusal with `code`, or None if no such outage is in progress."""
-        if code is not self._update_outage():
-            return None
-        min_seconds = MIN_PAUSE_HINT_SECONDS if code is RefusalCode.RUN_PAUSED else MIN_BACKOFF_SECONDS
-        return draw_backoff_seconds(time.monotonic() - self._outage_start_time, min_seconds)
-
-    def _update_outage(self) -> RefusalCode | None:
-        code = self._find_outage()
-        if code is not self._outage_code:
-            self._outage_code = code
-            self._outage_start_time = time.monotonic()
-        return code
 
     def _find_outage(self) -> RefusalCode | None:
         if not self.tracker.is_current:
             return RefusalCode.STORE_UNAVAILABLE
-        if self._drain.is_draining:
+        if self._drain.is_draining or self._is_excluded:
             return RefusalCode.SHARD_DRAINING
         view = self.tracker.view
         if view.run_state is RunState.PAUSED or self.is_finishing:
@@ -107,32 +96,59 @@ class RunGate:
             return RefusalCode.AGGREGATION_BACKLOG
         return None
 
-    async def confirm_versions(self, request: JoinRequest | AdmitRequest) -> None:
-        """Return once the shard's versions are at least the phone's. Halts the run if the store lacks one."""
+    def verify_stamps(self, request: JoinRequest | AdmitRequest) -> dict[Stream, VersionStamp]:
+        """Return the phone's versions. Raises FrameError if a signature is invalid."""
         self.tracker.require_current()
-        stamps = {Stream.PHONE: request.highest_phone_version, Stream.SHARD: request.highest_shard_version}
+        held = {Stream.PHONE: request.highest_phone_version, Stream.SHARD: request.highest_shard_version}
+        stamps = {stream: stamp for stream, stamp in held.items() if stamp is not None}
         for stream, stamp in stamps.items():
-            if stamp is not None:
-                self._signer.verify_version(stream, stamp)
-                await self.tracker.confirm_version(stream, stamp.number, stamp.digest)
+            self._signer.verify_version(stream, stamp)
+        return stamps
+
+    async def confirm_versions(self, request: AdmitRequest) -> None:
+        """Return once the shard's versions are at least the phone's. Halts the run if the store lacks one."""
+        for stream, stamp in self.verify_stamps(request).items():
+            await self.tracker.confirm_version(stream, stamp.number, stamp.digest)
 
     @contextlib.asynccontextmanager
-    async def require_store_contact(self) -> AsyncIterator[None]:
-        """Cancel the body with `store_unavailable` once the view expires, so that its phone can fail over."""
+    async def require_store_contact(self, min_seconds: float = 0.0) -> AsyncIterator[None]:
+        """Cancel the body with `store_unavailable` once the view expires, so that its phone can fail over.
+
+        The body has at least `min_seconds`. Without them, it is also cancelled if the shard is excluded.
+        """
+        if not min_seconds:
+            self.tracker.require_current()
         try:
             async with asyncio.timeout(None) as timeout:
-                self._timeouts.add(timeout)
+                self._timeouts[timeout] = min_seconds and time.monotonic() + min_seconds
                 try:
                     yield
                 finally:
-                    self._timeouts.discard(timeout)
+                    self._timeouts.pop(timeout, None)
         except TimeoutError:
             self.tracker.require_current()
-            raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from None
+            code = RefusalCode.SHARD_DRAINING if self._is_excluded else RefusalCode.STORE_UNAVAILABLE
+            raise build_retryable_refusal(code) from None
 
     async def monitor_store_contact(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(CONTACT_CHECK_INTERVAL_SECONDS)
-            self._update_outage()
-            while self._timeouts and not self.tracker.is_current:
-                self._timeouts.pop().reschedule(0.0)
+        """Its end, when the shard stops serving the run, also cancels the waits."""
+        try:
+            while True:
+                await asyncio.sleep(CONTACT_CHECK_INTERVAL_SECONDS)
+                if self.tracker.is_excluded and not self._is_excluded:
+                    logger.warning(
+                        "the shard gives up its phones, because its passes are far slower than its peers'"
+                    )
+                self._is_excluded = self.tracker.is_excluded
+                self.outage.update_outage()
+                if not self.tracker.is_current:
+                    self._cancel_waits(time.monotonic())
+                elif self._is_excluded:
+                    self._cancel_waits(0.0)
+        finally:
+            self._cancel_waits(math.inf)
+
+    def _cancel_waits(self, now: float) -> None:
+        for timeout in [timeout for timeout, min_time in self._timeouts.items() if min_time <= now]:
+            del self._timeouts[timeout]
+            timeout.reschedule(0.0)

@@ -4,81 +4,110 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
 from typing import Any, ParamSpec, TypeVar
 
-from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.errors import (
+    LedgerRollbackError,
+    RefusalCode,
+    RefusalError,
+    RunNotFoundError,
+    StoreUnavailableError,
+)
 from splittune.ledger.client import Ledger
-from splittune.ledger.node import require_manifest
-from splittune.ledger.operations import Operation, lifecycle
-from splittune.ledger.submissions import RunConstants
+from splittune.ledger.operations import Operation
 from splittune.protocol import aggregation
-from splittune.rpc.access import RunAccess
+from splittune.rpc.batching import CallBatcher
 from splittune.rpc.leader import LeaderClient
+from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.refusals import build_retryable_refusal
 
 MAX_PENDING_CALLS = 1024
 MAX_CONCURRENT_CALLS = 32
 """Fewer than a transport's connections, so that phones' requests cannot delay a renewal or a commit."""
+MAX_UNBATCHED_SHARD_COUNT = 12
+"""In a larger fleet, the calls go in batches to the shard's aggregator."""
+MAX_CONCURRENT_BATCHES = 2
+TARGET_BATCH_SECONDS = 2.0
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 
+@dataclass
+class _CallQueue:
+    free_calls: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS))
+    repeat_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    pending_count: int = 0
+    executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1, "ledger"))
+
+
+@dataclass(frozen=True)
 class StoreClient:
     """Bounds the calls that phones' requests cause, and turns the ledger's errors into refusals.
 
     A call returns, or raises RefusalError, within `timeout_seconds`. One that waits for that long never runs.
     """
 
-    def __init__(self, leader: LeaderClient, access: RunAccess) -> None:
-        self.leader = leader
-        self._run_constants: RunConstants | None = None
-        self._access = access
-        self._executor = ThreadPoolExecutor(1, thread_name_prefix="ledger")
-        self._free_calls = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
-        self._pending_count = 0
+    leader: LeaderClient
+    run_id: bytes = b""
+    """The deployment's operations need none."""
+    batcher: CallBatcher | None = None
+    """From `create_call_batcher`."""
+    _queue: _CallQueue = field(default_factory=_CallQueue)
 
-    def get_run_constants(self) -> RunConstants:
-        assert self._run_constants is not None, "a shard has no view before load_run_constants"
-        return self._run_constants
+    def select_run(self, run_id: bytes) -> "StoreClient":
+        """Return a client that shares this one's limits."""
+        return replace(self, run_id=run_id)
 
-    async def load_run_constants(self) -> None:
-        """Raises ConfigurationError if this shard's manifest is not the run's."""
-        if self._run_constants is None:
-            stored = await self.leader.call_operation(lifecycle.read_manifest)
-            require_manifest(self._access.run_id, stored, self._access.manifest)
-            self._run_constants = await self.leader.call_operation(lifecycle.read_run_constants)
+    def create_ledger(self) -> Ledger:
+        """Return a blocking client for another thread. Its calls count against no limit."""
+        return Ledger(_LeaderConnection(self.leader, asyncio.get_running_loop()), self.run_id)
 
     async def call_ledger(
         self, operation: Operation[Parameters, Result], *arguments: Parameters.args, **_: Parameters.kwargs
     ) -> Result:
+        if self.batcher is None or self.leader.client_count <= MAX_UNBATCHED_SHARD_COUNT:
+            async with self._admit_call(), self._queue.free_calls:
+                return await self.leader.call_operation(operation, self.run_id, *arguments)
         async with self._admit_call():
-            return await self.leader.call_operation(operation, *arguments)
+            body = operation.encode_arguments(self.run_id, arguments)
+            if reply := await self.batcher.send_call((operation.name, body)):
+                return operation.decode_result(reply)
+            # Only the leader's own reply has the error.
+            async with self._queue.repeat_lock:
+                return await self.leader.call_operation(operation, self.run_id, *arguments)
 
     async def call_method(self, method: aggregation.Method[Any, Result], request: object) -> Result:
-        async with self._admit_call():
+        async with self._admit_call(), self._queue.free_calls:
             return await self.leader.call_method(method, request)
 
     async def run_with_ledger(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call `function(ledger, *arguments)` in a thread, for the methods that transfer vectors or lists."""
-        ledger = Ledger(_LeaderConnection(self.leader, asyncio.get_running_loop()), self._access.run_id)
-        async with self._admit_call():
-            return await asyncio.wrap_future(self._executor.submit(function, ledger, *arguments))
+        async with self._admit_call(), self._queue.free_calls:
+            call = self._queue.executor.submit(function, self.create_ledger(), *arguments)
+            return await asyncio.wrap_future(call)
 
     @contextlib.asynccontextmanager
     async def _admit_call(self) -> AsyncIterator[None]:
-        if self._pending_count >= MAX_PENDING_CALLS:
+        if self._queue.pending_count >= MAX_PENDING_CALLS:
             raise build_retryable_refusal(RefusalCode.OVERLOADED, "too many calls wait for the store")
-        self._pending_count += 1
+        self._queue.pending_count += 1
         try:
-            async with asyncio.timeout(self.leader.timeout_seconds), self._free_calls:
+            async with asyncio.timeout(self.leader.timeout_seconds):
                 yield
         except (StoreUnavailableError, TimeoutError) as error:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from error
         except LedgerRollbackError as error:
             raise RefusalError(RefusalCode.LEDGER_ROLLBACK, str(error)) from error
+        except RunNotFoundError as error:
+            raise RefusalError(RefusalCode.RUN_CLOSED, str(error)) from error
         finally:
-            self._pending_count -= 1
+            self._queue.pending_count -= 1
+
+
+def create_call_batcher(aggregators: AggregatorClient) -> CallBatcher:
+    return CallBatcher(aggregators.relay_calls, MAX_CONCURRENT_BATCHES, target_seconds=TARGET_BATCH_SECONDS)
 
 
 class _LeaderConnection:
@@ -88,8 +117,8 @@ class _LeaderConnection:
         self._leader = leader
         self._loop = loop
 
-    def call(self, operation: Operation[..., Result], *arguments: Any) -> Result:
-        return self._run_coroutine(self._leader.call_operation(operation, *arguments))
+    def call(self, operation: Operation[..., Result], run_id: bytes, *arguments: Any) -> Result:
+        return self._run_coroutine(self._leader.call_operation(operation, run_id, *arguments))
 
     def read_blobs(self, names: Sequence[str]) -> list[bytes]:
         return self._run_coroutine(self._leader.call_method(aggregation.READ_BLOBS, list(names)))
@@ -97,7 +126,7 @@ class _LeaderConnection:
     def write_blobs(self, contents: Sequence[bytes]) -> list[str]:
         return self._run_coroutine(self._leader.call_method(aggregation.WRITE_BLOBS, list(contents)))
 
-    def iterate_records(self) -> Iterator[bytes]:
+    def iterate_records(self, first_index: int = 0) -> Iterator[bytes]:
         raise AssertionError("a shard does not read the log")
 
     def close(self) -> None:

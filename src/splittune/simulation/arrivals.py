@@ -3,8 +3,14 @@
 import heapq
 import itertools
 import math
+import random
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+
+NIGHT_DAYS = 4 / 24
+"""The sessions of one locale start within this time."""
+SESSION_DAYS = 2 / 24
+"""Sessions that start within this time may overlap."""
 
 
 class ArrivalQueue:
@@ -48,3 +54,41 @@ class ArrivalQueue:
         self._returning = sorted(
             (min(time, max_time), number, index) for time, number, index in self._returning
         )
+
+
+class NightlyQueue(ArrivalQueue):
+    """Phones return once a day, on a clock that stands still until the earlier sessions have ended."""
+
+    def __init__(self, first_days: Mapping[int, float], slot_count: int) -> None:
+        """`first_days` has the time of each phone's first session, in days."""
+        super().__init__((), slot_count)
+        self._returning = sorted((day, 0, index) for index, day in first_days.items())
+        self._active_days: dict[int, float] = {}
+
+    @property
+    def next_start_time(self) -> float:
+        if super().next_start_time > min(self._active_days.values(), default=math.inf) + SESSION_DAYS:
+            return math.inf
+        return -math.inf if self._returning and self.active_count < self._slot_count else math.inf
+
+    def start_session(self, now: float) -> int | None:
+        if now < self.next_start_time:
+            return None
+        day, _, phone_index = heapq.heappop(self._returning)
+        self._active_days[phone_index] = day
+        self.active_count += 1
+        return phone_index
+
+    def end_session(self, phone_index: int, return_time: float | None) -> None:
+        day = self._active_days.pop(phone_index)
+        super().end_session(phone_index, None if return_time is None else day + 1)
+
+
+def draw_first_nights(locales: Mapping[int, str], random_source: random.Random) -> dict[int, float]:
+    """Return the `first_days` of phones with these locales."""
+    names = sorted(set(locales.values()))
+    random_source.shuffle(names)
+    return {
+        phone_index: names.index(locale) / len(names) + random_source.uniform(0, NIGHT_DAYS)
+        for phone_index, locale in locales.items()
+    }

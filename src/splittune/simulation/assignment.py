@@ -18,9 +18,8 @@ import msgspec
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
 from splittune.files import DECODE_ERRORS, replace_file
-from splittune.phone.session.erasure import read_run_id
+from splittune.phone.session.erasure import read_phone_run_id, require_directory_of_deployment
 from splittune.phone.state.files import STATE_FORMAT_VERSION, read_marker
-from splittune.phone.state.phone_state import require_related_run
 from splittune.protocol.manifest import PhoneBundle
 from splittune.simulation.corpus import Corpus
 from splittune.simulation.population import MISSING_INDEX, Population, Segment, divide_messages
@@ -133,8 +132,8 @@ class _AssignmentFile:
             for index, key in self._existing_keys.items()
             if index in self._stored.part_keys
         ]
-        if run_id := next(filter(None, map(read_run_id, own_directories)), None):
-            require_related_run(run_id, bundle, directory)
+        if own_directory := next(filter(read_phone_run_id, own_directories), None):
+            require_directory_of_deployment(own_directory, bundle)
         if not self._path.exists() and any(map(_has_current_format, own_directories)):
             # Only the phones of an earlier release may be assigned by position.
             raise ConfigurationError(

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from splittune.config.data import DataFileSettings
-from splittune.phone.data.reader import iterate_messages
+from splittune.errors import NoMessagesError
+from splittune.phone.data.reader import iterate_rows
 
 _PROGRESS_USER_COUNT = 1000
 _TERMINATOR = b"\xff"
@@ -23,6 +24,27 @@ class PackedMessages(Collection[str]):
 
     def __init__(self) -> None:
         self.buffer = bytearray()
+        self._locale_starts: dict[int, str] = {}
+        """The offsets in `buffer` at which the locale changes."""
+
+    def append_message(self, text: str, locale: str) -> None:
+        if locale != next(reversed(self._locale_starts.values()), ""):
+            self._locale_starts[len(self.buffer)] = locale
+        self.buffer += text.encode() + _TERMINATOR
+
+    def list_locales(self) -> list[str]:
+        """Return each message's locale."""
+        offsets = [0, *self._locale_starts, len(self.buffer)]
+        return [
+            locale
+            for locale, start, end in zip(
+                ["", *self._locale_starts.values()], offsets, offsets[1:], strict=False
+            )
+            for _ in range(self.buffer.count(_TERMINATOR, start, end))
+        ]
+
+    def iterate_with_locales(self) -> Iterator[tuple[str, str]]:
+        return zip(self, self.list_locales(), strict=True)
 
     def __len__(self) -> int:
         return self.buffer.count(_TERMINATOR)
@@ -55,12 +77,45 @@ class ObservedCorpus(Corpus):
             yield user
 
 
-def read_corpus(path: Path, settings: DataFileSettings, on_progress: Callable[[str, float], None]) -> Corpus:
+@dataclass(frozen=True)
+class LocaleLists(Mapping[str, list[str]]):
+    """The locale of each message, listed for one user at a time."""
+
+    corpus: Mapping[str, PackedMessages]
+
+    def __len__(self) -> int:
+        return len(self.corpus)
+
+    def __getitem__(self, user: str) -> list[str]:
+        return self.corpus[user].list_locales()
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.corpus)
+
+
+def read_corpus(
+    path: Path,
+    settings: DataFileSettings,
+    on_progress: Callable[[str, float], None],
+    accepts_locale: Callable[[str], bool] = lambda locale: True,
+) -> dict[str, PackedMessages]:
     corpus = defaultdict[str, PackedMessages](PackedMessages)
     task = f"Reading {path.name}"
-    for user, text in iterate_messages(path, settings, lambda fraction: on_progress(task, fraction)):
-        corpus[user].buffer += text.encode() + _TERMINATOR
+    for user, text, locale in iterate_rows(path, settings, lambda fraction: on_progress(task, fraction)):
+        if accepts_locale(locale):
+            corpus[user].append_message(text, locale)
+    if not corpus:
+        raise NoMessagesError(f"{path}: no usable samples; no row has a locale of the run")
     return dict(corpus)
+
+
+def split_by_locale(corpus: Mapping[str, PackedMessages]) -> dict[str, dict[str, PackedMessages]]:
+    """Return each locale's users, with their messages in that locale."""
+    parts = defaultdict[str, dict[str, PackedMessages]](lambda: defaultdict(PackedMessages))
+    for user, messages in corpus.items():
+        for text, locale in messages.iterate_with_locales():
+            parts[locale][user].append_message(text, locale)
+    return {locale: dict(parts[locale]) for locale in sorted(parts)}
 
 
 def compute_corpus_digest(corpus: Corpus) -> str:

@@ -11,7 +11,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-import torch
 
 from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.config.phone import PhoneSettings
@@ -22,7 +21,7 @@ from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.opening import has_held_phone
 from splittune.phone.session.withdrawal import withdraw_phone
 from splittune.processes import release_free_memory
-from splittune.simulation.arrivals import ArrivalQueue
+from splittune.simulation.arrivals import ArrivalQueue, NightlyQueue, draw_first_nights
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
 from splittune.simulation.population import Population
@@ -50,7 +49,7 @@ logger = logging.getLogger(__name__)
 
 
 class Fleet:
-    """The process must have started no thread, and must use torch with one thread only."""
+    """The process must have started no thread, and must use BLAS with one thread only."""
 
     def __init__(
         self,
@@ -92,6 +91,10 @@ class Fleet:
         slot_count = self._settings.active_phones
         order = random.Random(self._runtime.settings.seed).sample(phone_indexes, len(phone_indexes))
         training = ArrivalQueue(order, slot_count)
+        if self._settings.arrivals == "nightly":
+            locales = {index: self._population.get_main_locale(index) for index in order}
+            first_days = draw_first_nights(locales, random.Random(self._runtime.settings.seed))
+            training = NightlyQueue(first_days, slot_count)
         evaluating = ArrivalQueue(
             evaluating_indexes, math.ceil(slot_count / TRAINING_SLOTS_PER_EVALUATING_SLOT)
         )
@@ -125,7 +128,6 @@ class Fleet:
 
     def _run_session(self, key: PhoneKey) -> SessionOutcome:
         """Runs in a worker process."""
-        torch.set_num_threads(1)
         directory = key.get_directory(self._directory)
         if key.is_evaluating and key.index not in self._evaluating_population.phone_indexes:
             if has_held_phone(directory):
@@ -165,7 +167,7 @@ class Fleet:
         if settings.role == "auto":
             # A phone that the server chose to evaluate would count as training until the run is sealed.
             settings = dataclasses.replace(settings, role="train")
-        if self._settings.arrivals == "unsteered":
+        if self._settings.arrivals != "steered":
             return dataclasses.replace(settings, max_wait_seconds=math.inf)
         if self._population.phone_count > self._settings.active_phones:
             return dataclasses.replace(settings, max_wait_seconds=steered_wait_seconds)
@@ -183,11 +185,9 @@ class Fleet:
         """Do once what every phone would otherwise do in private memory."""
         runtime = self._runtime
         random_generator = np.random.default_rng(0)
-        samples = runtime.settings.samples
-        runtime.model.compile_kernels(samples.max_batch_token_count)
         # A first step imports modules and builds the libraries' tables.
         batch = build_token_batch(runtime.build_batches(WARM_UP_MESSAGES)[0])
-        adapters = torch.linspace(-0.01, 0.01, runtime.spec.phone_layout.value_count)
+        adapters = np.linspace(-0.01, 0.01, runtime.spec.phone_layout.value_count, dtype=np.float32)
         forward_pass = runtime.model.forward(batch, adapters)
         context = StepContext(
             layout=batch.layout, reference=Reference(), epoch_index=0, random_generator=random_generator
@@ -196,12 +196,12 @@ class Fleet:
         encoder = runtime.codec.open_step(context)
         decoder = runtime.codec.open_step(context)
         for kind, tensor in zip(TensorKind, [forward_pass.output] * 2 + [gradient] * 2, strict=True):
-            decoder.decode(kind, encoder.encode(kind, tensor.numpy()))
+            decoder.decode(kind, encoder.encode(kind, tensor))
         adapter_codec = runtime.codec.adapters
-        adapter_gradient = forward_pass.backward(gradient).numpy()
+        adapter_gradient = forward_pass.backward(gradient)
         adapter_codec.encode_gradient(adapter_gradient, random_generator)
         adapter_codec.decode_sync(
-            adapter_codec.encode_sync(adapter_codec.quantize(adapters.numpy(), None), None), None
+            adapter_codec.encode_sync(adapter_codec.quantize(adapters, None), None), None
         )
         gc.collect()
         gc.freeze()

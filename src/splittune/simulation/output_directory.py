@@ -2,32 +2,39 @@
 
 import json
 import logging
+import tomllib
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
 
-from splittune.config.loading import Settings, build_settings, flatten_settings, load_settings
+from splittune.config.audience import Audience
+from splittune.config.loading import Settings, build_settings, flatten_settings, flatten_table
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError
-from splittune.files import compute_file_digest, replace_file, require_separate_paths
+from splittune.files import compute_file_digest, read_text_file, replace_file, require_separate_paths
 from splittune.model.export import load_adapter
 from splittune.report.comparison import SUMMARY_FILE_NAME
 from splittune.report.held_out import HELD_OUT_FILE_NAME, TRAINING_TEXT_PATH
 from splittune.report.results import REPORT_FILE_NAME
+from splittune.report.user_sums import USER_SUMS_FILE_NAME
 from splittune.run.directory import RunDirectory
 from splittune.run.initialization import initialize_run
+from splittune.run.previous_run import PreviousRun
 from splittune.simulation.corpus import Corpus, ObservedCorpus, compute_corpus_digest
 
 SIMULATION_FORMAT_VERSION = 3
 IDENTITY_FILE_NAME = "simulation.json"
+LOCALES_FILE_NAME = "run-per-locale"
+"""An empty file in a directory whose subdirectories are the runs."""
 SETTINGS_FILE_NAME = "settings.toml"
 ADAPTER_DIRECTORY_NAME = "adapter"
 FLEET_DIRECTORY_NAME = "phones"
 SHARDS_DIRECTORY_NAME = "shards"
 _ENTRY_NAMES = (
     *(IDENTITY_FILE_NAME, SETTINGS_FILE_NAME, HELD_OUT_FILE_NAME, SUMMARY_FILE_NAME, REPORT_FILE_NAME),
+    USER_SUMS_FILE_NAME,
     *(ADAPTER_DIRECTORY_NAME, FLEET_DIRECTORY_NAME, SHARDS_DIRECTORY_NAME, TRAINING_TEXT_PATH.parent.name),
     *("phone", "server", "admin", "enrolment.json", "store"),
 )
@@ -43,11 +50,19 @@ _DERIVED_SETTING_NAMES = (
 logger = logging.getLogger(__name__)
 
 
-def check_output_directory(directory: Path, input_paths: Iterable[Path | None]) -> None:
+def check_output_directory(
+    directory: Path, input_paths: Iterable[Path | None], *, has_run_per_locale: bool = False
+) -> None:
     """Raise if a simulation in `directory` would overwrite an input, or a file that it did not write."""
     entry_paths = [directory / name for name in _ENTRY_NAMES]
     require_separate_paths(input_paths, entry_paths)
-    if _read_identity(directory) is not None:
+    is_for_locales, is_for_one_run = (directory / LOCALES_FILE_NAME).exists(), bool(_read_identity(directory))
+    if is_for_locales or is_for_one_run:
+        if has_run_per_locale != is_for_locales:
+            raise ConfigurationError(
+                f"{directory} holds a simulation {'with' if is_for_locales else 'without'} --run-per-locale; "
+                "repeat the original command to resume it, or choose another output directory"
+            )
         return
     if RunDirectory(directory).is_initialized:
         raise ConfigurationError(
@@ -58,6 +73,10 @@ def check_output_directory(directory: Path, input_paths: Iterable[Path | None]) 
             raise ConfigurationError(
                 f"the simulation would overwrite {path}; choose another output directory"
             )
+
+
+def mark_locale_directory(directory: Path) -> None:
+    (directory / LOCALES_FILE_NAME).touch()
 
 
 def adopt_stored_settings(directory: Path, requested: Settings, planned: Settings) -> Settings:
@@ -84,8 +103,10 @@ def open_run(
     shard_urls: Sequence[str],
     initial_adapter: Path | None,
     on_progress: Callable[[str, float], None],
+    audience: Audience | None = None,
+    first_run: RunDirectory | None = None,
 ) -> RunDirectory:
-    """Create the run, or reopen it if everything that determines its result is unchanged."""
+    """Create the run, beside any `first_run`, or reopen it if all that determines its result is unchanged."""
     run = RunDirectory(directory)
     identity = {
         _DIGEST_KEY: compute_corpus_digest(ObservedCorpus(corpus, "Hashing the data", on_progress)),
@@ -101,13 +122,16 @@ def open_run(
             identity[f"the digest of {name}"] = digest
     if not run.is_initialized:
         content = json.dumps({"format_version": SIMULATION_FORMAT_VERSION} | identity, indent=2)
+        directory.mkdir(exist_ok=True)
         replace_file(directory / IDENTITY_FILE_NAME, content.encode())
         return initialize_run(
             directory,
             settings.get_run_settings(),
-            settings.store,
+            first_run.server_configuration.store if first_run else settings.store,
             shard_urls=shard_urls,
             initial_adapter=initial_adapter,
+            previous=PreviousRun(directory=first_run) if first_run else None,
+            audience=audience,
             on_progress=on_progress,
         )
     stored = (_read_identity(directory) or {}) | flatten_settings(run.bundle.manifest.settings)
@@ -119,7 +143,8 @@ def open_run(
                 "repeat the original command to resume it, or choose another output directory"
             )
     stored_url = run.server_configuration.store.url
-    if settings.store.url not in (
+    # A later run names the first one's default store by another relative path.
+    if not run.server_configuration.log_id and settings.store.url not in (
         stored_url,
         stored_url.replace(_FORMER_DEFAULT_STORE_URL, StoreSettings.url),
     ):
@@ -139,9 +164,14 @@ def open_run(
     return run.replace_shard_urls(shard_urls)
 
 
-def warn_about_unused_settings(directory: Path, settings: Settings) -> None:
-    """Log the `settings` of processes and links that the sealed run in `directory` did not train with."""
-    used = flatten_settings(load_settings(directory / SETTINGS_FILE_NAME))
+def read_used_settings(directory: Path, settings: Settings) -> Settings:
+    """Return those that the sealed run in `directory` trained with, and log where `settings` differ."""
+    stored = flatten_table(tomllib.loads(read_text_file(directory / SETTINGS_FILE_NAME)))
+    # An earlier release may have written settings that no longer exist.
+    used_settings = build_settings(
+        {name: stored[name] for name in flatten_settings(settings) if name in stored}
+    )
+    used = flatten_settings(used_settings)
     differences = [
         f"{name}={used[name]!r}, not {value!r}"
         for name, value in flatten_settings(settings).items()
@@ -154,6 +184,7 @@ def warn_about_unused_settings(directory: Path, settings: Settings) -> None:
             directory,
             "; ".join(differences),
         )
+    return used_settings
 
 
 def _read_identity(directory: Path) -> dict[str, object] | None:

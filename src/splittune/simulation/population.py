@@ -4,12 +4,13 @@ import heapq
 import itertools
 import math
 import random
+import statistics
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
-from splittune.simulation.corpus import Corpus
+from splittune.simulation.corpus import Corpus, PackedMessages
 
 MESSAGE_COUNT_SIGMA = 1.0
 """Of the logarithm of a load-test phone's message count: the busiest 10% hold 39% of the messages."""
@@ -76,6 +77,15 @@ class Population:
             current += messages[next_index:end_index]
             next_index = end_index
         return [text for text in current if text is not None] + added
+
+    def get_main_locale(self, phone_index: int) -> str:
+        """Return the commonest locale of the phone's first user."""
+        messages = next((segment.messages for segment in self._segments.get(phone_index, ())), None)
+        return (
+            statistics.mode(messages.list_locales())
+            if isinstance(messages, PackedMessages) and messages
+            else ""
+        )
 
     def select_harmful_phones(self, seed: int) -> list[int]:
         harmful_count = round(self._index_count * self._settings.harmful_fraction)

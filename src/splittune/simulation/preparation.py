@@ -10,7 +10,6 @@ from splittune.errors import ConfigurationError, DataError
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.phone.data.batches import tokenize_messages
 from splittune.processes import raise_open_file_limit, select_thread_count
-from splittune.shard.step.forked_passes import MAX_HIDDEN_SIZE
 from splittune.simulation.corpus import Corpus
 from splittune.simulation.population import Population
 from splittune.training.progress import RunProgress
@@ -28,6 +27,8 @@ PHONES_PER_SHARD = 32
 """Active phones. Like `CORES_PER_SHARD`, it applies to steps below `MIN_DIVIDED_TOKEN_COUNT`."""
 THREAD_UTILIZATION = 0.6
 SHARD_CORE_HEADROOM = 1.5
+MAX_NARROW_HIDDEN_SIZE = 1024
+"""A wider model is too large for further shards, each with its own copy."""
 MAX_MEASURED_PHONE_COUNT = 1000
 MAX_MEASURED_MESSAGE_COUNT = 20_000
 """The tokens of more messages are extrapolated from a sample of the phones and their messages."""
@@ -76,7 +77,7 @@ def plan_training(settings: Settings, population: Population, epoch: EpochSize) 
     values: dict[str, object] = {
         "training.active_phone_limit": min(fleet.active_phones, population.phone_count)
     }
-    if training.pace_phones is None and fleet.arrivals == "unsteered":
+    if training.pace_phones is None and fleet.arrivals != "steered":
         values["training.pace_phones"] = False
     # No training text is set aside: only held-out users evaluate.
     values["phone.role"] = "train"
@@ -117,7 +118,7 @@ def divide_cores(
     training = settings.training
     shard_count = settings.cluster.shards or DEFAULT_SHARD_COUNT
     max_thread_count = hidden_size // MIN_COLUMNS_PER_STEP_THREAD
-    if hidden_size <= MAX_HIDDEN_SIZE and epoch.mean_step_token_count < MIN_DIVIDED_TOKEN_COUNT:
+    if hidden_size <= MAX_NARROW_HIDDEN_SIZE and epoch.mean_step_token_count < MIN_DIVIDED_TOKEN_COUNT:
         max_thread_count = 1
         # The time of such steps is mostly Python's, which limits a shard to one core.
         useful_count = min(core_count // CORES_PER_SHARD, training.active_phone_limit // PHONES_PER_SHARD)
@@ -141,10 +142,12 @@ def divide_cores(
     slot_count = math.ceil(core_count / (1 + THREAD_UTILIZATION * (thread_count - 1)))
     # Shards differ in load, so each may take more than an equal share.
     worker_count = min(slot_count, math.ceil(SHARD_CORE_HEADROOM * slot_count / shard_count))
-    return {
+    values: dict[str, object] = {
         "cluster.shards": shard_count,
         "compute.threads_per_step": thread_count,
-        "shard.worker_count": settings.shard.worker_count or worker_count,
-        "shard.gradient_part_count": settings.shard.gradient_part_count or part_count,
         "fleet.compute_slots": settings.fleet.compute_slots or slot_count,
     }
+    if settings.compute.device == "cpu":
+        values["shard.worker_count"] = settings.shard.worker_count or worker_count
+        values["shard.gradient_part_count"] = settings.shard.gradient_part_count or part_count
+    return values

@@ -1,9 +1,11 @@
 """Measures a simulation's progress."""
 
+import dataclasses
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 from splittune.evaluation.results import FederatedResults
 from splittune.ledger.records import RunStatus
@@ -28,12 +30,14 @@ class ProgressTracker:
         phone_count: int,
         download_bytes: int,
         planned_token_count: int,
+        run_id: bytes | None = None,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
         """`download_bytes` is one phone's. `planned_token_count` may be an estimate."""
         self._download_bytes = download_bytes
         self._shards_directory = shards_directory
         self._spec = spec
+        self._run_id = run_id
         self._phone_count = phone_count
         self._planned_token_count = planned_token_count
         self._clock = clock
@@ -77,7 +81,7 @@ class ProgressTracker:
 
     def _read_metrics(self) -> None:
         for path in self._shards_directory.glob(f"*/{METRICS_FILE_NAME}"):
-            for sample in self._logs.setdefault(path, MetricsLog(path)).read_new_samples():
+            for sample in self._logs.setdefault(path, MetricsLog(path, self._run_id)).read_new_samples():
                 self._counters += sample.increases
 
     def _measure_rate(self, token_count: int) -> float | None:
@@ -93,3 +97,22 @@ class ProgressTracker:
         return (
             (token_count - start_count) / (now - start_time) if now - start_time >= MIN_RATE_SECONDS else None
         )
+
+
+def add_progress(items: Sequence[TrainingProgress]) -> TrainingProgress:
+    if len(items) == 1:
+        return items[0]
+    names = ["phone_count", "enrolled_phone_count", "active_phone_count", "round_count", "token_count"]
+    names += ["planned_token_count", "paced_step_count", "body_bytes", "uncompressed_bytes", "download_bytes"]
+    sums: dict[str, Any] = {name: sum(getattr(item, name) for item in items) for name in names}
+    rate = sum(item.tokens_per_second or 0.0 for item in items)
+    losses = [item.loss for item in items if item.loss is not None]
+    return dataclasses.replace(
+        items[0],
+        **sums,
+        loss=sum(losses) / len(losses) if losses else None,
+        refusal_counts=sum((Counter(item.refusal_counts) for item in items), Counter()),
+        federated=FederatedResults(),
+        tokens_per_second=rate or None,
+        remaining_seconds=(sums["planned_token_count"] - sums["token_count"]) / rate if rate else None,
+    )

@@ -64,7 +64,7 @@ def erase_phone_text(directory: Path, runtime: PhoneRuntime) -> None:
 
 def _delete_previous_run_state(directory: Path, runtime: PhoneRuntime) -> None:
     """Each run starts with the first night."""
-    if read_phone_run_id(directory) in runtime.bundle.manifest.previous_runs:
+    if read_phone_run_id(directory) not in (None, runtime.bundle.manifest.run_id):
         for name in (_NIGHT_FILE_NAME, _DROPOUT_FILE_NAME):
             (directory / name).unlink(missing_ok=True)
 
@@ -132,7 +132,8 @@ class SimulatedPhone:
             messages,
             self.directory,
             self.phone_settings,
-            max_epochs=self.settings.epochs_per_launch,
+            max_epochs=self.settings.epochs_per_launch
+            or (1 if self.settings.arrivals == "nightly" else None),
             stop_event=stop_event if self.settings.steps_per_session else None,
             observer=_StepLimit(self.settings.steps_per_session, stop_event),
             hooks=hooks,

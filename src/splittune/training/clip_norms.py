@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 import torch
 
+from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.codec.calibration_cache import load_or_calibrate
 from splittune.codec.weights.calibration_text import read_message_groups
 from splittune.config.model import ComputeSettings
@@ -34,8 +35,8 @@ MEASURED_ROUND_COUNT = 8
 """The last rounds of the probe."""
 _BATCH_TOKEN_COUNT = 96
 _MAX_SAMPLE_TOKEN_COUNT = 24
-_PROBE_VERSION = 1
-"""Part of the cache key. It changes whenever the same inputs would give other norms."""
+_PROBE_VERSION = 2
+"""Part of the cache key. It changes whenever the same inputs would give other medians."""
 
 
 def measure_clip_norms(
@@ -53,19 +54,21 @@ def measure_clip_norms(
         hashlib.sha256(weights.tobytes()).digest(),
     )
 
-    def encode_norms() -> bytes:
+    def encode_medians() -> bytes:
         norms = train_probe(spec, probe_settings, weights)[-MEASURED_ROUND_COUNT:]
-        phone_norm, shard_norm = (RATIO_TO_MEDIAN * np.median(norms, axis=0)).tolist()
+        phone_norm, shard_norm = np.median(norms, axis=0).tolist()
         if not math.isfinite(phone_norm + shard_norm):
             raise ModelError(
                 f"the gradients of {spec.settings.name} are not finite on sample text; "
                 "check its weights, those of the initial adapter, and learning_rate"
             )
-        return msgspec.json.encode(ClipNorms(phone=phone_norm, shard=shard_norm))
+        return msgspec.json.encode([phone_norm, shard_norm])
 
-    return msgspec.json.decode(load_or_calibrate("clip_norms", key, encode_norms), type=ClipNorms)
+    phone_median, shard_median = msgspec.json.decode(load_or_calibrate("clip_norms", key, encode_medians))
+    return ClipNorms(phone=RATIO_TO_MEDIAN * phone_median, shard=RATIO_TO_MEDIAN * shard_median)
 
 
+@use_single_blas_thread()
 def train_probe(spec: ModelSpec, settings: TrainingSettings, initial_weights: np.ndarray) -> np.ndarray:
     """Return [round_count, 2]: each stream's gradient norms over the square root of the tokens."""
     phone_model = PhoneModel(spec, ComputeSettings())

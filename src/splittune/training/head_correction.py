@@ -5,39 +5,20 @@ as `g - e(h') + e(h)`, where `e(h) = softmax(h W^T) W`. The difference between `
 error, a newer adapter version, or a later visit of the batch.
 """
 
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import torch
 
-from splittune.codec.interface import StepCoder, TensorKind
-from splittune.errors import FrameError
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
-from splittune.model.head import OutputHead
+from splittune.model.head import OutputHead, Prediction
+from splittune.model.operations import Array
 
 MAX_KNOWN_PHRASE_LOSS = 4.0
 """In nats. A phone's further copies of a phrase are trained on only if the model already predicts it this
 well, as it does once several phones have typed it (journal/memorization.md)."""
 MAX_KNOWN_LABEL_LOSS = 1.5
 """A run trains on one copy of an earlier run's label that the model predicts this well, whatever surrounds
-it. Shared phrases would otherwise be forgotten (journal/secrets-across-runs.md)."""
-
-
-class PhoneHead(Protocol):
-    def compute_expected_rows(self, hidden: torch.Tensor) -> torch.Tensor:
-        """Return the term of the phone's head gradient that does not depend on the labels."""
-
-
-class ReceivedGradient(NamedTuple):
-    """Both tensors are float32 [row_count, hidden_size]."""
-
-    gradient: torch.Tensor
-    """`g`, as the shard decoded it."""
-    cancelled_rows: torch.Tensor
-    """`e(h')`."""
-
-    def compute_label_term(self) -> torch.Tensor:
-        """Return `g - e(h')`, which does not depend on the current adapters."""
-        return self.gradient - self.cancelled_rows
+it. Shared phrases would otherwise be forgotten (journal/bugs/secrets-across-runs.md)."""
 
 
 class CorrectedGradient(NamedTuple):
@@ -47,45 +28,20 @@ class CorrectedGradient(NamedTuple):
     """Estimate of the cross-entropy at the current hidden state, summed over the batch's tokens."""
 
 
-def compute_cancelled_rows(coder: StepCoder, phone_head: PhoneHead) -> torch.Tensor:
-    """Return `e(h')`. It depends on neither the phone's reply nor the current adapters."""
-    sent_hidden = torch.from_numpy(coder.decode_latest(TensorKind.FINAL_HIDDEN))
-    return _scale_bos_row(phone_head.compute_expected_rows(sent_hidden), coder.context.layout)
-
-
-def decode_head_gradient(
-    coder: StepCoder, frame: bytes | None, phone_head: PhoneHead, cancelled_rows: torch.Tensor | None = None
-) -> ReceivedGradient:
-    """Raises FrameError.
-
-    `coder` is the shard's coder of the attempt, and `frame` the HEAD_GRADIENT frame, which is None unless
-    `coder.exchanges_head_tensors`. `phone_head` must have the weights with which the phone computed it.
-    `cancelled_rows` is the result of `compute_cancelled_rows`, if the caller already has it.
-    """
-    if (frame is None) == coder.exchanges_head_tensors:
-        problem = "is missing" if frame is None else "is not expected, since the reference holds one"
-        raise FrameError(f"the HEAD_GRADIENT frame {problem}")
-    if frame is None:
-        gradient = coder.decode_latest(TensorKind.HEAD_GRADIENT)
-        if (stored_rows := coder.load_derived_rows()) is not None:
-            return ReceivedGradient(torch.from_numpy(gradient), torch.from_numpy(stored_rows))
-    else:
-        gradient = coder.decode(TensorKind.HEAD_GRADIENT, frame)
-    if cancelled_rows is None:
-        cancelled_rows = compute_cancelled_rows(coder, phone_head)
-    coder.store_derived_rows(cancelled_rows.numpy())
-    return ReceivedGradient(torch.from_numpy(gradient), cancelled_rows)
-
-
 def add_prediction_term(
-    label_term: torch.Tensor, final_hidden: torch.Tensor, exact_head: OutputHead, layout: BatchLayout
+    label_term: torch.Tensor,
+    final_hidden: torch.Tensor,
+    exact_head: OutputHead,
+    layout: BatchLayout,
+    prediction: Prediction | None = None,
 ) -> CorrectedGradient:
     """Return the gradient of the loss at `final_hidden`.
 
     If the phone's head is quantized, `exact_head` must be the result of its `replace_logit_weights`.
+    `prediction` is that head's at `final_hidden`, if the caller already has it. It is overwritten.
     """
-    prediction = exact_head.compute_prediction(final_hidden)
-    gradient = _scale_bos_row(prediction.expected_rows, layout).add_(label_term)
+    prediction = prediction or exact_head.compute_prediction(final_hidden)
+    gradient = scale_bos_row(prediction.expected_rows, layout).add_(label_term)
     loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
     if layout.repetitions:
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
@@ -110,7 +66,7 @@ def sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
     return torch.bincount(phrase_indices, losses)[phrase_indices]
 
 
-def _scale_bos_row(rows: torch.Tensor, layout: BatchLayout) -> torch.Tensor:
+def scale_bos_row(rows: Array, layout: BatchLayout) -> Array:
     """Row 0 predicts the first token of every sample, so it counts once for each label. Works in place."""
     rows[0] *= layout.first_label_count
     return rows

@@ -5,8 +5,13 @@ the phone received, and `w` is the head's row of the label. The test uses nothin
 result in every visit of a batch, and reveals no label.
 """
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
 from splittune.model.head import OutputHead
-from splittune.training.head_correction import ReceivedGradient
 
 NOISE_MARGIN = 2
 """On the longest row that a label can cause. A coarse codec's noise lengthens the rows."""
@@ -17,17 +22,39 @@ MIN_RESIDUAL = 0.02
 """Rounding decides between two smaller squared sines, as when the model predicts two tokens only."""
 
 
-def is_head_gradient_plausible(received: ReceivedGradient, head: OutputHead) -> bool:
-    """`head` has the phone's weights.
+class GradientSample(NamedTuple):
+    """All that the test reads of a head gradient. The arrays are float32 [tested rows, hidden_size]."""
+
+    row_norm: float
+    """The root mean square over all rows after row 0."""
+    gradient_rows: np.ndarray
+    expected_rows: np.ndarray
+
+
+@np.errstate(all="ignore")
+def sample_head_gradient(gradient: np.ndarray, expected_rows: np.ndarray) -> GradientSample:
+    energies = np.einsum("ij,ij->i", gradient[1:], gradient[1:])
+    # The longest rows have the least relative noise.
+    rows = 1 + energies.argsort()[-TESTED_ROW_COUNT:]
+    return GradientSample(float(np.sqrt(energies.mean())), gradient[rows], expected_rows[rows])
+
+
+def check_gradient_samples(samples: Sequence[GradientSample], head: OutputHead) -> list[bool]:
+    """Return whether each is plausible. `head` has the phone's weights, and is read once.
 
     Coding noise is equally far from the head's rows under both signs, so it makes the gradient plausible.
     """
-    gradient, expected_rows = received
-    norms = gradient[1:].norm(dim=1)
-    if not norms.square().mean().sqrt() <= NOISE_MARGIN * head.compute_max_row_distance():
-        return False
-    # The longest rows have the least relative noise.
-    rows = 1 + norms.topk(min(TESTED_ROW_COUNT, len(norms))).indices
-    cosines = head.compute_best_cosines(expected_rows[rows], -gradient[rows])
-    residual, flipped_residual = (1 - cosines.clamp(min=0).square()).mean(1).clamp(min=MIN_RESIDUAL)
-    return bool(flipped_residual > MAX_FLIPPED_RESIDUAL_RATIO * residual)
+    gradients, origins = (
+        torch.from_numpy(np.concatenate(parts)) for parts in list(zip(*samples, strict=True))[1:]
+    )
+    all_cosines = head.compute_best_cosines(origins, -gradients)
+    max_row_norm = NOISE_MARGIN * head.compute_max_row_distance()
+    verdicts = []
+    for sample, cosines in zip(
+        samples, all_cosines.split([len(item.gradient_rows) for item in samples], 1), strict=True
+    ):
+        residual, flipped_residual = (1 - cosines.clamp(min=0).square()).mean(1).clamp(min=MIN_RESIDUAL)
+        verdicts.append(
+            sample.row_norm <= max_row_norm and bool(flipped_residual > MAX_FLIPPED_RESIDUAL_RATIO * residual)
+        )
+    return verdicts

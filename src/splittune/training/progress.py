@@ -1,6 +1,6 @@
 """How far a run has come, from the plans that its phones have reported."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from splittune.config.training import TrainingSettings
 
@@ -22,10 +22,6 @@ class RunProgress:
     @property
     def remaining_token_count(self) -> int:
         return max(self.reported_token_count - self.acknowledged_token_count, 0)
-
-    def truncate_plans(self, end_token_count: int) -> "RunProgress":
-        """Return the progress of a schedule that ends at `end_token_count` acknowledged tokens."""
-        return replace(self, reported_token_count=end_token_count)
 
     @property
     def cool_down_fraction(self) -> float:

@@ -50,9 +50,12 @@ def plan_rounds(
     progress: RunProgress,
     computing_token_count: float = 0,
     admitted_token_count: float = 0,
-    phone_end_token_count: int | None = None,
+    phone_step_fraction: float = 1.0,
 ) -> RoundPlan:
-    """The two token counts are the fleet's measured means. They determine the round sizes, not the limits."""
+    """The two token counts are the fleet's measured means. They determine the round sizes, not the limits.
+
+    The phone stream has as many rounds for any `phone_step_fraction`, since their number limits it.
+    """
     run_token_count = estimate_run_length(settings, progress)
     if settings.differential_privacy.is_enabled:
         # Rounds that are sized for the phones enrolled so far would each add the full noise to few tokens.
@@ -61,15 +64,13 @@ def plan_rounds(
         return _plan_private_rounds(settings, run_token_count)
     default_limit = _compute_default_computing_limit(run_token_count)
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
-    if phone_end_token_count and progress.acknowledged_token_count <= phone_end_token_count:
-        run_token_count = phone_end_token_count
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
         settings.in_flight_token_count, settings.phone_round_token_count, max(default_limit, computing_limit)
     )
     shard_round = settings.round_token_count or _compute_round_size(computing_token_count, computing_limit)
-    phone_round = settings.phone_round_token_count or max(
-        _compute_round_size(admitted_token_count, admitted_limit), shard_round
+    phone_round = settings.phone_round_token_count or math.ceil(
+        phone_step_fraction * max(_compute_round_size(admitted_token_count, admitted_limit), shard_round)
     )
     return RoundPlan(
         shard_round_token_count=shard_round,

@@ -28,15 +28,16 @@ MAX_DECAY_EPOCH_FRACTION = 0.03
 AVERAGE_EXPONENT = 32
 """A version's weight in the average grows with this power of the tokens before it, in a fully mixed run."""
 MIN_AVERAGE_EXPONENT = 2
-SHORT_RUN_TOKEN_COUNT = 300_000
-"""The exponent is at least this over the averaged tokens, since early versions still improve quickly."""
+SHORT_RUN_TOKEN_COUNT = 100_000
+SHORT_RUN_POWER = 1.5
+"""The exponent is at least this power of that count over the averaged tokens, as a short run improves."""
 FULL_OVERLAP_FRACTION = 2 / 3
 """The peak of the remaining tokens over the reported ones, from which a run counts as fully mixed."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class RoundCounts:
-    token_count: int
+    token_count: float
     weighted_token_count: float
     """Sum over the round's updates of their weight times their tokens."""
     mean_staleness: float = 0.0
@@ -163,12 +164,12 @@ def _compute_average_exponent(state: ScheduleState) -> float:
     overlap = (open_token_count + 1) / (state.reported_token_count + 1)
     return max(
         AVERAGE_EXPONENT * min(overlap / FULL_OVERLAP_FRACTION, 1.0) ** 3,
-        SHORT_RUN_TOKEN_COUNT / max(state.averaged_token_count, 1),
+        (SHORT_RUN_TOKEN_COUNT / max(state.averaged_token_count, 1)) ** SHORT_RUN_POWER,
         MIN_AVERAGE_EXPONENT,
     )
 
 
-def _compute_size_factor(regularization: Regularization, token_count: int, run_fraction: float) -> float:
+def _compute_size_factor(regularization: Regularization, token_count: float, run_fraction: float) -> float:
     """A step is normalized, and a gradient's signal-to-noise ratio grows with the root of its tokens.
 
     So a dilated run takes the step of the undilated run's round, scaled to the same total signal.

@@ -63,8 +63,7 @@ class StreamOptimizer:
     `shapes` are those of the matrices in the flat weights, A and B in turn. The learning rate is the RMS of
     a step of each A. That of each B is `up_matrix_gain` times as large.
 
-    The phone stream has `plan_traffic`, which may end its schedule early. Its later versions are the running
-    average, so the shard's adapters train against the weights that are exported.
+    The phone stream has `plan_traffic`, which may select only a fraction of the steps for it.
     """
 
     def __init__(
@@ -91,16 +90,24 @@ class StreamOptimizer:
         self._covariance_ends = np.cumsum([RowCovariance.count_values(max(shape)) for shape in shapes])
         self.covariance_value_count = int(self._covariance_ends[-1])
 
+    def compute_step_fraction(self, progress: RunProgress) -> float:
+        """Return the fraction of the run's steps that have an update in this stream."""
+        return self._plan_traffic(progress).phone_step_fraction if self._plan_traffic else 1.0
+
     def apply_round(
         self, weights: np.ndarray, state: OptimizerState, round_sum: RoundSum, progress: RunProgress
     ) -> OptimizerStep:
         """The arguments are not modified. Any vector of `state` may be empty."""
         regularization = self.plan_regularization(progress)
-        end_token_count = self._plan_traffic(progress).phone_end_token_count if self._plan_traffic else None
-        if end_token_count:
-            progress = progress.truncate_plans(end_token_count)
+        # A round advances the schedule by all the steps from which its own were selected.
+        step_fraction = self.compute_step_fraction(progress)
+        counts = RoundCounts(
+            token_count=round_sum.token_count / step_fraction,
+            weighted_token_count=round_sum.weighted_token_count / step_fraction,
+            mean_staleness=round_sum.mean_staleness,
+        )
         previous = ScheduleState(**state.scalars) if state.scalars else create_schedule_state(progress)
-        schedule = schedule_round(self.settings, regularization, previous, round_sum, progress)
+        schedule = schedule_round(self.settings, regularization, previous, counts, progress)
         mean_gradient = (round_sum.gradient_sum / round_sum.token_count).astype(np.float32)
         gradient = self.project(self._gains * mean_gradient)
         gradient_norm = compute_norm(gradient)
@@ -121,7 +128,7 @@ class StreamOptimizer:
         weights = schedule.weight_decay_factor * weights - change
         average = update_average(state.average, weights, schedule.average_weight)
         return OptimizerStep(
-            weights=average if end_token_count and not progress.remaining_token_count else weights,
+            weights=weights,
             state=OptimizerState(
                 momentum=momentum,
                 covariances=np.concatenate([covariance.to_values() for covariance in covariances]),
@@ -192,6 +199,13 @@ def compute_up_matrix_gain(spec: ModelSpec) -> float:
     return REFERENCE_LORA_SCALE / spec.lora_scale * rank_factor
 
 
+def _project_part(constraint: BosConstraint, value_count: int, part: slice, vector: np.ndarray) -> np.ndarray:
+    """No closure, because an aggregator pickles its optimizers for its child processes."""
+    full_vector = np.zeros(value_count, np.float32)
+    full_vector[part] = vector
+    return constraint.project_vector(full_vector)[part]
+
+
 def create_optimizers(
     settings: TrainingSettings,
     spec: ModelSpec,
@@ -214,11 +228,7 @@ def create_optimizers(
     def create_stream_optimizer(
         shapes: Shapes, part: slice, planner: TrafficPlanner | None = None
     ) -> StreamOptimizer:
-        def project_vector(vector: np.ndarray) -> np.ndarray:
-            full_vector = np.zeros(spec.full_layout.value_count, np.float32)
-            full_vector[part] = vector
-            return constraint.project_vector(full_vector)[part]
-
+        project_vector = partial(_project_part, constraint, spec.full_layout.value_count, part)
         return StreamOptimizer(settings, shapes, project_vector, gain, planner, regularization_planner)
 
     phone_value_count = spec.phone_layout.value_count

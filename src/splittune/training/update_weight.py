@@ -1,4 +1,4 @@
-"""The weight of an update in its round. No other update affects it (journal/update-weights.md)."""
+"""The weight of an update in its round. No other gradient affects it (journal/update-weights.md)."""
 
 import math
 from typing import NamedTuple
@@ -7,12 +7,16 @@ import numpy as np
 
 from splittune.errors import FrameError
 from splittune.model.batch import BatchLayout
+from splittune.training.progress import RunProgress
 
 FULL_WEIGHT_UNMARKED_FRACTION = 0.5
 """Ordinary text has some marks too, and a later run's phrase filter marks an eighth of all new rows."""
 LOSS_MARGIN_NATS = 0.5
 LOSS_EXPONENT = 4
 """A loss that is 1 nat past the margin has a sixteenth of the weight. No loss has the weight 0."""
+MAX_PHONE_SHARE = 0.05
+MAX_RATIO_TO_EQUAL_SHARE = 3
+"""Raises `MAX_PHONE_SHARE` if few phones have trained at once."""
 
 
 class WeightedUpdate(NamedTuple):
@@ -42,12 +46,33 @@ def _count_unmarked_rows(layout: BatchLayout) -> int:
     return layout.row_count - 1 - len(marked_rows) - single_row_count
 
 
+def compute_share_factor(
+    planned_token_count: float, queued_phone_count: int, peak_phone_count: int, progress: RunProgress
+) -> float:
+    """Return the factor on the weight of a step whose phone has `planned_token_count` tokens in all epochs.
+
+    Large phones finish last, and the adapters would then fit only them. So a phone above the maximum share of
+    the run's plans is weighted down while few phones are queued. Among many, its text is as useful as any.
+
+    `peak_phone_count` is the highest `queued_phone_count` so far. If phones have always come a few at a time,
+    the large ones' late steps undo the fit to earlier phones, and need their weight
+    (journal/dominant-phones.md).
+    """
+    # A phone that has moved is briefly queued on two shards.
+    phone_count = max(min(peak_phone_count, progress.phone_count), 1)
+    max_share = max(MAX_PHONE_SHARE, MAX_RATIO_TO_EQUAL_SHARE / phone_count)
+    # `progress` may not include this phone's plan yet.
+    plan_share = planned_token_count / max(progress.reported_token_count, planned_token_count, 1)
+    plan_factor = (max_share / max(plan_share, max_share)) ** 2
+    return min(max(plan_factor, max_share * queued_phone_count), 1.0)
+
+
 def weigh_update(
     gradient: np.ndarray, token_count: int, weighted_token_count: int, clip_norm: float
 ) -> WeightedUpdate:
     """`gradient` is a sum over `token_count` tokens, and is not modified. Raises FrameError.
 
-    `weighted_token_count` is the sum of `count_weighted_tokens` over the update's steps. Clipping leaves the
+    `weighted_token_count` is the sum of the weighted tokens of the update's steps. Clipping leaves the
     weight alone, or a run whose norms outgrow `clip_norm` would lose its learning rate.
     """
     if weighted_token_count > token_count:

@@ -4,24 +4,63 @@ The times become message IDs. A cutoff applies to the first list of messages tha
 """
 
 import contextlib
+import functools
 import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from splittune.errors import ConfigurationError, ShardUnreachableError
 from splittune.phone.data.dataset import Message, encode_message_id, parse_messages
+from splittune.phone.deployment_client import DeploymentClient
 from splittune.phone.runtime import TextRuntime
+from splittune.phone.session.erasure import read_phone_run_id
 from splittune.phone.state.phone_state import open_database_state
 from splittune.phone.state.records import MessageRecord
 from splittune.phone.storage import lock_phone_directory
+from splittune.protocol.manifest import read_phone_bundle
 from splittune.upgrade.phone_messages import match_imported_text
-from splittune.upgrade.phone_state import import_phone_state
+from splittune.upgrade.phone_state import import_phone_state, read_old_identity
 
 _EARLIER_RUN_FILE_NAMES = ("used-times", "cutoff-time")
 _CURRENT_RUN_FILE_NAMES = ("next-used-times", "sent-times", "next-cutoff-time")
 """The state directory knows better, as long as it holds the messages."""
 
 
-def import_app_files(
+def import_app_directory(
+    directory: Path, messages: Sequence[Message], get_client: Callable[[], DeploymentClient]
+) -> Callable[[], TextRuntime]:
+    """Return a loader of the tokenizer that an old state directory needs. Nothing else calls it."""
+
+    @functools.cache
+    def load_runtime() -> TextRuntime:
+        with contextlib.suppress(ConfigurationError):
+            return TextRuntime(read_phone_bundle(directory / "package"))
+        _delete_run_files(directory)
+        client = get_client()
+        runs = {run.run_id.hex(): run for run in client.list_runs(None).runs if run.shards}
+        if not runs:
+            raise ShardUnreachableError(
+                f"the conversion of {directory} needs a package, and no run is served"
+            )
+        run = runs.get(read_phone_run_id(directory / "state") or "") or next(iter(runs.values()))
+        return TextRuntime(client.download_package(run))
+
+    if read_old_identity(directory / "state"):
+        # A download must not hold the directory's lock.
+        load_runtime()
+    else:
+        _delete_run_files(directory)
+    _import_times(directory, directory / "state", messages, load_runtime)
+    return load_runtime
+
+
+def _delete_run_files(directory: Path) -> None:
+    """The package held one run. A download would take a damaged copy of these for an app's own files."""
+    for name in ("manifest.json", "authority.pem", "enrolment.secret", "shards.txt"):
+        (directory / "package" / name).unlink(missing_ok=True)
+
+
+def _import_times(
     directory: Path,
     state_directory: Path,
     messages: Sequence[Message],
@@ -41,7 +80,7 @@ def import_app_files(
                     if "cutoff" in name and times:
                         times = {
                             item
-                            for item, _ in messages
+                            for item, *_ in messages
                             if isinstance(item, int | float) and item <= max(times)
                         }
                     for key in (state.messages.compute_digest(encode_message_id(item)) for item in times):

@@ -67,7 +67,7 @@ def match_imported_text(
     for message in messages:
         if message.text and state.messages.get_record(message.key) is None:
             token_ids = encode_text(message.text)
-            record = MessageRecord(message.has_id, message.text_digest, text_length=len(message.text))
+            record = MessageRecord(message.has_id, message.text_digest)
             # A last part with only EOS repeated the token before it.
             copies = chains.get(tuple(token_ids)) or chains.get((*token_ids[:-1], *token_ids[-2:]))
             if copies and token_ids:
@@ -91,7 +91,7 @@ def match_imported_text(
             assign_parts(secrets.token_bytes(12), MessageRecord(False, b"deleted"), deleted, [])
     for batch_id, text in texts.items():
         run.stage_text(batch_id, text)
-    state.add_batches(create_batches(remainders, run.record.samples))
+    state.add_batches(run, create_batches(remainders, run.record.samples))
     run.record.has_unmatched_text = False
     run.stage_run()
 

@@ -18,8 +18,8 @@ from splittune.phone.history import HISTORY_FILE_NAME, CommitEvent, JoinEvent, R
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state import files
 from splittune.phone.state.database import Database
-from splittune.phone.state.phone_state import PhoneState, create_run_record, require_related_run
-from splittune.phone.state.records import BatchRecord, BatchText, HeldAdapters, Identity, Progress
+from splittune.phone.state.phone_state import PhoneState, require_same_deployment
+from splittune.phone.state.records import BatchRecord, BatchText, HeldAdapters, Identity, Progress, RunRecord
 from splittune.phone.state.run import PhoneRun
 from splittune.phone.state.withdrawals import PendingWithdrawal, write_withdrawal
 from splittune.protocol.manifest import PhoneBundle
@@ -40,14 +40,14 @@ def import_phone_state(
     if (data := _read_old_snapshot(directory)) is not None:
         identity = read_old_identity(directory)
         if bundle and identity and identity.has_identity:
-            require_related_run(identity.run_id, bundle, directory)
+            require_same_deployment(identity.deployment_id, bundle, directory)
         runtime = load_runtime()
         if (snapshot := formats.decode_snapshot(data, runtime)) is None:
             raise ConfigurationError(
                 f"{directory / formats.SNAPSHOT_FILE_NAME} is corrupt, or not a phone's snapshot; "
                 "move that file away to join as a new phone"
             )
-        require_related_run(snapshot.run_id, runtime.bundle, directory)
+        require_same_deployment(snapshot.run_id, runtime.bundle, directory)
         try:
             _write_database(directory, snapshot, runtime)
         except (PhoneStorageError, OSError):
@@ -149,7 +149,35 @@ def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: Tex
     if progress.enrolment:
         roles.add("evaluate" if progress.is_evaluating else "train")
 
-    record = create_run_record(runtime.bundle, snapshot.has_earlier_phrases)
+    # Only the settings of the snapshot's own run place its marks, and a run that has a successor is closed.
+    is_current = snapshot.run_id == runtime.bundle.run_id
+    progress.is_run_closed |= snapshot.is_run_closed or not is_current
+    with contextlib.closing(Database(directory)) as database:
+        state = PhoneState(directory, database)
+        state.identity.secret, state.identity.lost_id_count = snapshot.secret, 0
+        state.identity.former_role = (
+            "train" if "train" in roles else "evaluate" if "evaluate" in roles else "auto"
+        )
+        fields = {name: getattr(progress, name) for name in Progress.__struct_fields__}
+        database.stage_record("progress", snapshot.run_id, Progress(**fields))
+        database.stage_record("adapters", snapshot.run_id, adapters)
+        run = state.start_run(snapshot.run_id, runtime.bundle)
+        _fill_record(run.record, snapshot, progress, sent_ids, history_ids)
+        for batch in snapshot.batches:
+            _stage_batch(run, batch, keeps_marks=is_current and bool(snapshot.phrase_counts))
+        tables = {0: snapshot.phrase_counts} if snapshot.phrase_counts else {}
+        run.commit_marks({}, tables, len(tables), snapshot.phrase_filter)
+        state.write_marker()
+
+
+def _fill_record(
+    record: RunRecord,
+    snapshot: formats.OldSnapshot,
+    progress: formats.OldProgress,
+    sent_ids: set[bytes],
+    history_ids: set[bytes],
+) -> None:
+    record.has_earlier_phrases = snapshot.has_earlier_phrases
     record.saved_token_count = progress.saved_token_count
     record.cohort_count = record.joined_cohort_count = max(
         (item.cohort_index + 1 for item in snapshot.batches), default=0
@@ -168,24 +196,6 @@ def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: Tex
             sent_step_index=0 if batch_id in sent_ids else None,
             saved_epoch_count=progress.saved_epoch_counts.get(batch_id, 0),
         )
-    # Only the settings of the snapshot's own run place its marks, and a run that has a successor is closed.
-    is_current = snapshot.run_id == runtime.bundle.run_id
-    progress.is_run_closed |= snapshot.is_run_closed or not is_current
-    with contextlib.closing(Database(directory)) as database:
-        state = PhoneState(directory, database)
-        state.identity.secret, state.identity.skips_new_ids = snapshot.secret, False
-        state.identity.former_role = (
-            "train" if "train" in roles else "evaluate" if "evaluate" in roles else "auto"
-        )
-        fields = {name: getattr(progress, name) for name in Progress.__struct_fields__}
-        database.stage_record("progress", snapshot.run_id, Progress(**fields))
-        database.stage_record("adapters", snapshot.run_id, adapters)
-        run = state.start_run(snapshot.run_id, record)
-        for batch in snapshot.batches:
-            _stage_batch(run, batch, keeps_marks=is_current and bool(snapshot.phrase_counts))
-        tables = {0: snapshot.phrase_counts} if snapshot.phrase_counts else {}
-        run.commit_marks({}, tables, len(tables), snapshot.phrase_filter)
-    files.write_marker(directory, snapshot.run_id, snapshot.secret)
 
 
 def _stage_batch(run: PhoneRun, batch: formats.OldBatch, *, keeps_marks: bool) -> None:

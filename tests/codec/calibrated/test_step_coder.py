@@ -1,6 +1,5 @@
 import contextlib
 import dataclasses
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,7 +12,7 @@ from splittune.codec.calibrated.step_coder import CalibratedStepCoder
 from splittune.codec.calibrated.tensor_coder import TensorCoder
 from splittune.codec.error_bound import compute_sample_errors
 from splittune.codec.frames import build_frame, get_max_frame_bytes, read_frame_header, split_frame
-from splittune.codec.interface import Reference, StepContext, TensorKind
+from splittune.codec.interface import LabelTerm, Reference, StepContext, TensorKind
 from splittune.codec.products import NUMPY_PRODUCTS
 from splittune.codec.torch_products import TorchProducts
 from splittune.config.calibrated import CalibratedSettings
@@ -25,8 +24,9 @@ from splittune.model.backend import select_backend
 from splittune.model.batch import BatchLayout, build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.references.chain import extend_reference
+from splittune.training.head_correction import add_prediction_term
+from splittune.training.shard_coder import ShardCoder
 from tests.tiny_models import create_random_samples
-from tests.training.test_head_correction import correct_head_gradient
 
 ACTIVATION, HIDDEN, HEAD_GRADIENT, CUT_GRADIENT = TensorKind
 BATCH = build_token_batch(create_random_samples([1, 5, 40, 11, 90, 2, 60]))
@@ -82,21 +82,21 @@ class Visits:
     def visit_head(self, head, hidden):
         """Return the relative error of the shard's head gradient, and the number of head evaluations."""
         phone = self.open_step()
-        shard = self.open_step()
-        frame = None
-        shard.decode(ACTIVATION, phone.encode(ACTIVATION, hidden.numpy()))
-        if phone.exchanges_head_tensors:
-            received = torch.from_numpy(phone.decode(HIDDEN, shard.encode(HIDDEN, hidden.numpy())))
+        shard = ShardCoder(self.open_step())
+        frame = expected_rows = None
+        _, exchanges_head_tensors = shard.decode_activation(phone.encode(ACTIVATION, hidden.numpy()))
+        if exchanges_head_tensors:
+            received = torch.from_numpy(phone.decode(HIDDEN, shard.encode_hidden(hidden.numpy())))
             frame = phone.encode(HEAD_GRADIENT, head.compute_loss_gradient(received, BATCH)[1].numpy())
-        phone_head = mock.Mock(wraps=head)
-        gradient = correct_head_gradient(
-            shard, frame, hidden, phone_head=phone_head, exact_head=head
-        ).gradient
-        assert phone.build_link()[0] == shard.build_link()[0]
-        self.reference = extend_reference(self.reference, *shard.build_link())
+            expected_rows = head.compute_expected_rows(torch.from_numpy(shard.decode_hidden())).numpy()
+        label_term = torch.from_numpy(shard.decode_inputs(frame, expected_rows).label_term)
+        gradient = add_prediction_term(label_term, hidden, head, BATCH.layout).gradient
+        link = shard.encode_reply(gradient[:0].numpy(), is_plausible=True).link
+        assert phone.build_link()[0] == link[0]
+        self.reference = extend_reference(self.reference, *link)
         exact = head.compute_loss_gradient(hidden, BATCH)[1]
         row_errors = (gradient - exact).norm(dim=1) / exact.norm(dim=1).clamp(min=exact.norm(dim=1).median())
-        return float(row_errors.max()), 1 + phone_head.compute_expected_rows.call_count
+        return float(row_errors.max()), 1 + exchanges_head_tensors
 
 
 @pytest.fixture(scope="module")
@@ -191,18 +191,6 @@ def test_activation_target_falls_geometrically():
     assert noise_nats == pytest.approx([0.16, 0.08, 0.04, 0.02, 0.01])
 
 
-def test_noise_energy_follows_the_hidden_size_of_a_wide_model(profile, activation, monkeypatch):
-    def encode_frames(factor):
-        targets = {"head_gradient_noise": 0.125 * factor, "cut_gradient_noise": factor}
-        coder = Visits(profile, BATCH.layout, activation_noise_nats=1e-6 * factor**2, **targets).open_step()
-        return [coder.encode(kind, activation) for kind in TensorKind]
-
-    expected_frames = encode_frames(2)
-    assert encode_frames(1)[ACTIVATION] != expected_frames[ACTIVATION]
-    monkeypatch.setattr("splittune.config.calibrated._MAX_UNSCALED_HIDDEN_SIZE", 64 // 4)
-    assert encode_frames(1) == expected_frames
-
-
 def test_error_does_not_accumulate_over_visits(profile, activation):
     visits = Visits(profile, BATCH.layout)
     tensor = activation.copy()
@@ -236,19 +224,31 @@ def test_shard_cancels_the_coarse_hidden_state_and_predicts_later_gradients(prof
     assert (later_gradient - first_gradient)[1:].norm() > 0.3 * later_gradient[1:].norm()
     error, evaluation_count = visits.visit_head(phone.head, changed)
     assert error < 0.05 and evaluation_count == 1
-    visits.reference = dataclasses.replace(visits.reference, derived=b"")
-    error, evaluation_count = visits.visit_head(phone.head, changed)
-    assert error < 0.05 and evaluation_count == 2
+
+
+@pytest.mark.parametrize("is_plausible", [False, True])
+@pytest.mark.parametrize("gradient_scale", [0, 1])
+def test_later_visits_get_the_label_term_and_the_verdict_of_the_first(
+    profile, hidden, is_plausible, gradient_scale
+):
+    visits = Visits(profile, BATCH.layout)
+    shard = visits.open_step()
+    for kind in (ACTIVATION, HEAD_GRADIENT):
+        shard.decode(kind, visits.open_step().encode(kind, gradient_scale * hidden.numpy()))
+    shard.store_label_term(LabelTerm(hidden.numpy(), is_plausible))
+    term = visits.open_step(extend_reference(visits.reference, *shard.build_link())).load_label_term()
+    assert term.is_plausible == is_plausible
+    assert np.linalg.norm(term.rows - hidden.numpy()) < 0.1 * hidden.norm()
 
 
 def test_missing_or_unexpected_head_gradient_is_refused(profile, phone, hidden):
     visits = Visits(profile, BATCH.layout)
     frame = visits.open_step().encode(HEAD_GRADIENT, hidden.numpy())
     with pytest.raises(FrameError, match="is missing"):
-        correct_head_gradient(visits.open_step(), None, hidden, phone_head=phone.head, exact_head=phone.head)
+        ShardCoder(visits.open_step()).decode_inputs(None, None)
     visits.visit_head(phone.head, hidden)
     with pytest.raises(FrameError, match="not expected"):
-        correct_head_gradient(visits.open_step(), frame, hidden, phone_head=phone.head, exact_head=phone.head)
+        ShardCoder(visits.open_step()).decode_inputs(frame, hidden.numpy())
 
 
 @pytest.mark.parametrize("kind", [HEAD_GRADIENT, CUT_GRADIENT])
@@ -433,7 +433,7 @@ def test_class_gains_restore_most_of_the_energy_that_the_layers_lose(profile, ac
     target = coder.basis.analyze(activation)
 
     def measure_shrinkage(payload):
-        decoded = coder.basis.analyze(coder.decode([payload]))
+        decoded = coder.basis.analyze(coder.decode(coder.sum_layers([payload]), payload))
         return 1 - np.square(decoded).sum() / np.square(target).sum()
 
     uncorrected_shrinkage = measure_shrinkage(dataclasses.replace(payload, class_gain_levels=None))

@@ -8,6 +8,7 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from splittune.codec.weights import packed_matrix, trellis
 from splittune.codec.weights.matrix_format import decode_matrix, encode_matrix
 from splittune.codec.weights.packed_matrix import PackedMatrix
 from splittune.codec.weights.quantizer import Sensitivity, quantize_matrix
@@ -109,12 +110,30 @@ def test_parent_in_the_same_stage_is_refused():
 
 
 def test_full_disk_during_decoding_is_retryable(tmp_path, monkeypatch):
-    def write_partial_records(self, data, file):
-        file.write(bytes(100))
+    def write_partial_records(data, file):
+        file.append_record(bytes(100))
         raise OSError(errno.ENOSPC, "No space left on device")
 
     with monkeypatch.context() as patch, pytest.raises(PhoneStorageError, match="No space left") as raised:
-        patch.setattr(PackedMatrix, "_write_records", write_partial_records)
+        patch.setattr(packed_matrix, "_write_records", write_partial_records)
         PackedMatrix(GOLDEN_CONTENT, tmp_path / "matrix")
-    assert raised.value.is_retryable
+    assert raised.value.is_retryable and not list(tmp_path.iterdir())
     assert PackedMatrix(GOLDEN_CONTENT, tmp_path / "matrix").shape == (15, 5)
+
+
+def test_later_rows_compensate_the_errors_of_correlated_rows(monkeypatch):
+    monkeypatch.setattr(trellis, "_MIN_TILE_VALUE_COUNT", 512)
+    matrix = create_matrix(2048, 256)
+    mixing = create_matrix(32, 64, 16, seed=1)
+    blocks = mixing @ mixing.mT + torch.eye(64)
+    row_weights = blocks.diagonal(0, 1, 2).flatten()
+    losses, bit_counts = [], []
+    for row_blocks in (None, blocks):
+        error, bit_count = round_trip_matrix(
+            matrix, Sensitivity(row_weights, torch.eye(256), row_blocks), 0.01
+        )
+        losses.append(float(((blocks @ error.view(32, 64, 256)).view_as(error) * error).mean()) / 2)
+        bit_counts.append(bit_count)
+    assert losses == pytest.approx([0.01, 0.01], rel=0.15)
+    # Feedback between all single rows would save 1.27 bits.
+    assert bit_counts[1] < bit_counts[0] - 0.9

@@ -4,10 +4,11 @@ import pytest
 import torch
 
 from splittune import load_phone_runtime
-from splittune.codec.weights import builder, calibration
+from splittune.codec.weights import builder, calibration, statistics
 from splittune.codec.weights.calibration_text import read_message_groups
-from splittune.codec.weights.package import PackageWeights, read_description
+from splittune.codec.weights.package import read_description
 from splittune.codec.weights.shard_model import load_shard_model
+from splittune.codec.weights.torch_package import PackageWeights
 from splittune.config.package import PackageSettings
 from splittune.errors import ConfigurationError, DataError, ModelError
 from splittune.model.batch import build_token_batch
@@ -15,6 +16,7 @@ from splittune.model.checkpoint import Checkpoint
 from splittune.model.divergence import compute_excess_loss
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import load_tokenizer
+from tests.model.reference import adapt_to_tensors
 from tests.phone.test_runtime import FLOAT32, create_run
 from tests.tiny_models import create_tiny_model
 
@@ -63,7 +65,7 @@ def measure_divergence(run, is_repaired=True):
         )
         for phone, shard in [
             (PhoneModel(spec, FLOAT32), plain_shard),
-            (load_phone_runtime(run.phone_path, FLOAT32).model, shard),
+            (adapt_to_tensors(load_phone_runtime(run.phone_path).model), shard),
         ]
     )
     head = plain_shard.head
@@ -98,6 +100,20 @@ def test_cut_gradient_is_that_of_the_repaired_model(tmp_path, monkeypatch, model
         assert gradient[row, column] == pytest.approx(
             float(((higher - lower) * head_gradient).sum()) / 0.02, abs=2e-3
         )
+
+
+def test_compensation_gives_a_smaller_package_at_a_similar_divergence(tmp_path, monkeypatch, model_directory):
+    monkeypatch.setattr(calibration, "_NOISE_NATS_PER_VALUE", 1e-9)
+    compensated = create_run(tmp_path / "compensated", model_directory, noise_factor=1000)
+    monkeypatch.setattr(statistics, "list_token_mlp_modules", lambda architecture: [])
+    monkeypatch.setattr(builder, "load_or_calibrate", lambda directory_name, key, calibrate: calibrate())
+    plain = create_run(tmp_path / "plain", model_directory, noise_factor=1000)
+    plain_bytes, compensated_bytes = (
+        sum(entry.byte_count for name, entry in run.bundle.files.entries.items() if "layers." in name)
+        for run in (plain, compensated)
+    )
+    assert compensated_bytes < 0.97 * plain_bytes
+    assert measure_divergence(compensated) < 1.1 * measure_divergence(plain)
 
 
 def test_shard_refuses_to_start_without_its_repair(tmp_path, model_directory):

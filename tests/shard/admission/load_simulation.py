@@ -11,7 +11,7 @@ from random import Random
 from splittune.aggregator.fleet import Fleet
 from splittune.errors import RefusalError
 from splittune.ledger.records import ShardLease
-from splittune.protocol.aggregation import Demand, ShardReport
+from splittune.protocol.aggregation import Demand, RunReport, ShardReport
 from splittune.shard.admission.capacity import Capacity
 from splittune.shard.admission.keyframe_budget import KeyframeBudget
 from splittune.shard.admission.queue import AdmissionQueue, Outcome, Slot
@@ -194,15 +194,16 @@ class AdmissionSimulation:
         sequence_numbers = itertools.count()
         while self.finished_count < self.phone_count:
             held_bytes = max(keyframes.max_total_bytes - keyframes.recorded_bytes, keyframes.reserved_bytes)
-            report = ShardReport(
-                lease=lease,
-                sequence_number=next(sequence_numbers),
+            run = RunReport(
+                load=lease.load,
                 demands=(Demand(), Demand(), Demand(held_bytes, keyframes.step_bytes, True)),
                 keyframe_total_bytes=keyframes.recorded_bytes,
                 keyframe_bytes_per_second=self._capacity.keyframe_bytes_per_second,
             )
+            report = ShardReport(shard_id="a", sequence_number=next(sequence_numbers), runs={b"run": run})
             fleet.record_report(report, self._loop.now)
-            keyframes.max_total_bytes = keyframes.recorded_bytes + fleet.grant_shares(report).keyframe_bytes
+            shares = fleet.grant_shares(report)[b"run"]
+            keyframes.max_total_bytes = keyframes.recorded_bytes + shares.keyframe_bytes
             self._resume_slots(self.queue.poll_slots(self._capacity, self._loop.now))
             self.active_counts.append(self._active_count)
             yield 0.1

@@ -1,16 +1,19 @@
 import asyncio
+from collections import Counter
 
 import pytest
 
 from splittune.protocol.aggregation import Demand, Shares
 from splittune.shard.admission.capacity import (
     FleetLimits,
+    RunUsage,
     ShardLimits,
     compute_capacity,
 )
 from splittune.shard.admission.queue import Outcome, Slot
 from splittune.shard.admission.service import Admission
-from splittune.shard.admission.workers import Job, WorkerScheduler
+from splittune.shard.admission.shard_resources import ShardResources
+from splittune.shard.admission.workers import Job, RunWork, WorkerScheduler
 
 SHARD = ShardLimits(worker_count=1, max_admitted_token_count=50_000, batch_token_count=1000)
 
@@ -37,26 +40,72 @@ def test_capacity_covers_the_links_up_to_the_limits(shard_count, remote_token_co
 
 @pytest.mark.parametrize(("max_token_count", "expected_count"), [(0, 1), (2400, 2), (2600, 3)])
 def test_gradient_limit_is_rounded_to_whole_passes(max_token_count, expected_count):
-    scheduler = WorkerScheduler(worker_count=8)
+    scheduler, run = WorkerScheduler(worker_count=8), RunWork(max_gradient_token_count=max_token_count)
     for index in range(8):
-        scheduler.add_job(Job(create_slot(index), True))
-    assert len(scheduler.start_jobs(max_token_count)) == expected_count
+        scheduler.add_job(Job(run, create_slot(index), True))
+    assert len(scheduler.start_jobs()) == expected_count
 
 
 def test_forward_passes_use_the_workers_that_the_gradient_limit_leaves_idle():
-    scheduler = WorkerScheduler(worker_count=3)
+    scheduler, run = WorkerScheduler(worker_count=3), RunWork(max_gradient_token_count=1400)
     first, large, small = (
-        Job(create_slot(index, count), True) for index, count in enumerate((1000, 900, 10))
+        Job(run, create_slot(index, count), True) for index, count in enumerate((1000, 900, 10))
     )
-    forward = Job(create_slot(3), False)
+    forward = Job(run, create_slot(3), False)
     for job in (forward, small, large, first):
         scheduler.add_job(job)
-    assert scheduler.start_jobs(1400) == [first, forward]
+    assert scheduler.start_jobs() == [first, forward]
     scheduler.remove_job(first)
-    assert scheduler.start_jobs(1400) == []
-    scheduler.release_slot(first.slot)
-    assert scheduler.start_jobs(1400) == [large, small]
-    assert scheduler.gradient_token_count == 910
+    assert scheduler.start_jobs() == []
+    run.release_slot(first.slot)
+    assert scheduler.start_jobs() == [large, small]
+    assert run.gradient_token_count == 910
+
+
+@pytest.mark.parametrize(
+    ("other_runs", "remote_token_count", "expected_token_count"),
+    [
+        ([RunUsage(500, 100)] * 7, 0, 3300),
+        ([RunUsage(4000, 4000)], 0, 2000),
+        ([RunUsage(10_000, 0)], 90_000, 40_000),
+        ([RunUsage(50_000, 0)], 90_000, 25_000),
+    ],
+)
+def test_run_gets_what_the_others_leave_but_at_least_an_equal_part(
+    other_runs, remote_token_count, expected_token_count
+):
+    limits, shares = FleetLimits(100_000, 8000, 1e6), Shares(1, 100_000, 100, 0)
+    capacity = compute_capacity(SHARD, limits, shares, remote_token_count, other_runs)
+    assert capacity.admitted_token_count == expected_token_count
+
+
+def count_started_tokens(scheduler, job_count):
+    token_counts = Counter()
+    for _ in range(job_count):
+        [job] = scheduler.start_jobs()
+        token_counts[job.run] += job.slot.token_count
+        scheduler.remove_job(job)
+    return token_counts
+
+
+def test_runs_get_equal_tokens_whatever_their_step_sizes_and_their_past():
+    scheduler, large, small, late = WorkerScheduler(worker_count=1), RunWork(), RunWork(), RunWork()
+    for index in range(400):
+        scheduler.add_job(Job(large, create_slot(index, 1000), False))
+        scheduler.add_job(Job(small, create_slot(1000 + index, 100), False))
+    assert count_started_tokens(scheduler, 110) == {large: 10_000, small: 10_000}
+    for index in range(400):
+        scheduler.add_job(Job(late, create_slot(2000 + index, 500), False))
+    token_counts = count_started_tokens(scheduler, 130)
+    assert [token_counts[run] for run in (large, small, late)] == pytest.approx([10_000] * 3, abs=1000)
+
+
+def test_run_at_its_gradient_limit_delays_no_other_run():
+    scheduler, blocked, other = WorkerScheduler(worker_count=3), RunWork(), RunWork()
+    jobs = [Job(run, create_slot(index), True) for index, run in enumerate((blocked, blocked, other))]
+    for job in jobs:
+        scheduler.add_job(job)
+    assert scheduler.start_jobs() == [jobs[0], jobs[2]]
 
 
 def test_cancelled_waits_release_their_slot_and_worker():
@@ -69,7 +118,7 @@ def test_cancelled_waits_release_their_slot_and_worker():
             admission.release_slot(slot, Outcome.COMPLETED)
 
     async def cancel_two_passes():
-        admission = Admission(SHARD, lambda: FleetLimits(2000, 8000, 1e6), 100)
+        admission = Admission(ShardResources(1, 50_000), 1000, lambda: FleetLimits(2000, 8000, 1e6), 100)
         admission.apply_shares(Shares(1, 2000, 100, 0), 0)
         may_finish = asyncio.Event()
         tasks = [
@@ -91,7 +140,7 @@ def test_cancelled_waits_release_their_slot_and_worker():
 
 def test_step_above_the_fleet_limit_is_reported_and_runs_alone_once_it_is_granted():
     async def admit_steps():
-        admission = Admission(SHARD, lambda: FleetLimits(10, 8000, 1e6), 100)
+        admission = Admission(ShardResources(1, 50_000), 1000, lambda: FleetLimits(10, 8000, 1e6), 100)
         assert admission.measure_demands() == (Demand(), Demand(), Demand(max_count=10**6))
         tasks = [asyncio.create_task(admission.acquire_slot(create_slot(0), may_wait=True))]
         await asyncio.sleep(0)

@@ -62,26 +62,36 @@ class ActivationEncoder:
         min_errors = MIN_NOISE_VARIANCE * coder.basis.axis_energy * coder.segment_row_counts
         self._is_coded = self._allowed_errors > min_errors
 
-    def encode_keyframe(self, noise_variance: float) -> tuple[Payload, float]:
-        """Return the payload and the largest relative error of a sample."""
-        self._sum = self._coder.sum_layers([])
+    @property
+    def target(self) -> np.ndarray:
+        """The coefficients of the tensor."""
+        return self._target
+
+    def encode_keyframe(self, start: LayerSum, noise_variance: float) -> tuple[Payload, float]:
+        """Add layers to `start`. Return the payload and the largest relative error of a sample."""
+        self._sum = start
         self._layers = []
         self._measured_variances = None
         self._add_dense_layer(self._limit_noise(noise_variance), self._is_coded)
         return self._correct_shrinkage() or self._enforce_bound()
 
-    def encode_residual(self, reference: LayerSum, noise_variance: float) -> tuple[Payload, float] | None:
-        """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer."""
+    def encode_residual(
+        self, reference: LayerSum, low_rank_variance: float, noise_variance: float
+    ) -> tuple[Payload, float] | None:
+        """Like `encode_keyframe`, or None if a keyframe is cheaper. A close reference needs no layer.
+
+        The low-rank layer, which follows the adapters' change, has the target `low_rank_variance`.
+        """
         self._sum = reference
         self._layers = []
         self._measured_variances = None
         errors = self._measure_noise_variances() * self._value_counts
         if (self._is_coded & (errors > _MAX_PREDICTION_ENERGY_RATIO * self._target_energies))[1:].any():
             return None
-        noise_variances = self._limit_noise(noise_variance)
+        noise_variances = self._limit_noise(low_rank_variance)
         if self._average_coded(self._measure_noise_variances() / noise_variances) > _MIN_LOW_RANK_NOISE_RATIO:
             self._add_low_rank_layer(noise_variances)
-            variances = self._measure_noise_variances()
+            variances, noise_variances = self._measure_noise_variances(), self._limit_noise(noise_variance)
             if self._average_coded(variances / noise_variances) > _MIN_DENSE_NOISE_RATIO:
                 remainder_energy = variances[1:] @ self._value_counts[1:]
                 if remainder_energy > _MAX_REMAINDER_ENERGY_RATIO * self._target_energies[1:].sum():

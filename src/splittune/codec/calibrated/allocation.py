@@ -35,6 +35,12 @@ def allocate_blocks(
     return allocation
 
 
+def compute_noise_at_rate(blocks: np.ndarray, rates: np.ndarray, value_count: int) -> float:
+    """Return the mean noise variance, at most 1, of an unbiased result of `allocate_blocks`."""
+    errors = compute_row_energies(blocks, None) / np.maximum(4**rates - 1, 1e-30)
+    return min(float(errors.sum()) / value_count, 1.0) or 1.0
+
+
 def compute_ideal_rates(
     variances: np.ndarray, noise_variance: float, is_unbiased: bool, min_rate: float = 0.0
 ) -> np.ndarray:

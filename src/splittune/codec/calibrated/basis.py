@@ -24,6 +24,7 @@ class TensorBasis:
     Each matrix is built on first use, because a side needs only one direction of most tensors.
     """
 
+    name: str
     means: np.ndarray
     """float32 [2, hidden_size]: that of the BOS row, and that of the others. Zero for a gradient."""
     bos_scale: float
@@ -37,18 +38,17 @@ class TensorBasis:
     @functools.cached_property
     def synthesis(self) -> RowProduct:
         """The product with `axes`."""
-        return self.synthesis_products.bind_matrix(self.stored_axes.build_axes())
+        return self.synthesis_products.bind_matrix(self.stored_axes.build_axes, f"{self.name}-axes")
 
     @functools.cached_property
     def analysis(self) -> RowProduct:
         """The product with the inverse of `axes`. Only the encoder uses it."""
-        return self.analysis_products.bind_matrix(self.stored_axes.build_inverse())
+        return self.analysis_products.bind_matrix(self.stored_axes.build_inverse, f"{self.name}-inverse")
 
-    @functools.cached_property
+    @property
     def axis_energy(self) -> float:
         """The squared error of a row, in the model's coordinates, per unit of coefficient noise variance."""
-        axes = self.stored_axes.build_axes()
-        return float(np.einsum("ij,ij->", axes, axes, dtype=np.float64))
+        return self.synthesis.energy
 
     def analyze(self, tensor: np.ndarray, is_centered: np.ndarray | bool = True) -> np.ndarray:
         """Return the coefficients of float32 [row_count, hidden_size].

@@ -1,17 +1,21 @@
 """The `Codec` implementation."""
 
+import hashlib
+import weakref
 from typing import TYPE_CHECKING
 
 import numpy as np
 
 from splittune.codec.adapters.lattice import LatticeAdapterCodec
+from splittune.codec.calibrated.dictionary import RowDictionary, build_page
 from splittune.codec.calibrated.matrix_code import (
     decode_matrix,
     encode_matrix,
     read_matrix_code,
     write_matrix_code,
 )
-from splittune.codec.calibrated.profile import parse_profile
+from splittune.codec.calibrated.predictor_search import select_prediction
+from splittune.codec.calibrated.profile import Profile, parse_profile
 from splittune.codec.calibrated.row_kernels import add_low_rank_matrix, compute_row_energies, divide_rows
 from splittune.codec.calibrated.shrinkage import apply_class_gains, fit_class_gains
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
@@ -24,7 +28,7 @@ from splittune.codec.interface import (
     ProgressCallback,
     StepContext,
 )
-from splittune.codec.products import NUMPY_PRODUCTS, Products
+from splittune.codec.products import Products
 from splittune.config.calibrated import compute_width_factor
 from splittune.config.codec import CodecSettings
 from splittune.processes import release_free_memory
@@ -34,12 +38,14 @@ if TYPE_CHECKING:
 
 _MIN_BFLOAT16_ERROR_BOUND = 0.05
 """A bfloat16 product has an error of about 0.003, which under a tighter bound would cost traffic."""
+_PROFILES = weakref.WeakValueDictionary[tuple[bytes, int, Products], Profile]()
+"""A shard's runs of one model share their expanded bases."""
 
 
 class CalibratedCodec:
     def __init__(self, inputs: CodecInputs) -> None:
         self._settings = inputs.settings
-        self._profile = parse_profile(inputs.profile, inputs.spec.hidden_size, _select_products(inputs))
+        self._profile = _load_profile(inputs)
         self._epoch_count = inputs.epoch_count
         self.adapters = inputs.adapters
         _compile_kernels()
@@ -48,7 +54,7 @@ class CalibratedCodec:
 
     def prepare_phone(self) -> None:
         activation, hidden, head_gradient, cut_gradient = self._profile.bases.values()
-        _ = activation.axis_energy, activation.analysis, activation.synthesis
+        _ = activation.analysis, activation.synthesis
         _ = hidden.synthesis, head_gradient.analysis, cut_gradient.synthesis
         release_free_memory()
 
@@ -56,15 +62,25 @@ class CalibratedCodec:
         return CalibratedStepCoder(context, self._profile, self._settings, self._epoch_count)
 
 
-def _select_products(inputs: CodecInputs) -> Products:
-    # oneDNN compiles a kernel for each shape, which takes longer than a narrow model's product.
-    if inputs.compute is None or inputs.spec.architecture.is_narrow:
-        return NUMPY_PRODUCTS
-    # Imported here because a phone has no torch.
-    from splittune.codec.torch_products import TorchProducts
-    from splittune.model.backend import select_backend
+def _load_profile(inputs: CodecInputs) -> Profile:
+    products = _select_products(inputs)
+    if inputs.compute is None:
+        return parse_profile(inputs.profile, inputs.spec.hidden_size, products)
+    key = (hashlib.sha256(inputs.profile).digest(), inputs.spec.hidden_size, products)
+    return _PROFILES.get(key) or _PROFILES.setdefault(
+        key, parse_profile(inputs.profile, inputs.spec.hidden_size, products)
+    )
 
-    products = TorchProducts(select_backend(inputs.compute))
+
+def _select_products(inputs: CodecInputs) -> Products:
+    products = inputs.products
+    # oneDNN compiles a kernel for each shape, which takes longer than a narrow model's product.
+    if inputs.compute is not None and not inputs.spec.architecture.is_narrow:
+        # Imported here because a phone has no torch.
+        from splittune.codec.torch_products import TorchProducts
+        from splittune.model.backend import select_backend
+
+        products = TorchProducts(select_backend(inputs.compute))
     return products.require_float32() if inputs.settings.error_bound < _MIN_BFLOAT16_ERROR_BOUND else products
 
 
@@ -76,6 +92,7 @@ def _compile_kernels() -> None:
         compute_row_energies(matrix, subtrahend)
         divide_rows(matrix, subtrahend, np.arange(4), np.ones(4, np.float32), 1.0)
     add_low_rank_matrix(matrix, np.zeros((4, 4), np.float32), matrix.copy())
+    select_prediction(matrix, 1.0, RowDictionary([build_page(matrix, np.arange(4))], 16), groups_rows=False)
     writer = SymbolWriter()
     code = encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True)
     apply_class_gains(matrix, code, fit_class_gains(matrix, matrix, code))

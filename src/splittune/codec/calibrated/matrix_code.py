@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.codec.calibrated.allocation import BLOCK_SIZES, allocate_blocks
+from splittune.codec.calibrated.allocation import BLOCK_SIZES, allocate_blocks, compute_noise_at_rate
 from splittune.codec.calibrated.block_quantizer import (
     QuantizedBlocks,
     dequantize_blocks,
@@ -37,9 +37,14 @@ MAX_MAGNITUDE = 2.0**24
 
 
 @dataclass(frozen=True)
-class MatrixCode:
+class RowStructure:
     rotations: np.ndarray
     classes: VarianceClasses
+    """Of the rotated rows."""
+
+
+@dataclass(frozen=True)
+class MatrixCode(RowStructure):
     blocks: QuantizedBlocks
 
 
@@ -56,14 +61,28 @@ def encode_matrix(
 
     The noise is lower than 1 where an ideal quantizer would need fewer than `min_rate` bits a value.
     """
+    structure, values = _sort_values(matrix, rotates_rows, products)
+    blocks, rates = allocate_blocks(values, matrix.size, is_unbiased, min_rate)
+    quantized = quantize_blocks(blocks, rates, is_unbiased, random_generator)
+    return MatrixCode(structure.rotations, structure.classes, quantized)
+
+
+def measure_noise_variance(matrix: np.ndarray, min_rate: float, products: Products) -> float:
+    """Return the noise of an unbiased `encode_matrix` with rotations, at most 1. `matrix` is overwritten."""
+    values = _sort_values(matrix, True, products)[1]
+    return compute_noise_at_rate(*allocate_blocks(values, matrix.size, True, min_rate), matrix.size)
+
+
+def _sort_values(
+    matrix: np.ndarray, rotates_rows: bool, products: Products
+) -> tuple[RowStructure, np.ndarray]:
     rotations = select_rotations(matrix, 1.0, products) if rotates_rows else np.zeros((0, 3), np.int32)
     rotate_rows(matrix, rotations, False)
     classes = classify_variances(matrix, uses_bands=rotates_rows)
     values = np.empty(matrix.size + BLOCK_SIZES[0], np.float32)
     values[matrix.size :] = 0
     sort_entries(matrix, classes, values)
-    blocks, rates = allocate_blocks(values, matrix.size, is_unbiased, min_rate)
-    return MatrixCode(rotations, classes, quantize_blocks(blocks, rates, is_unbiased, random_generator))
+    return RowStructure(rotations, classes), values
 
 
 def add_decoded_matrix(
@@ -80,13 +99,20 @@ def decode_matrix(code: MatrixCode) -> np.ndarray:
     return matrix
 
 
+def write_row_structure(writer: SymbolWriter, structure: RowStructure) -> None:
+    write_rotations(writer, structure.rotations, structure.classes.shape[0])
+    write_classes(writer, structure.classes)
+
+
+def read_row_structure(reader: SymbolReader, row_count: int, column_count: int) -> RowStructure:
+    return RowStructure(read_rotations(reader, row_count), read_classes(reader, row_count, column_count))
+
+
 def write_matrix_code(writer: SymbolWriter, code: MatrixCode) -> None:
-    write_rotations(writer, code.rotations, code.classes.shape[0])
-    write_classes(writer, code.classes)
+    write_row_structure(writer, code)
     write_blocks(writer, code.blocks)
 
 
 def read_matrix_code(reader: SymbolReader, row_count: int, column_count: int) -> MatrixCode:
-    rotations = read_rotations(reader, row_count)
-    classes = read_classes(reader, row_count, column_count)
-    return MatrixCode(rotations, classes, read_blocks(reader, row_count * column_count))
+    structure = read_row_structure(reader, row_count, column_count)
+    return MatrixCode(structure.rotations, structure.classes, read_blocks(reader, row_count * column_count))

@@ -9,6 +9,7 @@ import numpy as np
 
 from splittune.codec.calibrated.matrix_code import (
     MatrixCode,
+    RowStructure,
     add_decoded_matrix,
     read_matrix_code,
     write_matrix_code,
@@ -60,17 +61,17 @@ def count_segment_rows(layout: BatchLayout) -> np.ndarray:
     return np.array([1, *layout.sample_row_counts])
 
 
+@dataclass
 class LayerSum:
     """The coefficients after a keyframe's layers and those of the residuals that follow it.
 
     They are identical on every processor: no BLAS product and no fused operation takes part.
     """
 
-    def __init__(self, segment_row_counts: np.ndarray, hidden_size: int) -> None:
-        self._segment_row_counts = segment_row_counts
-        self.coefficients = np.zeros((segment_row_counts.sum(), hidden_size), np.float32)
-        self.keyframe: MatrixCode | None = None
-        """The first `MatrixCode` that covers all segments."""
+    segment_row_counts: np.ndarray
+    coefficients: np.ndarray
+    keyframe: RowStructure | None = None
+    """Of the first `MatrixCode` that covers all segments."""
 
     def add(self, layer: Layer) -> None:
         code = layer.code
@@ -80,7 +81,7 @@ class LayerSum:
             if self.keyframe is None or not covers_all:
                 raise FrameError("a layer reuses row rotations, but none apply to its rows")
             rotations = self.keyframe.rotations
-        rows, scales = expand_row_scales(layer.is_covered, layer.scale_levels, self._segment_row_counts)
+        rows, scales = expand_row_scales(layer.is_covered, layer.scale_levels, self.segment_row_counts)
         if isinstance(code, MatrixCode):
             rotations = np.concatenate([rotations, code.rotations])
             add_decoded_matrix(replace(code, rotations=rotations), scales, rows, self.coefficients)

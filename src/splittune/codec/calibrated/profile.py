@@ -78,6 +78,7 @@ def parse_profile(data: bytes, hidden_size: int, products: Products = NUMPY_PROD
         # The error bound is checked on the synthesized cut activation, so both sides must agree on it.
         synthesis_products = products.require_float32() if kind == TensorKind.CUT_ACTIVATION else products
         bases[kind] = TensorBasis(
+            name=kind.name.lower(),
             means=vectors[:2],
             bos_scale=float(values[0]),
             sensitivity=float(values[1]),

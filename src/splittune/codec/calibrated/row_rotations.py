@@ -23,9 +23,9 @@ from splittune.kernels.simd import (
     store_vector,
 )
 
-_ANGLE_COUNT = 32
-_ANGLE_STEP = math.pi / (2 * _ANGLE_COUNT)
-_ANGLES = (np.arange(_ANGLE_COUNT) + 0.5 - _ANGLE_COUNT / 2) * _ANGLE_STEP
+ANGLE_COUNT = 32
+ANGLE_STEP = math.pi / (2 * ANGLE_COUNT)
+_ANGLES = (np.arange(ANGLE_COUNT) + 0.5 - ANGLE_COUNT / 2) * ANGLE_STEP
 _COSINES, _SINES = np.cos(_ANGLES).astype(np.float32), np.sin(_ANGLES).astype(np.float32)
 _MAX_ROTATIONS_PER_ROW = 4
 _MAX_GROUP_ROW_COUNT = 4352
@@ -57,13 +57,13 @@ def select_rotations(
 def write_rotations(writer: SymbolWriter, rotations: np.ndarray, row_count: int) -> None:
     writer.write_uniform(len(rotations), _MAX_ROTATIONS_PER_ROW * row_count + 1)
     writer.write_uniform(rotations[:, :2], row_count)
-    writer.write_uniform(rotations[:, 2], _ANGLE_COUNT)
+    writer.write_uniform(rotations[:, 2], ANGLE_COUNT)
 
 
 def read_rotations(reader: SymbolReader, row_count: int) -> np.ndarray:
     count = int(reader.read_uniform(1, _MAX_ROTATIONS_PER_ROW * row_count + 1)[0])
     pairs = reader.read_uniform(2 * count, row_count).reshape(count, 2)
-    return np.column_stack([pairs, reader.read_uniform(count, _ANGLE_COUNT)])
+    return np.column_stack([pairs, reader.read_uniform(count, ANGLE_COUNT)])
 
 
 @export_kernel()
@@ -135,7 +135,7 @@ def _search_rotations(
             continue
         product, difference = gram[first, second], energies[first] - energies[second]
         ideal_angle = math.atan2(2 * product * math.copysign(1, difference), abs(difference)) / 2
-        angle_code = min(max(int(ideal_angle / _ANGLE_STEP + _ANGLE_COUNT / 2), 0), _ANGLE_COUNT - 1)
+        angle_code = min(max(int(ideal_angle / ANGLE_STEP + ANGLE_COUNT / 2), 0), ANGLE_COUNT - 1)
         angle = _ANGLES[angle_code]
         shift = math.sin(2 * angle) * product - math.sin(angle) ** 2 * difference
         first_energy = max(energies[first] + shift, min_energy)

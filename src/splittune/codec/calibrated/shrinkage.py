@@ -6,7 +6,7 @@ applies to the decoded output only, so that the reference remains the best predi
 
 import numpy as np
 
-from splittune.codec.calibrated.matrix_code import MatrixCode
+from splittune.codec.calibrated.matrix_code import RowStructure
 from splittune.codec.calibrated.row_rotations import rotate_rows
 from splittune.codec.levels import expand_levels, round_to_levels
 from splittune.kernels.compilation import compile_kernel, export_kernel
@@ -21,7 +21,7 @@ _MIN_SHRINKAGE_FACTOR = 0.25
 """Coefficients that kept less of their size are mostly noise."""
 
 
-def fit_class_gains(target: np.ndarray, coefficients: np.ndarray, keyframe: MatrixCode) -> np.ndarray:
+def fit_class_gains(target: np.ndarray, coefficients: np.ndarray, keyframe: RowStructure) -> np.ndarray:
     """Return the gain level of each variance class."""
     rotated = [target.copy(), coefficients.copy()]
     for matrix in rotated:
@@ -34,7 +34,7 @@ def fit_class_gains(target: np.ndarray, coefficients: np.ndarray, keyframe: Matr
     return round_to_levels(gains, levels_per_octave=_LEVELS_PER_OCTAVE).clip(0, MAX_GAIN_LEVEL)
 
 
-def apply_class_gains(coefficients: np.ndarray, keyframe: MatrixCode, gain_levels: np.ndarray) -> None:
+def apply_class_gains(coefficients: np.ndarray, keyframe: RowStructure, gain_levels: np.ndarray) -> None:
     """Multiply `coefficients` in place, in the rotated rows of `keyframe`."""
     gains = expand_levels(gain_levels, _LEVELS_PER_OCTAVE).astype(np.float32)
     rotate_rows(coefficients, keyframe.rotations, False)

@@ -1,9 +1,11 @@
 """Builds and applies the payloads of one tensor of one batch."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from splittune.codec.calibrated.basis import TensorBasis
-from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix
+from splittune.codec.calibrated.matrix_code import MAX_MAGNITUDE, encode_matrix, measure_noise_variance
 from splittune.codec.calibrated.payload import (
     MAX_SCALE_LEVEL,
     Layer,
@@ -43,8 +45,15 @@ class TensorCoder:
     def parse(self, stream: bytes) -> Payload:
         return parse_payload(stream, self.segment_row_counts, self.shape[1])
 
-    def sum_layers(self, payloads: list[Payload]) -> LayerSum:
-        layer_sum = LayerSum(self.segment_row_counts, self.shape[1])
+    def start_sum(self, predicted: np.ndarray | None = None) -> LayerSum:
+        """Return the coefficients before a keyframe's layers. The result owns `predicted`."""
+        return LayerSum(
+            self.segment_row_counts, np.zeros(self.shape, np.float32) if predicted is None else predicted
+        )
+
+    def sum_layers(self, payloads: Iterable[Payload], start: LayerSum | None = None) -> LayerSum:
+        """Add to `start` in place, or to zeros."""
+        layer_sum = start or self.start_sum()
         for payload in payloads:
             if payload.gains is not None:
                 payload.gains.scale_coefficients(layer_sum.coefficients)
@@ -52,18 +61,20 @@ class TensorCoder:
                 layer_sum.add(layer)
         return layer_sum
 
-    def decode(self, payloads: list[Payload], weighting: RowWeighting | None = None) -> np.ndarray:
-        layer_sum = self.sum_layers(payloads)
+    def decode(
+        self, layer_sum: LayerSum, payload: Payload, weighting: RowWeighting | None = None
+    ) -> np.ndarray:
+        """Return the tensor of `payload`, whose layers are the last in `layer_sum`, which is overwritten."""
         coefficients = layer_sum.coefficients
-        if (gain_levels := payloads[-1].class_gain_levels) is not None:
+        if (gain_levels := payload.class_gain_levels) is not None:
             if layer_sum.keyframe is None:
                 raise FrameError("the payload has class gains, but no matrix code covers all segments")
             apply_class_gains(coefficients, layer_sum.keyframe, gain_levels)
         if weighting:
             weighting.restore_rows(coefficients)
         self.decoded_energy = compute_mean_energy(coefficients)
-        rows = self.basis.synthesize(coefficients, self.mark_centered_rows(payloads[-1].omits_mean))
-        tensor = self.apply_verbatim_rows(rows, payloads[-1])
+        rows = self.basis.synthesize(coefficients, self.mark_centered_rows(payload.omits_mean))
+        tensor = self.apply_verbatim_rows(rows, payload)
         require_finite(tensor, "the decoded tensor")
         return tensor
 
@@ -109,6 +120,17 @@ class TensorCoder:
             raise UnrepresentableError
         return scale_levels, matrix
 
+    def limit_noise_variance(self, coefficients: np.ndarray, noise_variance: float, min_rate: float) -> float:
+        """Return the noise of `encode_layer` with these arguments, unbiased and with rotations."""
+        matrix = self._scale_all_rows(coefficients, noise_variance)[1]
+        return noise_variance * measure_noise_variance(matrix, min_rate, self.basis.analysis_products)
+
+    def _scale_all_rows(
+        self, coefficients: np.ndarray, noise_variance: float
+    ) -> tuple[np.ndarray, np.ndarray]:
+        count = len(self.segment_row_counts)
+        return self.scale_rows(coefficients, np.full(count, noise_variance), np.ones(count, bool))
+
     def encode_layer(
         self,
         coefficients: np.ndarray,
@@ -122,8 +144,7 @@ class TensorCoder:
         """Return one layer with the same noise target in all segments, and no error bound."""
         if not coefficients.any():
             return Payload()
-        is_covered = np.ones(len(self.segment_row_counts), bool)
-        levels, matrix = self.scale_rows(coefficients, np.full(len(is_covered), noise_variance), is_covered)
+        levels, matrix = self._scale_all_rows(coefficients, noise_variance)
         code = encode_matrix(
             matrix,
             random_generator,
@@ -132,7 +153,7 @@ class TensorCoder:
             min_rate=min_rate,
             products=self.basis.analysis_products,
         )
-        return Payload([Layer(is_covered, levels, code)])
+        return Payload([Layer(np.ones(len(levels), bool), levels, code)])
 
 
 def compute_noise_variance(coefficients: np.ndarray, relative_noise: float) -> float:

@@ -16,12 +16,13 @@ from splittune.codec.weights.package import ModelDescription
 from splittune.codec.weights.package_files import MODEL_FILE, TENSOR_FILE, TOKENIZER_FILE, FileEntry
 from splittune.config.run import RunSettings
 from splittune.model.backend import use_threads
-from splittune.model.checkpoint import Checkpoint, read_json_object
+from splittune.model.checkpoint import Checkpoint
+from splittune.model.checkpoint_files import read_json_object
 from splittune.model.spec import ModelSpec
 
 MIN_COMPRESSED_VALUE_COUNT = 100_000
 """A smaller tensor keeps its stored type. A model that has no larger one needs no calibration."""
-_CALIBRATION_VERSION = 6
+_CALIBRATION_VERSION = 7
 """Part of the cache key. It changes whenever the same inputs would give other files."""
 _PRIOR_FILE_NOISE_FACTOR = 0.7
 """More of the users' tokens then have coarse rows, whose error would bias the federated evaluation."""

@@ -1,5 +1,6 @@
 """Quantizes the phone's matrices by their measured effect on the loss, checks the result and refines it."""
 
+import functools
 import math
 import tempfile
 from collections.abc import Sequence
@@ -10,31 +11,32 @@ import torch
 from splittune.codec.calibrated.calibration_text import build_calibration_batches
 from splittune.codec.interface import ProgressCallback
 from splittune.codec.weights.calibration_text import continue_message_groups
-from splittune.codec.weights.matrix_format import encode_matrix
 from splittune.codec.weights.measurement import (
     MIN_FREQUENT_SHARE,
     compute_cut_activations,
     measure_divergence,
     measure_frequent_rows,
+    measure_token_errors,
 )
-from splittune.codec.weights.package import PackageWeights
+from splittune.codec.weights.module_quantizer import ModuleQuantizer
 from splittune.codec.weights.package_files import MATRIX_PREFIX, TENSOR_FILE, write_package_files
 from splittune.codec.weights.prior import estimate_token_frequencies
-from splittune.codec.weights.quantizer import quantize_matrix
 from splittune.codec.weights.repair import CutRepair, fit_repair
-from splittune.codec.weights.sensitivity import compute_sensitivity
 from splittune.codec.weights.statistics import measure_weight_statistics
+from splittune.codec.weights.torch_package import PackageWeights
 from splittune.config.model import ComputeSettings
 from splittune.errors import ModelError
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import ModelSpec
-from splittune.model.task_pool import map_tasks
 
 _NOISE_NATS_PER_VALUE = 2.25e-10
 """The weighted rise of the loss from one value's error (journal/smaller-package.md)."""
-_MAX_UNSCALED_VALUE_COUNT = 77_000_000
-"""A larger package's noise grows with the root of its size, since each further bit costs more bytes."""
+_MAX_UNSCALED_VALUE_COUNT = 157_000_000
+"""A larger package's noise grows with the root of its size, since each further bit costs more bytes.
+
+At half of this value, pythia-1b failed the accuracy gate (journal/compression-gate.md).
+"""
 _MAX_DIVERGENCE_NATS = 0.05
 _LOSS_PER_DIVERGENCE = 0.4
 """On users' text, the loss rises by less than the divergence (journal/smaller-package.md)."""
@@ -94,7 +96,17 @@ class PackageCalibration:
         nats_per_value = noise_factor * size_factor * _NOISE_NATS_PER_VALUE
         tolerance = max(noise_factor, 1)
         for _ in range(_MAX_ATTEMPT_COUNT):
-            matrices = self._quantize_modules(modules, nats_per_value)
+            contents = ModuleQuantizer(
+                self._checkpoint,
+                modules,
+                self._statistics,
+                self._token_frequencies,
+                nats_per_value,
+                functools.partial(self._on_progress, "Quantizing weights"),
+            ).encode_modules(
+                functools.partial(measure_token_errors, spec, self._batches, exact[len(held_out) :])
+            )
+            matrices = {f"{MATRIX_PREFIX}{module}.weight": content for module, content in contents.items()}
             with tempfile.TemporaryDirectory() as directory:
                 files = write_package_files(matrices | {TENSOR_FILE: tensor_file}, Path(directory))
                 weights = PackageWeights(files, spec.architecture)
@@ -124,25 +136,3 @@ class PackageCalibration:
             f"the quantized weights of {spec.settings.name!r} stay too coarse, with a divergence of "
             f"{divergence:.2g} nats; set package.quantize = false"
         )
-
-    def _quantize_modules(self, modules: Sequence[str], nats_per_value: float) -> dict[str, bytes]:
-        checkpoint = self._checkpoint
-
-        def encode_module(module: str) -> bytes:
-            is_in_block = module in self._statistics.module_inputs
-            matrix = (
-                checkpoint.read_linear_weight(module)
-                if is_in_block
-                else checkpoint.map_tensor(f"{module}.weight")
-            )
-            sensitivity = compute_sensitivity(checkpoint, module, self._statistics, self._token_frequencies)
-            return encode_matrix(
-                *quantize_matrix(matrix, sensitivity, nats_per_value, module in self._tables)
-            )
-
-        matrices: dict[str, bytes] = {}
-        with map_tasks(encode_module, modules) as results:
-            for module, content in zip(modules, results, strict=True):
-                matrices[f"{MATRIX_PREFIX}{module}.weight"] = content
-                self._on_progress("Quantizing weights", len(matrices) / len(modules))
-        return matrices

@@ -179,7 +179,7 @@ def decode_matrix(data: bytes) -> tuple[MatrixGrid, Iterator[tuple[np.ndarray, n
 
 
 def _encode_parents(grid: MatrixGrid) -> bytes:
-    if not grid.parents.size:
+    if not grid.row_stages.any():
         return b""
     writer = SymbolWriter()
     writer.write_uniform(grid.parents.shape[1], _PARENT_COUNT_RANGE)

@@ -18,8 +18,6 @@ TENSOR_FILE = "tensors.safetensors"
 PROFILE_FILE = "profile.bin"
 MATRIX_PREFIX = "matrices/"
 """Precedes the tensor name of a quantized matrix."""
-DECODED_SUFFIX = ".decoded"
-"""Follows the digest of a quantized matrix in the name of its decoded copy."""
 DIGEST_PATTERN = "[0-9a-f]{64}"
 
 

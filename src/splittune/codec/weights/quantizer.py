@@ -10,14 +10,21 @@ import numpy as np
 import torch
 
 from splittune.codec.weights.matrix_format import COEFFICIENT_STEP, MatrixGrid, encode_steps
+from splittune.codec.weights.row_feedback import RowFeedback
 from splittune.codec.weights.row_prediction import ParentSearch
-from splittune.codec.weights.trellis import count_tile_rows, estimate_error_energies, round_column
+from splittune.codec.weights.trellis import (
+    count_full_stages,
+    count_tile_rows,
+    estimate_error_energies,
+    round_column,
+)
 from splittune.codec.weights.water_filling import WaterFilling
 
 _MAX_SYMBOL_DEVIATION = 512.0
 """It limits a row to 10 bits a value."""
 _SAMPLE_ROW_COUNT = 10_000
 _STAGE_ROW_COUNT = 3072
+_MAX_FEEDBACK_STAGE_COUNT = 6
 _LEAF_COLUMN_COUNT = 16
 
 
@@ -28,6 +35,8 @@ class Sensitivity:
     row_weights: torch.Tensor
     column_moment: torch.Tensor
     """Positive definite."""
+    row_blocks: torch.Tensor | None = None
+    """The diagonal blocks of a metric for the rows, whose diagonal is `row_weights`. See `RowFeedback`."""
 
 
 def quantize_matrix(
@@ -36,24 +45,32 @@ def quantize_matrix(
     """Return the grid, and the symbols as float32 integers.
 
     With `predicts_rows`, rows are coded in stages of falling weight, each as a difference from earlier rows.
+    With `sensitivity.row_blocks`, each stage instead compensates the errors of the earlier ones.
     """
     row_count, column_count = matrix.shape
-    distortions = 2 * nats_per_value / sensitivity.row_weights
+    search = ParentSearch((row_count, column_count))
+    row_feedback = _plan_row_feedback(sensitivity.row_blocks, row_count, column_count)
+    row_weights = sensitivity.row_weights if row_feedback is None else row_feedback.row_weights
+    parent_count = search.parent_count if predicts_rows and row_count > _STAGE_ROW_COUNT else 0
+    if row_feedback is not None:
+        matrix = matrix.to(torch.float32, copy=True, memory_format=torch.contiguous_format)
+        row_stages = row_feedback.row_stages
+    elif parent_count:
+        row_stages = row_weights.argsort(descending=True, stable=True).argsort() // _STAGE_ROW_COUNT
+    else:
+        row_stages = torch.zeros(row_count, dtype=torch.int64)
+    distortions = 2 * nats_per_value / row_weights
     sample = slice(None, None, 1 + row_count // _SAMPLE_ROW_COUNT)
     mean_row = matrix[sample].mean(0, dtype=torch.float32)
     filling = WaterFilling(matrix[sample] - mean_row, distortions[sample], sensitivity.column_moment)
     # `factor` is lower triangular, and `factor.T @ factor` is the metric.
     factor = torch.linalg.cholesky(filling.metric.flip(0, 1), upper=True).flip(0, 1).float()
-    search = ParentSearch((row_count, column_count))
-    stage_row_count = min(_STAGE_ROW_COUNT, row_count) if predicts_rows and search.parent_count else row_count
-    parent_count = search.parent_count if stage_row_count < row_count else 0
-    ranks = sensitivity.row_weights.argsort(descending=True, stable=True).argsort()
     grid = MatrixGrid(
         mean_row=mean_row.numpy(),
         row_step_indices=np.zeros(row_count, np.int32),
         column_step_indices=encode_steps(1 / factor.diag().numpy()),
-        tile_row_count=count_tile_rows(stage_row_count, column_count),
-        row_stages=(ranks // stage_row_count).numpy(),
+        tile_row_count=count_tile_rows(int(row_stages.bincount().max()), column_count),
+        row_stages=row_stages.numpy(),
         parents=np.zeros((row_count, parent_count), np.int32),
         coefficients=np.zeros((row_count, parent_count), np.int32),
     )
@@ -63,7 +80,7 @@ def quantize_matrix(
     for stage_index, indices in enumerate(grid.list_stages()):
         rows = (matrix[indices] - mean_row).contiguous()
         prediction = np.zeros(rows.shape)
-        if stage_index:
+        if stage_index and parent_count:
             grid.parents[indices], coefficients = search.select_parents(rows / filling.column_scales)
             grid.coefficients[indices] = (coefficients / COEFFICIENT_STEP).round().clamp(-1000, 1000)
             prediction = grid.predict_rows(indices, multiples.__getitem__)
@@ -75,11 +92,21 @@ def quantize_matrix(
         offsets, symbols[indices] = _round_stage(
             grid, indices, values, prediction, energies.numpy(), feedback
         )
+        multiples[indices] = offsets + grid.symbol_stride * symbols[indices]
+        decoded = torch.from_numpy(multiples[indices] * grid.row_steps[indices, None] * grid.column_steps)
         if parent_count:
-            multiples[indices] = offsets + grid.symbol_stride * symbols[indices]
-            decoded = torch.from_numpy(multiples[indices] * grid.row_steps[indices, None] * grid.column_steps)
             search.add_rows(torch.from_numpy(indices), decoded / filling.column_scales)
+        if row_feedback is not None:
+            row_feedback.compensate_errors(matrix, stage_index, decoded - rows)
     return grid, symbols
+
+
+def _plan_row_feedback(blocks: torch.Tensor | None, row_count: int, column_count: int) -> RowFeedback | None:
+    """Return None if stages would shorten the trellis's paths."""
+    if blocks is None:
+        return None
+    stage_count = min(count_full_stages(row_count, column_count), blocks.shape[1], _MAX_FEEDBACK_STAGE_COUNT)
+    return RowFeedback(blocks, stage_count) if stage_count > 1 else None
 
 
 def _round_stage(

@@ -37,13 +37,13 @@ class CutRepair:
         self._product = FixedProduct(matrix, backend)
         self._transposed_product = FixedProduct(matrix.T, backend)
 
-    def repair_activation(self, activation: torch.Tensor) -> torch.Tensor:
+    def repair_activation(self, activation: torch.Tensor, bos_rows: Sequence[int] = (0,)) -> torch.Tensor:
         errors = torch.from_numpy(self._product.multiply_rows((activation - self._centre).numpy()))
         errors += self._bias
-        errors[0] = self._bos_error
+        errors[list(bos_rows)] = self._bos_error
         return errors.add_(activation)
 
-    def backpropagate_gradient(self, gradient: torch.Tensor) -> torch.Tensor:
+    def backpropagate_gradient(self, gradient: torch.Tensor, bos_rows: Sequence[int] = (0,)) -> torch.Tensor:
         changes = torch.from_numpy(self._transposed_product.multiply_rows(gradient.numpy()))
-        changes[0] = 0
+        changes[list(bos_rows)] = 0
         return changes.add_(gradient)

@@ -23,6 +23,11 @@ def count_tile_rows(row_count: int, column_count: int) -> int:
     return max(1, min(preferred_row_count, _MAX_TILE_VALUE_COUNT // column_count, row_count))
 
 
+def count_full_stages(row_count: int, column_count: int) -> int:
+    """Return into how many stages the rows can be divided while each has the largest number of tiles."""
+    return row_count * column_count // (_MAX_TILE_COUNT * _MIN_TILE_VALUE_COUNT)
+
+
 def estimate_error_energies(row_count: int, tile_row_count: int) -> np.ndarray:
     """Return each row's mean square error in `round_column`. Paths have a fixed start and a free end."""
     tile_indices = np.arange(row_count) // tile_row_count

@@ -10,7 +10,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, overload
 from splittune.errors import FrameError
 from splittune.files import DECODE_ERRORS
 from splittune.ledger.encoding import create_decoder, encode_value
-from splittune.ledger.state import LedgerState
+from splittune.ledger.run_state import RunLedger
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -27,23 +27,25 @@ class OperationKind(enum.Enum):
 
 
 class Operation(Generic[Parameters, Result]):
-    """The function must raise its errors before it records its first event."""
+    """The function must raise its errors before it records its first event.
 
-    def __init__(
-        self, function: Callable[Concatenate[LedgerState, Parameters], Result], kind: OperationKind
-    ) -> None:
+    Its first parameter is the `LedgerState`, or the `RunLedger` of the run that the caller names.
+    """
+
+    def __init__(self, function: Callable[Concatenate[Any, Parameters], Result], kind: OperationKind) -> None:
         self.name = function.__name__
         self.kind = kind
         self._function = function
         self._signature = inspect.signature(function)
         hints = typing.get_type_hints(function)
         self._result_type = hints.pop("return")
-        self._arguments_type = tuple[*list(hints.values())[1:]]  # type: ignore[misc]
+        self._arguments_type = tuple[bytes, tuple[*list(hints.values())[1:]]]  # type: ignore[misc]
+        self.is_for_run = next(iter(hints.values())) is RunLedger
         self.__doc__ = function.__doc__
         assert self.name not in OPERATIONS
         OPERATIONS[self.name] = self
 
-    def __call__(self, state: LedgerState, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
+    def __call__(self, state: Any, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
         return self._function(state, *args, **kwargs)
 
     @overload
@@ -53,22 +55,23 @@ class Operation(Generic[Parameters, Result]):
     def __get__(self, client: object, owner: type) -> Callable[Parameters, Result]: ...
 
     def __get__(self, client: Any, owner: type) -> Any:
-        """As a client's attribute, it calls the operation through the client's connection."""
-        return self if client is None else functools.partial(self._call_through, client.connection)
+        """As a client's attribute, it calls the operation for the client's run."""
+        return self if client is None else functools.partial(self._call_through, client)
 
-    def _call_through(self, connection: Any, /, *args: Any, **kwargs: Any) -> Result:
-        return connection.call(self, *self._bind_arguments(*args, **kwargs))
+    def _call_through(self, client: Any, /, *args: Any, **kwargs: Any) -> Result:
+        return client.call(self, *self._bind_arguments(*args, **kwargs))
 
     def _bind_arguments(self, *args: Any, **kwargs: Any) -> tuple[Any, ...]:
         bound = self._signature.bind(None, *args, **kwargs)
         bound.apply_defaults()
         return bound.args[1:]
 
-    def encode_arguments(self, args: Sequence[Any]) -> bytes:
+    def encode_arguments(self, run_id: bytes, args: Sequence[Any]) -> bytes:
         is_complete = len(args) + 1 == len(self._signature.parameters)
-        return encode_value(args if is_complete else self._bind_arguments(*args))
+        return encode_value((run_id, args if is_complete else self._bind_arguments(*args)))
 
-    def decode_arguments(self, encoded: bytes) -> tuple[Any, ...]:
+    def decode_arguments(self, encoded: bytes) -> tuple[bytes, tuple[Any, ...]]:
+        """Return the run's ID and the arguments."""
         return self._decode_value(encoded, self._arguments_type)
 
     def encode_result(self, result: Result) -> bytes:
@@ -95,7 +98,7 @@ class _Decorator:
         self._kind = kind
 
     def __call__(
-        self, function: Callable[Concatenate[LedgerState, Parameters], Result]
+        self, function: Callable[Concatenate[Any, Parameters], Result]
     ) -> Operation[Parameters, Result]:
         return Operation(function, self._kind)
 

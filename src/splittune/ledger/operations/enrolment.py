@@ -1,4 +1,4 @@
-"""Who may take part: enrolment, revocation, the rotation of secrets, and what passes to the next run."""
+"""Who may take part: enrolment, revocation and the rotation of secrets, all of which span the runs."""
 
 import msgspec
 
@@ -6,41 +6,74 @@ from splittune.errors import ConfigurationError, RefusalCode, RefusalError
 from splittune.ledger import events
 from splittune.ledger.events import Member, Participant
 from splittune.ledger.operations.definition import command, query, scan
+from splittune.ledger.operations.deployment import require_unhalted
 from splittune.ledger.operations.phones import write_plan
-from splittune.ledger.records import EnrolmentPolicy, PhoneRecord, Revocation, RevokedPhone, UsedToken
-from splittune.ledger.rotations import INHERITED_SECRET_KINDS, Rotation, SecretKind
+from splittune.ledger.records import PhoneRecord, Revocation, UsedToken
+from splittune.ledger.rotations import Rotation, SecretKind
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.state import LedgerState
 
 MAX_WITHDRAWN_PHONE_COUNT = 100_000
-"""Beyond it, only a phone of this or an earlier run may withdraw. Any `enrolment_key` yields a phone ID."""
+"""Beyond it, only a member may withdraw. Any `enrolment_key` yields a phone ID."""
 
 
 @command
 def enrol_phone(
-    state: LedgerState,
+    state: RunLedger,
     phone_id: bytes,
     is_evaluating: bool = False,
     planned_token_count: int = 0,
     token_id: bytes | None = None,
 ) -> PhoneRecord:
-    """Enrol the phone and record its plan. A repeated enrolment keeps the first role."""
+    """Add the phone to the run, and if necessary to the deployment. A repeated call keeps the first role.
+
+    The caller has checked that the phone is a member or may become one. One with a credential needs no
+    `token_id`, also if a lost store has forgotten it.
+    """
     if phone_id not in state.phones.phones:
-        if token_id in state.deployment.token_owners:
-            raise RefusalError(RefusalCode.UNAUTHORIZED, "enrolment_token has already enrolled another phone")
-        state.record_event(events.MemberChanged(phone_id, Member(token_id, owns_token=True)))
+        _add_member(state.ledger, phone_id, token_id)
         state.record_event(events.ParticipantChanged(phone_id, Participant(is_evaluating), is_enrolment=True))
     return write_plan(state, phone_id, planned_token_count)
 
 
-@command
-def revoke_phone(state: LedgerState, phone_id: bytes) -> None:
-    """Refuse the phone's future updates and delete its references. Its acknowledged updates stay.
+def _add_member(state: LedgerState, phone_id: bytes, token_id: bytes | None) -> None:
+    require_unhalted(state)
+    if is_phone_revoked(state, phone_id):
+        raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone is revoked")
+    if is_phone_enrolled(state, phone_id):
+        return
+    if token_id is None and phone_id in state.deployment.members:
+        raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone's enrolment_token has enrolled another phone")
+    if token_id is not None:
+        if (owner_id := state.deployment.token_owners.get(token_id)) and _keeps_token(state, owner_id):
+            raise RefusalError(RefusalCode.UNAUTHORIZED, "enrolment_token has already enrolled another phone")
+        state.record_event(events.TokenAssigned(token_id, phone_id))
+    state.record_event(events.MemberChanged(phone_id, Member(token_id)))
 
-    A phone of an earlier run takes back its token, unless that has enrolled another phone.
-    """
-    member = _require_member(state, phone_id)
-    owns_token = member.owns_token or member.token_id not in state.deployment.token_owners
-    _exclude_phone(state, phone_id, Member(member.token_id, owns_token, is_revoked=True))
+
+def _keeps_token(state: LedgerState, phone_id: bytes) -> bool:
+    """A user's new phone takes over the token, but not from a revoked phone, or during one of its runs."""
+    member = state.deployment.members[phone_id]
+    return (member.is_revoked and not member.is_withdrawn) or any(
+        not run.has_ended and phone_id in run.phones.phones for run in state.runs.values()
+    )
+
+
+@query
+def is_phone_enrolled(state: LedgerState, phone_id: bytes) -> bool:
+    """Return whether the phone is a member that needs no enrolment token. It may be revoked."""
+    member = state.deployment.members.get(phone_id)
+    return member is not None and (
+        member.token_id is None or state.deployment.token_owners.get(member.token_id) == phone_id
+    )
+
+
+@command
+def revoke_phone(state: LedgerState, phone_id: bytes, may_be_unknown: bool = False) -> None:
+    """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
+    is_unknown = may_be_unknown and phone_id not in state.deployment.members
+    member = Member() if is_unknown else _require_member(state, phone_id)
+    _exclude_phone(state, phone_id, Member(member.token_id, is_revoked=True))
 
 
 @command
@@ -50,11 +83,18 @@ def withdraw_phone(state: LedgerState, phone_id: bytes) -> None:
     if member is None and state.deployment.summary.withdrawn_count >= MAX_WITHDRAWN_PHONE_COUNT:
         raise RefusalError(
             RefusalCode.UNAUTHORIZED,
-            f"the phone has never enrolled, and the run already has {MAX_WITHDRAWN_PHONE_COUNT} withdrawals",
+            f"the phone has never enrolled, and there are already {MAX_WITHDRAWN_PHONE_COUNT} withdrawals",
         )
-    if member is None or not member.is_revoked:
-        withdrawn = msgspec.structs.replace(member or Member(), is_revoked=True, is_withdrawn=True)
-        _exclude_phone(state, phone_id, withdrawn)
+    restore_withdrawals(state, [phone_id])
+
+
+@command
+def restore_withdrawals(state: LedgerState, phone_ids: list[bytes]) -> None:
+    """Withdraw those that are not revoked. A shard repeats the ones that the store has lost."""
+    for phone_id in phone_ids:
+        if not (member := state.deployment.members.get(phone_id) or Member()).is_revoked:
+            withdrawn = msgspec.structs.replace(member, is_revoked=True, is_withdrawn=True)
+            _exclude_phone(state, phone_id, withdrawn)
 
 
 @command
@@ -72,11 +112,11 @@ def _require_member(state: LedgerState, phone_id: bytes) -> Member:
 def _exclude_phone(state: LedgerState, phone_id: bytes, member: Member) -> None:
     state.record_event(events.MemberChanged(phone_id, member))
     state.record_event(events.RevocationAdded(phone_id, is_revoked=True))
-    participant = phone.participant if (phone := state.phones.phones.get(phone_id)) else Participant()
-    state.record_event(
-        events.ParticipantChanged(phone_id, msgspec.structs.replace(participant, is_revoked=True))
-    )
-    write_plan(state, phone_id, 0)
+    for run in state.live_runs.values():
+        if phone := run.phones.phones.get(phone_id):
+            participant = msgspec.structs.replace(phone.participant, is_revoked=True)
+            run.record_event(events.ParticipantChanged(phone_id, participant))
+            write_plan(run, phone_id, 0)
 
 
 @query
@@ -99,17 +139,11 @@ def list_used_tokens(state: LedgerState) -> list[UsedToken]:
     ]
 
 
-@scan
-def read_enrolment_policy(state: LedgerState) -> EnrolmentPolicy:
-    revoked_phones, former_phones = [], []
-    for phone_id, member in state.deployment.members.items():
-        if not member.is_revoked:
-            former_phones.append(RevokedPhone(phone_id=phone_id, token_id=member.token_id))
-        elif not member.is_withdrawn:
-            token_id = member.token_id if member.owns_token else None
-            revoked_phones.append(RevokedPhone(phone_id=phone_id, token_id=token_id))
-    rotations = tuple(item for item in list_rotations(state) if item.kind in INHERITED_SECRET_KINDS)
-    return EnrolmentPolicy(rotations=rotations, revoked_phones=revoked_phones, former_phones=former_phones)
+@query
+def select_unrevoked_phones(state: LedgerState, phone_ids: list[bytes]) -> list[bytes]:
+    """Return those that no operator has revoked."""
+    members = ((key, state.deployment.members.get(key) or Member()) for key in phone_ids)
+    return [key for key, member in members if member.is_withdrawn or not member.is_revoked]
 
 
 @query
@@ -119,7 +153,9 @@ def list_rotations(state: LedgerState) -> tuple[Rotation, ...]:
 
 @command
 def append_rotation(state: LedgerState, rotation: Rotation) -> None:
-    state.record_event(events.RotationAdded(rotation))
+    """A retry adds no salt again: that would publish the retirement proof of the current signing key."""
+    if rotation.kind is not SecretKind.SIGNING_KEY or rotation not in list_rotations(state):
+        state.record_event(events.RotationAdded(rotation))
 
 
 @command
@@ -127,25 +163,3 @@ def retire_previous_values(state: LedgerState, kind: SecretKind) -> None:
     """Leave only the newest value valid."""
     if values := [rotation.value for rotation in list_rotations(state) if rotation.kind is kind]:
         append_rotation(state, Rotation(kind, values[-1]))
-
-
-@command
-def announce_next_run(state: LedgerState, url: str) -> None:
-    state.record_event(events.NextRunAnnounced(url))
-
-
-@query
-def read_next_run_url(state: LedgerState) -> str:
-    return state.deployment.summary.next_run_url
-
-
-@command
-def write_metadata(state: LedgerState, key: str, value: bytes | None) -> None:
-    """Store a small value for the servers, or delete it if `value` is None."""
-    if state.deployment.metadata.get(key) != value:
-        state.record_event(events.MetadataWritten(key, value))
-
-
-@query
-def read_metadata(state: LedgerState) -> dict[str, bytes]:
-    return dict(state.deployment.metadata)

@@ -2,11 +2,12 @@
 
 import time
 
-from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.errors import ConfigurationError
+from splittune.ledger import events
 from splittune.ledger.operations.definition import command, peek, query
 from splittune.ledger.phone_state import ACTIVE_WINDOW_SECONDS
-from splittune.ledger.records import LedgerView, RunActivity, RunState, RunStatus, Stream
-from splittune.ledger.state import LedgerState
+from splittune.ledger.records import RunActivity, RunState, RunStatus, RunView, Stream
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.stream_state import DAY_SECONDS
 from splittune.ledger.submissions import RunConstants
 
@@ -18,36 +19,42 @@ _SOURCE_STATES = {
 
 
 @peek
-def read_run_constants(state: LedgerState) -> RunConstants:
+def read_run_constants(state: RunLedger) -> RunConstants:
     return RunConstants(state.run.run_id, state.run.header.value_counts, state.run.header.clip_norm)
 
 
 @query
-def read_manifest(state: LedgerState) -> bytes:
+def read_manifest(state: RunLedger) -> bytes:
     return state.run.header.manifest
 
 
+@query
+def read_header(state: RunLedger) -> events.RunHeader:
+    return state.run.header
+
+
 @peek
-def read_joint_version_count(state: LedgerState) -> int:
-    """Return the number of versions from format 1, whose digests cover both streams."""
-    return state.run.header.joint_version_count
+def read_first_log_index(state: RunLedger) -> int:
+    return state.run.first_log_index
 
 
 @query
-def read_view(state: LedgerState) -> LedgerView:
-    return LedgerView(
-        run_state=state.run.lifecycle.state,
+def read_view(state: RunLedger) -> RunView:
+    """A run counts as halted for as long as the store lacks an object that it needs."""
+    is_blocked = not state.has_ended and bool(state.list_blocking_objects())
+    return RunView(
+        run_state=RunState.HALTED if is_blocked else state.run.lifecycle.state,
         progress=state.progress,
         version_numbers=state.version_numbers,
         unclaimed_token_counts={key: stream.unclaimed_counts[2] for key, stream in state.run.streams.items()},
-        revocation_count=state.deployment.revocation_count,
-        next_run_url=state.deployment.summary.next_run_url,
-        rotations=state.deployment.summary.rotations,
+        manifest_digest=state.run.manifest_digest,
+        audience=state.run.header.audience,
+        is_blocked=is_blocked,
     )
 
 
 @query
-def read_status(state: LedgerState) -> RunStatus:
+def read_status(state: RunLedger) -> RunStatus:
     run = state.run
     return RunStatus(
         **vars(run.streams[Stream.SHARD].build_status()),
@@ -58,25 +65,27 @@ def read_status(state: LedgerState) -> RunStatus:
         phone_stream=run.streams[Stream.PHONE].build_status(),
         recent_loss=run.streams[Stream.SHARD].compute_recent_loss(),
         has_reached_round_limit=run.lifecycle.has_reached_round_limit,
+        is_archived=run.lifecycle.is_archived,
+        lost_object_count=len(state.list_blocking_objects()),
     )
 
 
 @query
-def read_activity(state: LedgerState) -> RunActivity:
+def read_activity(state: RunLedger) -> RunActivity:
     now, stream = time.time(), state.run.streams[Stream.SHARD]
     return RunActivity(
         phone_count=state.run.phones.training_count,
         evaluating_phone_count=state.run.phones.evaluating_count,
-        withdrawn_phone_count=state.deployment.summary.withdrawn_count,
-        revoked_phone_count=state.deployment.summary.revoked_count,
-        active_phone_count=state.phones.count_active_phones(now),
+        withdrawn_phone_count=state.ledger.deployment.summary.withdrawn_count,
+        revoked_phone_count=state.ledger.deployment.summary.revoked_count,
+        active_phone_count=0 if state.run.lifecycle.is_archived else state.phones.count_active_phones(now),
         tokens_per_second=stream.compute_token_rate(now, ACTIVE_WINDOW_SECONDS),
         daily_tokens_per_second=stream.compute_token_rate(now, DAY_SECONDS),
     )
 
 
 @command
-def set_run_state(state: LedgerState, run_state: RunState) -> None:
+def set_run_state(state: RunLedger, run_state: RunState) -> None:
     """Pause, resume or drain the run. Draining is irreversible, and does nothing to a sealed run."""
     current = state.run.lifecycle.state
     if current in _SOURCE_STATES.get(run_state, ()):
@@ -86,7 +95,7 @@ def set_run_state(state: LedgerState, run_state: RunState) -> None:
 
 
 @command
-def finish_run(state: LedgerState) -> None:
+def finish_run(state: RunLedger) -> None:
     """Start the cool-down, after which an aggregator drains the run.
 
     A run drains at once if it is not open, or has no planned tokens left and all its phone updates.
@@ -100,7 +109,7 @@ def finish_run(state: LedgerState) -> None:
 
 
 @command
-def seal_run(state: LedgerState) -> RunState:
+def seal_run(state: RunLedger) -> RunState:
     """Seal the run if it is draining and nothing is unclaimed. Return the resulting state."""
     has_groups = any(stream.groups for stream in state.run.streams.values())
     if state.run.lifecycle.state is RunState.DRAINING and not has_groups:
@@ -109,27 +118,28 @@ def seal_run(state: LedgerState) -> RunState:
 
 
 @command
-def halt_run(state: LedgerState, reason: str) -> None:
+def halt_run(state: RunLedger, reason: str) -> None:
     """Halt the run, keeping the first reason."""
     if state.run.lifecycle.state is not RunState.HALTED:
         state.change_lifecycle(state=RunState.HALTED, halt_reason=reason)
 
 
 @command
-def set_moved_to(state: LedgerState, description: str) -> None:
-    """Close the run in this store, or open it again if `description` is empty."""
-    state.change_lifecycle(moved_to=description)
+def archive_run(state: RunLedger) -> None:
+    """Make a run that has ended read-only. Shards drop it, and the leader moves its tables to the store."""
+    _require_end(state)
+    state.change_lifecycle(is_archived=True)
 
 
-@query
-def read_moved_to(state: LedgerState) -> str:
-    return state.run.lifecycle.moved_to
+@command
+def delete_run(state: RunLedger) -> None:
+    """Remove a run that has ended, with its adapters and the files that no other run uses."""
+    _require_end(state)
+    state.record_event(events.RunDeleted())
 
 
-def require_unmoved(state: LedgerState, function: object) -> None:
-    """Raise unless `function` may be called in this store."""
-    if state.run.lifecycle.moved_to and function not in (set_moved_to, read_moved_to):
-        raise StoreUnavailableError(
-            f"the run has moved to {state.run.lifecycle.moved_to}; use the server/ directory that "
-            "`admin set-store` wrote"
+def _require_end(state: RunLedger) -> None:
+    if not state.has_ended:
+        raise ConfigurationError(
+            f"the run is {state.run.lifecycle.state}; use `admin finish`, and wait until it is sealed"
         )

@@ -10,7 +10,6 @@ from splittune.ledger.operations.definition import command, peek, query, scan
 from splittune.ledger.phone_state import Phone
 from splittune.ledger.records import (
     Participation,
-    PhoneCompletion,
     PhoneRecord,
     PhoneResumption,
     PhoneTraffic,
@@ -19,21 +18,18 @@ from splittune.ledger.records import (
     StoredReceipt,
     Stream,
 )
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.state import LedgerState
 
-MAX_FORMER_SHARD_COUNT = 8
-"""A shard that drops out of the list deletes the phone's references when the phone has finished."""
-MAX_SHARD_ID_LENGTH = 256
 
-
-def _change_participant(state: LedgerState, phone_id: bytes, phone: Phone, **fields: object) -> None:
+def _change_participant(state: RunLedger, phone_id: bytes, phone: Phone, **fields: object) -> None:
     participant = msgspec.structs.replace(phone.participant, **fields)
     if participant != phone.participant:
         state.record_event(events.ParticipantChanged(phone_id, participant))
         phone.participant = participant
 
 
-def write_plan(state: LedgerState, phone_id: bytes, planned_token_count: int) -> PhoneRecord:
+def write_plan(state: RunLedger, phone_id: bytes, planned_token_count: int) -> PhoneRecord:
     """Record as much of an enrolled phone's plan as it may train."""
     phone = state.phones.phones[phone_id]
     if phone.participant.is_revoked or phone.participant.is_evaluating:
@@ -50,21 +46,22 @@ def write_plan(state: LedgerState, phone_id: bytes, planned_token_count: int) ->
 
 
 @command
-def report_plan(state: LedgerState, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
+def report_plan(state: RunLedger, phone_id: bytes, planned_token_count: int) -> PhoneRecord | None:
     """Record the phone's tokens over all epochs, saved ones included. Return None if it is unknown."""
     return write_plan(state, phone_id, planned_token_count) if phone_id in state.phones.phones else None
 
 
 @command
 def resume_phone(
-    state: LedgerState,
+    state: RunLedger,
     phone_id: bytes,
     planned_token_count: int,
     held_receipts: Mapping[Stream, StoredReceipt],
     start_index: int,
     limit: int,
+    version_numbers: Mapping[Stream, int] | None = None,
 ) -> PhoneResumption | None:
-    """Do `has_receipt`, `list_saved_steps` and `report_plan`.
+    """Do `has_receipt`, `list_saved_steps`, `read_version_digest`, `read_checkpoint` and `report_plan`.
 
     For a phone that knows all its receipts and has not changed its plan, it loads and writes nothing.
     """
@@ -74,18 +71,29 @@ def resume_phone(
         if not has_receipt(state, stream, phone_id, receipt)
     }
     saved_steps = list_saved_steps(state, phone_id, start_index, limit)
+    digests = {key: state.find_version_digest(key, number) for key, number in (version_numbers or {}).items()}
     if report_plan(state, phone_id, planned_token_count) is None:
         return None
-    return PhoneResumption(missing_receipts=missing_receipts, saved_steps=saved_steps)
+    return PhoneResumption(
+        missing_receipts=missing_receipts,
+        saved_steps=saved_steps,
+        checkpoint=read_checkpoint(state.ledger, phone_id),
+        version_digests=digests,
+    )
 
 
 @query
-def read_phone(state: LedgerState, phone_id: bytes) -> PhoneRecord | None:
+def read_checkpoint(state: LedgerState, phone_id: bytes) -> bytes:
+    return (state.deployment.members.get(phone_id) or events.Member()).checkpoint
+
+
+@query
+def read_phone(state: RunLedger, phone_id: bytes) -> PhoneRecord | None:
     return phone.build_record(phone_id) if (phone := state.phones.phones.get(phone_id)) else None
 
 
 @query
-def read_participation(state: LedgerState, phone_id: bytes) -> Participation:
+def read_participation(state: RunLedger, phone_id: bytes) -> Participation:
     """`has_unclaimed_update` is known only with differential privacy."""
     return Participation(
         token_count=(state.phones.phones.get(phone_id) or Phone()).token_count,
@@ -94,14 +102,14 @@ def read_participation(state: LedgerState, phone_id: bytes) -> Participation:
 
 
 @query
-def read_largest_participation(state: LedgerState) -> int:
+def read_largest_participation(state: RunLedger) -> int:
     """Return the most tokens that one phone has saved."""
     return state.run.phones.max_token_count
 
 
 @query
 def list_saved_steps(
-    state: LedgerState, phone_id: bytes, start_index: int = 0, limit: int | None = None
+    state: RunLedger, phone_id: bytes, start_index: int = 0, limit: int | None = None
 ) -> list[SavedStep]:
     """Return the phone's first `limit` steps from `start_index` on, in index order."""
     phone = state.phones.phones.get(phone_id)
@@ -111,7 +119,7 @@ def list_saved_steps(
 
 
 @query
-def has_receipt(state: LedgerState, stream: Stream, phone_id: bytes, receipt: StoredReceipt) -> bool:
+def has_receipt(state: RunLedger, stream: Stream, phone_id: bytes, receipt: StoredReceipt) -> bool:
     """Return whether the update of `stream` that covers the receipt's step has its attempt ID."""
     if (phone := state.phones.phones.get(phone_id)) is None:
         return False
@@ -123,55 +131,39 @@ def has_receipt(state: LedgerState, stream: Stream, phone_id: bytes, receipt: St
 
 
 @query
-def find_saved_step(state: LedgerState, phone_id: bytes, step_index: int) -> SavedStep | None:
+def find_saved_step(state: RunLedger, phone_id: bytes, step_index: int) -> SavedStep | None:
     return state.phones.get_history(phone_id).find_step(step_index)
 
 
 @query
-def find_phone_update(state: LedgerState, phone_id: bytes, step_index: int) -> SavedPhoneUpdate | None:
+def find_phone_update(state: RunLedger, phone_id: bytes, step_index: int) -> SavedPhoneUpdate | None:
     """Return the phone update that covers a step."""
     return state.phones.get_history(phone_id).find_phone_update(step_index)
 
 
 @command
-def record_completion(state: LedgerState, phone_id: bytes) -> None:
+def record_completion(state: RunLedger, phone_id: bytes) -> None:
     """Record that the phone needs no reference of the steps that are saved so far."""
     if phone := state.phones.phones.get(phone_id):
         _change_participant(state, phone_id, phone, finished_step_index=phone.highest_step_index)
 
 
-@command
-def record_former_shards(state: LedgerState, phone_id: bytes, shard_ids: Sequence[str]) -> None:
-    """Record that these shards must delete the phone's references, until they save another of its steps."""
-    if phone := state.phones.phones.get(phone_id):
-        all_ids = dict.fromkeys((*phone.participant.former_shard_ids, *shard_ids))
-        valid_ids = tuple(key for key in all_ids if len(key) <= MAX_SHARD_ID_LENGTH)
-        _change_participant(state, phone_id, phone, former_shard_ids=valid_ids[-MAX_FORMER_SHARD_COUNT:])
-
-
-def _find_phones(state: LedgerState, phone_ids: Sequence[bytes]) -> dict[bytes, Phone]:
+def _find_phones(state: RunLedger, phone_ids: Sequence[bytes]) -> dict[bytes, Phone]:
     return {key: phone for key in phone_ids if (phone := state.phones.phones.get(key))}
 
 
 @peek
-def peek_completions(state: LedgerState, phone_ids: Sequence[bytes]) -> list[PhoneCompletion]:
-    """Return those of the phones that have finished, or have left a shard."""
-    completions = (
-        PhoneCompletion(
-            phone_id=phone_id,
-            step_count=phone.step_count,
-            finished_step_index=phone.participant.finished_step_index,
-            has_finished=phone.participant.finished_step_index is not None
-            or phone.planned_token_count == phone.token_count,
-            former_shard_ids=phone.participant.former_shard_ids,
-        )
+def peek_finished_phones(state: RunLedger, phone_ids: Sequence[bytes]) -> set[bytes]:
+    """Return those of the phones that have finished at least once, or have no planned tokens left."""
+    return {
+        phone_id
         for phone_id, phone in _find_phones(state, phone_ids).items()
-    )
-    return [item for item in completions if item.has_finished or item.former_shard_ids]
+        if phone.participant.finished_step_index is not None or phone.planned_token_count == phone.token_count
+    }
 
 
 @peek
-def peek_active_batches(state: LedgerState, phone_ids: Sequence[bytes]) -> set[tuple[bytes, bytes]]:
+def peek_active_batches(state: RunLedger, phone_ids: Sequence[bytes]) -> set[tuple[bytes, bytes]]:
     """Return the phone and batch IDs with an epoch left, and a step since the phone's last completion."""
     start_indices = {}
     for phone_id, phone in _find_phones(state, phone_ids).items():
@@ -190,7 +182,7 @@ def peek_active_batches(state: LedgerState, phone_ids: Sequence[bytes]) -> set[t
 
 @command
 def add_traffic(
-    state: LedgerState, process_id: bytes, sequence_number: int, byte_counts: Mapping[bytes, tuple[int, int]]
+    state: RunLedger, process_id: bytes, sequence_number: int, byte_counts: Mapping[bytes, tuple[int, int]]
 ) -> None:
     """Add uplink and downlink bytes by phone ID, if `sequence_number` exceeds the shard process's last."""
     if sequence_number > state.run.phones.sequence_numbers.get(process_id, -1):
@@ -199,8 +191,7 @@ def add_traffic(
 
 
 @scan
-def read_traffic(state: LedgerState) -> list[PhoneTraffic]:
-    # An inherited revocation or a withdrawal also gives a row to a phone that never enrolled in this run.
+def read_traffic(state: RunLedger) -> list[PhoneTraffic]:
     return [
         PhoneTraffic(
             is_evaluating=phone.participant.is_evaluating,
@@ -209,11 +200,10 @@ def read_traffic(state: LedgerState) -> list[PhoneTraffic]:
         )
         for _, phone in state.phones.phones.items()
         if phone.traffic
-        and (not phone.participant.is_revoked or phone.participant.is_evaluating or phone.step_count)
     ]
 
 
 @scan
-def list_segments(state: LedgerState) -> list[str]:
+def list_segments(state: RunLedger) -> list[str]:
     """Return the names of the blobs that hold archived histories."""
     return [segment.blob_name for segment in state.run.phones.segments.values()]

@@ -12,7 +12,7 @@ from splittune.ledger import events
 from splittune.ledger.events import StoredOptimizer, StoredVersion
 from splittune.ledger.operations.definition import command, peek, query
 from splittune.ledger.records import Backlog, RoundRecord, RunState, Stream
-from splittune.ledger.state import LedgerState
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.stream_state import RoundPage
 from splittune.training.progress import RunProgress
 
@@ -50,7 +50,7 @@ class StoredHead(msgspec.Struct, frozen=True):
 
 
 @command
-def save_round(state: LedgerState, computed: ComputedRound) -> bool:
+def save_round(state: RunLedger, computed: ComputedRound) -> bool:
     """Return False, changing nothing, if the round is out of date or the run is halted."""
     stream = state.run.streams[computed.stream]
     parent = stream.rounds[-1]
@@ -108,7 +108,7 @@ def get_retention_stride(version_number: int) -> int:
     return 1 << (version_number // MAX_SPACED_VERSION_COUNT).bit_length()
 
 
-def _select_pruned_versions(state: LedgerState, stream: Stream) -> tuple[int, ...]:
+def _select_pruned_versions(state: RunLedger, stream: Stream) -> tuple[int, ...]:
     """Keep the recent versions, evenly spaced shard versions, and the phone version of each kept one."""
     streams = state.run.streams
     latest_number = streams[stream].version_number
@@ -122,7 +122,7 @@ def _select_pruned_versions(state: LedgerState, stream: Stream) -> tuple[int, ..
 
 
 @command
-def save_optimizer_blob(state: LedgerState, stream: Stream, max_version_number: int, blob_name: str) -> bool:
+def save_optimizer_blob(state: RunLedger, stream: Stream, max_version_number: int, blob_name: str) -> bool:
     """Replace the momentum and covariances. Return False if the stream is past `max_version_number`."""
     stream_state = state.run.streams[stream]
     if stream_state.version_number > max_version_number:
@@ -134,7 +134,7 @@ def save_optimizer_blob(state: LedgerState, stream: Stream, max_version_number: 
 
 
 @peek
-def peek_backlog(state: LedgerState) -> Backlog:
+def peek_backlog(state: RunLedger) -> Backlog:
     return Backlog(
         groups={
             key: tuple(group.record for group in stream.groups.values())
@@ -147,7 +147,7 @@ def peek_backlog(state: LedgerState) -> Backlog:
 
 
 @peek
-def locate_sums(state: LedgerState, group_ids: Sequence[bytes]) -> dict[bytes, str]:
+def locate_sums(state: RunLedger, group_ids: Sequence[bytes]) -> dict[bytes, str]:
     """Return the blob names of those groups that are still unclaimed."""
     streams = state.run.streams.values()
     return {
@@ -156,7 +156,7 @@ def locate_sums(state: LedgerState, group_ids: Sequence[bytes]) -> dict[bytes, s
 
 
 @query
-def locate_heads(state: LedgerState) -> dict[Stream, StoredHead]:
+def locate_heads(state: RunLedger) -> dict[Stream, StoredHead]:
     heads = {}
     for key, stream in state.run.streams.items():
         count = max(len(stream.optimizer.pending_average_weights), 1)
@@ -166,14 +166,14 @@ def locate_heads(state: LedgerState) -> dict[Stream, StoredHead]:
 
 
 @query
-def locate_version(state: LedgerState, stream: Stream, number: int | None) -> StoredVersion | None:
+def locate_version(state: RunLedger, stream: Stream, number: int | None) -> StoredVersion | None:
     """Return a version, by default the latest, or None if it is pruned or does not exist yet."""
     stream_state = state.run.streams[stream]
     return stream_state.versions.get(stream_state.version_number if number is None else number)
 
 
 @query
-def require_version(state: LedgerState, stream: Stream, number: int | None) -> StoredVersion:
+def require_version(state: RunLedger, stream: Stream, number: int | None) -> StoredVersion:
     if (version := locate_version(state, stream, number)) is None:
         retained_numbers = list_retained_versions(state, stream)
         raise ConfigurationError(f"version is {number}; the store retains {retained_numbers}")
@@ -181,21 +181,21 @@ def require_version(state: LedgerState, stream: Stream, number: int | None) -> S
 
 
 @query
-def locate_adapters(state: LedgerState, number: int) -> tuple[StoredVersion, StoredVersion]:
+def locate_adapters(state: RunLedger, number: int) -> tuple[StoredVersion, StoredVersion]:
     """Return the phone version of shard version `number`, and that shard version."""
     version = require_version(state, Stream.SHARD, number)
     return require_version(state, Stream.PHONE, version.phone_version_number), version
 
 
 @query
-def read_version_digest(state: LedgerState, stream: Stream, number: int) -> bytes | None:
+def read_version_digest(state: RunLedger, stream: Stream, number: int) -> bytes | None:
     """Return the digest of any version, pruned or not, or None if it does not exist."""
     return state.find_version_digest(stream, number)
 
 
 @query
 def locate_rounds(
-    state: LedgerState, stream: Stream, start_number: int
+    state: RunLedger, stream: Stream, start_number: int
 ) -> tuple[list[RoundPage], list[RoundRecord]]:
     """Return the pages that may have rounds from `start_number` on, and such rounds after the pages."""
     stream_state = state.run.streams[stream]
@@ -207,12 +207,12 @@ def locate_rounds(
 
 
 @query
-def list_retained_versions(state: LedgerState, stream: Stream) -> list[int]:
+def list_retained_versions(state: RunLedger, stream: Stream) -> list[int]:
     return sorted(state.run.streams[stream].versions)
 
 
 @query
-def list_exportable_versions(state: LedgerState) -> list[int]:
+def list_exportable_versions(state: RunLedger) -> list[int]:
     """Return the retained shard versions that have their phone version, which release 0.3.0 could prune."""
     phone_versions = state.run.streams[Stream.PHONE].versions
     shard_versions = state.run.streams[Stream.SHARD].versions.values()
@@ -220,6 +220,6 @@ def list_exportable_versions(state: LedgerState) -> list[int]:
 
 
 @query
-def list_incomplete_versions(state: LedgerState) -> list[int]:
+def list_incomplete_versions(state: RunLedger) -> list[int]:
     """Return the retained shard versions whose phone version is missing."""
     return sorted(state.run.streams[Stream.SHARD].versions.keys() - list_exportable_versions(state))

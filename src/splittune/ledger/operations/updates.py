@@ -25,7 +25,7 @@ from splittune.ledger.records import (
     ShardUpdate,
     Stream,
 )
-from splittune.ledger.state import LedgerState
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.submissions import Submission, has_valid_fields
 from splittune.ledger.vectors import encode_vector
 
@@ -60,9 +60,17 @@ class Decision(msgspec.Struct, array_like=True, frozen=True):
         return self.step or self.phone_update or self.refusal
 
 
+def build_decision(outcome: Outcome | None) -> Decision:
+    if isinstance(outcome, SavedStep):
+        return Decision(step=outcome)
+    return (
+        Decision(phone_update=outcome) if isinstance(outcome, SavedPhoneUpdate) else Decision(refusal=outcome)
+    )
+
+
 @command
 def commit_updates(
-    state: LedgerState, submissions: Sequence[Submission], sums: Mapping[Stream, StoredSum]
+    state: RunLedger, submissions: Sequence[Submission], sums: Mapping[Stream, StoredSum]
 ) -> tuple[bool, list[Decision]]:
     """Save all updates or none, because a sum cannot be taken apart. Return whether they are saved.
 
@@ -86,6 +94,7 @@ def commit_updates(
         if is_refused and state.run.lifecycle.state is RunState.OPEN:
             state.change_lifecycle(is_cool_down_complete=True)
         return False, independent_decisions
+    state.require_essential_objects()
     state.add_blobs(*(total.blob_name for total in sums.values()))
     for stream, total in sums.items():
         _save_group(state, stream, submissions, total, trial.histories)
@@ -93,7 +102,7 @@ def commit_updates(
 
 
 def _save_group(
-    state: LedgerState,
+    state: RunLedger,
     stream: Stream,
     submissions: Sequence[Submission],
     total: StoredSum,
@@ -127,6 +136,12 @@ def _save_group(
     )
     state.record_event(events.GroupSaved(group, total.blob_name))
     state.record_event(events.UpdatesSaved(stream, total.group_id, rows))
+    for update in (update for _, part in parts for update in part.updates):
+        if isinstance(update, ShardUpdate) and update.checkpoint:
+            member = msgspec.structs.replace(
+                state.ledger.deployment.members[update.phone_id], checkpoint=update.checkpoint
+            )
+            state.record_event(events.MemberChanged(update.phone_id, member))
 
 
 def _build_row(update: AnyUpdate, sketch: np.ndarray, shard_id: str, history: History) -> events.UpdateRow:
@@ -153,7 +168,7 @@ def _build_row(update: AnyUpdate, sketch: np.ndarray, shard_id: str, history: Hi
 class _Trial:
     """Decides about updates in order, as if the new ones were saved. It does not change the state."""
 
-    def __init__(self, state: LedgerState, phone_ids: set[bytes]) -> None:
+    def __init__(self, state: RunLedger, phone_ids: set[bytes]) -> None:
         state.phones.require_histories(phone_ids)
         self._state = state
         self._header = state.run.header
@@ -187,12 +202,8 @@ class _Trial:
         if not has_valid_fields(update):
             return Decision(refusal=RefusalCode.MALFORMED)
         if isinstance(update, ShardUpdate):
-            step = self._decide_step(update, shard_id)
-            return Decision(step=step) if isinstance(step, SavedStep) else Decision(refusal=step)
-        saved = self._decide_phone_update(update)
-        return (
-            Decision(phone_update=saved) if isinstance(saved, SavedPhoneUpdate) else Decision(refusal=saved)
-        )
+            return build_decision(self._decide_step(update, shard_id))
+        return build_decision(self._decide_phone_update(update))
 
     def _decide_step(self, update: ShardUpdate, shard_id: str) -> SavedStep | RefusalCode:
         history = self.histories[update.phone_id]
@@ -207,7 +218,7 @@ class _Trial:
             return RefusalCode.MALFORMED
         if refusal := self._find_participation_refusal(update):
             return refusal
-        if update.lease_number not in (None, self._state.lease_numbers.get(shard_id)):
+        if update.lease_number not in (None, self._state.ledger.lease_numbers.get(shard_id)):
             return RefusalCode.ATTEMPT_EXPIRED
         if self._progress.cool_down_start_token_count is not None:
             if self._progress.exceeds_cool_down(update.token_count):

@@ -13,7 +13,7 @@ from splittune.codec.weights.package_files import FileEntry
 from splittune.errors import CertificateError, DownloadError
 from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.file_source import FileSource
-from splittune.phone.client.stopping import StopEvent, wait_for_future
+from splittune.phone.client.stopping import CallStoppedError, StopEvent, wait_for_future
 from splittune.phone.client.transport import Link
 from splittune.phone.package_directory import PackageDirectory
 from splittune.threads import start_thread
@@ -24,10 +24,6 @@ _SILENCE_FRACTION = 0.25
 """Of `timeout_seconds`, after which a silent server leaves the remaining time to the others."""
 
 Result = TypeVar("Result")
-
-
-class DownloadStoppedError(Exception):
-    """`max_bytes` or `stop_event` has ended the call."""
 
 
 class Downloader:
@@ -107,7 +103,7 @@ class Downloader:
             hint_seconds = max(error.retry_after_seconds for error in errors.values())
             delay_seconds = max(hint_seconds, min(backoff_seconds, self._timeout_seconds - offline_seconds))
             if self._stop_event.wait(delay_seconds):
-                raise DownloadStoppedError
+                raise CallStoppedError
 
     def _fetch_from_source(
         self,
@@ -118,7 +114,7 @@ class Downloader:
     ) -> None:
         def append_range(file: BinaryIO) -> None:
             if self.downloaded_bytes >= self._max_bytes:
-                raise DownloadStoppedError
+                raise CallStoppedError
             chunks = source.read_range(entry, file.tell(), self._max_bytes - self.downloaded_bytes)
             while item := self._run_request(lambda: next(chunks, None)):
                 offset, chunk = item
@@ -132,8 +128,9 @@ class Downloader:
         if cause := package.find_exclusion_cause(entry, source.url):
             raise DownloadError(cause, is_retryable=False)
         partial_path = package.get_partial_path(entry, source.url)
-        with partial_path.open("ab") as file:
-            resumed_bytes = file.tell()
+        # Without O_APPEND, concurrent downloads write equal bytes at equal offsets, and need no lock.
+        with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            resumed_bytes = file.seek(0, os.SEEK_END)
             initial_downloaded_bytes = self.downloaded_bytes
             try:
                 while file.tell() < entry.byte_count:
@@ -145,11 +142,12 @@ class Downloader:
                 raise
             file.flush()
             os.fsync(file.fileno())
-        if not entry.matches_file(partial_path):
+        if entry.matches_file(partial_path):
+            partial_path.replace(package.get_path(entry))
+        elif not entry.matches_file(package.get_path(entry)):  # A concurrent download may have completed it.
             cause = "the content does not match its digest"
             package.discard_partial_file(entry, source.url, cause)
             raise DownloadError(cause, is_retryable=resumed_bytes > 0)
-        partial_path.replace(package.get_path(entry))
 
     def _run_request(self, request: Callable[[], Result]) -> Result:
         if not self._stop_event.is_set():
@@ -157,7 +155,7 @@ class Downloader:
             wait_for_future(future, self._stop_event)
             if future.done():
                 return future.result()
-        raise DownloadStoppedError
+        raise CallStoppedError
 
 
 def _allows_retry(error: DownloadError) -> bool:

@@ -4,9 +4,16 @@ import math
 import random
 
 from splittune.config.phone import PhoneSettings
-from splittune.errors import CertificateError, RefusalCode, RefusalError, ShardUnreachableError
+from splittune.errors import (
+    ByteLimitError,
+    CertificateError,
+    RefusalCode,
+    RefusalError,
+    ShardUnreachableError,
+)
 from splittune.protocol.refusals import REFUSAL_RULES, RefusalKind, draw_backoff_seconds, get_refusal_kind
 
+REQUEST_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError)
 MAX_INVALID_ATTEMPTS = 4
 MAX_BACKOFF_SECONDS = 3.0
 MAX_IGNORED_HINT_COUNT = 2
@@ -80,10 +87,8 @@ class RetryPolicy:
         self._first_refusal_time = min(self._first_refusal_time, now)
         max_wait_seconds = self._settings.max_wait_seconds
         wait_seconds = math.inf if refusal.code is RefusalCode.RUN_PAUSED else refusal.retry_after_seconds
-        refused_seconds = now - self._first_refusal_time
-        return wait_seconds <= max_wait_seconds and refused_seconds <= max(
-            max_wait_seconds, MAX_REFUSED_SECONDS
-        )
+        max_refused_seconds = max(max_wait_seconds, MAX_REFUSED_SECONDS)
+        return wait_seconds <= max_wait_seconds and now - self._first_refusal_time <= max_refused_seconds
 
     def take_immediate_retry(self) -> bool:
         """Return whether the phone may ignore a hint, because it will ask another shard."""

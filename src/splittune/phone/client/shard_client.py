@@ -21,7 +21,6 @@ from splittune.phone.workers import Workers
 from splittune.protocol.messages import (
     MAX_REPLY_BYTES_HEADER,
     MAX_SMALL_MESSAGE_BYTES,
-    PATH_PREFIX,
     REPLY_TOO_LARGE_STATUS,
     Message,
     MessageType,
@@ -29,6 +28,7 @@ from splittune.protocol.messages import (
     encode_message,
 )
 from splittune.protocol.replies import decode_reply
+from splittune.protocol.runs import build_request_path
 
 LIVENESS_INTERVAL_SECONDS = 2.0
 """Silence of a shard after which a pending request probes it."""
@@ -56,6 +56,7 @@ class ShardClient:
         self, runtime: PhoneRuntime, link: Link, budget: ByteBudget, history: HistoryWriter, workers: Workers
     ) -> None:
         self.budget = budget
+        self._run_id = runtime.bundle.run_id
         self._ssl_context = runtime.ssl_context
         self._link = link
         self._history = history
@@ -159,7 +160,7 @@ class ShardClient:
         loop = asyncio.get_running_loop()
         post = functools.partial(
             connection.post,
-            f"{PATH_PREFIX}/{path}",
+            build_request_path(self._run_id, path),
             body,
             authorization=token and f"Bearer {token}",
             timeout_seconds=probe_timeout_seconds if is_probe else REPLY_TIMEOUT_SECONDS,

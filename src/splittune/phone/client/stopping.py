@@ -8,12 +8,21 @@ from splittune.errors import ConfigurationError
 from splittune.phone.step.stop_timing import STOP_POLL_SECONDS
 
 
+class CallStoppedError(Exception):
+    """`max_bytes` or `stop_event` has ended the call outside a session."""
+
+
 class StopEvent(Protocol):
     """A `threading.Event` or a `multiprocessing.Event`."""
 
     def is_set(self) -> bool: ...
 
     def wait(self, timeout: float | None = None) -> bool: ...
+
+
+def raise_if_stopped(stop_event: StopEvent | None) -> None:
+    if stop_event and stop_event.is_set():
+        raise CallStoppedError
 
 
 def wait_for_future(future: concurrent.futures.Future[Any], stop_event: StopEvent | None) -> None:

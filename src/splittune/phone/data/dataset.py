@@ -1,5 +1,6 @@
 """An app's messages, and their division into the segments of batches. No I/O."""
 
+import struct
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -14,13 +15,24 @@ from splittune.phone.data.reader import clean_message
 CONTEXT_TOKEN_COUNT = 32
 """More than the longest context of a phrase."""
 
+SORT_KEY_BYTES = 16
+
 MessageId = str | int | float | bytes
 
 
 class Message(NamedTuple):
     id: MessageId
-    """Unique on the phone, and the same in every call. It is never sent."""
+    """Unique on the phone, and the same in every call."""
     text: str
+    locale: str | None = None
+    """A BCP 47 tag, such as `pt-BR`. It selects the message's run. Only an evaluating phone sends one."""
+
+
+class ParsedMessage(NamedTuple):
+    encoded_id: bytes | None
+    """None for a plain string."""
+    text: str
+    locale: str = ""
 
 
 class Segment(msgspec.Struct, array_like=True):
@@ -39,23 +51,29 @@ class Segment(msgspec.Struct, array_like=True):
     """One for each token. If the batch is sent, they enter the phrase filter when the text is erased."""
 
 
-def parse_messages(messages: Iterable[str | Message]) -> list[tuple[bytes | None, str]]:
-    """Return each message's encoded ID, or None for a plain string, and its cleaned text."""
+def parse_messages(messages: Iterable[str | Message]) -> list[ParsedMessage]:
     if isinstance(messages, str | bytes):
         raise DataError("messages is one string; pass a list with one string or Message for each message")
     if not isinstance(messages, Iterable) or isinstance(messages, Mapping | Message):
         raise DataError(f"messages has type {type(messages).__name__}; pass a list of strings or of Message")
-    parsed: list[tuple[bytes | None, str]] = []
+    parsed = []
     encoded_ids = set()
     for message in messages:
-        if not (isinstance(message, tuple | list) and len(message) == 2):
-            parsed.append((None, clean_message(message)))
+        if isinstance(message, ParsedMessage):
+            parsed.append(message)
+            continue
+        if not (isinstance(message, tuple | list) and len(message) in (2, 3)):
+            parsed.append(ParsedMessage(None, clean_message(message)))
             continue
         encoded_id = encode_message_id(message[0])
         if encoded_id in encoded_ids:
             raise DataError(f"two messages have the ID {message[0]!r}; give each message its own")
         encoded_ids.add(encoded_id)
-        parsed.append((encoded_id, clean_message(message[1])))
+        if not isinstance(locale := Message(*message).locale or "", str):
+            raise DataError(
+                f"a message's locale has type {type(locale).__name__}; pass a tag such as 'pt-BR'"
+            )
+        parsed.append(ParsedMessage(encoded_id, clean_message(message[1]), clean_message(locale)))
     return parsed
 
 
@@ -70,6 +88,16 @@ def encode_message_id(message_id: object) -> bytes:
     if isinstance(message_id, int | float):
         return b"i%x" % int(message_id)
     raise DataError(f"a message's ID has type {type(message_id).__name__}; pass a str, int, float or bytes")
+
+
+def compute_sort_key(encoded_id: bytes) -> bytes:
+    """Return bytes that never decrease as the ID increases."""
+    kind, value = encoded_id[:1], encoded_id[1:]
+    if kind in b"if":
+        number = float.fromhex(value[:255].decode())
+        bits = int.from_bytes(struct.pack(">d", number))
+        kind, value = b"f", (bits ^ (2**64 - 1 if number < 0 else 2**63)).to_bytes(8)
+    return (kind + value)[:SORT_KEY_BYTES]
 
 
 def cut_segment(message_key: bytes, token_ids: list[int], start: int, end: int) -> Segment:

@@ -1,4 +1,4 @@
-"""A lossy, keyed record of the phrases that a phone has had in any run (journal/secrets-across-runs.md)."""
+"""A lossy, keyed record of a phone's phrases in all runs (journal/bugs/secrets-across-runs.md)."""
 
 import secrets
 from collections.abc import Iterable

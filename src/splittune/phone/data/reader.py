@@ -9,12 +9,13 @@ import re
 import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from splittune.config.data import DataFileSettings
+from splittune.config.data import DEFAULT_LOCALE_COLUMN, DataFileSettings
 from splittune.errors import DataError, NoMessagesError
+from splittune.locales import normalize_locale
 from splittune.phone.data import backslash_format
 
 MAX_LINE_CHARACTERS = 1 << 24
@@ -23,6 +24,8 @@ HELD_OUT_SHARE = 0.1
 
 _PROGRESS_LINE_COUNT = 100_000
 _LINE_END = re.compile(r"(?<!\r)\r+\n")
+_LOCALE_KEY = re.compile(DEFAULT_LOCALE_COLUMN + r'(?:\s|\\[tnrf]|\\u[0-9a-f]{4})*+"\s*+:')
+"""The end of a JSON key that may name the locale's column. In a value, each quote has a backslash."""
 _EXPORT_ADVICE = "export it as JSON Lines or CSV"
 _BINARY_FORMATS = {
     b"\x1f\x8b": "compressed with gzip; decompress it first",
@@ -52,8 +55,15 @@ _JSON_DECODER = json.JSONDecoder(
 
 Messages = dict[str, list[str]]
 Texts = TypeVar("Texts")
-_Record = tuple[int, str, str]
-"""Line number, user and text."""
+_Record = tuple[int, str, str, str]
+"""Line number, user, text and locale."""
+
+
+class Row(NamedTuple):
+    user: str
+    text: str
+    locale: str
+    """Normalized, and empty if the file has none."""
 
 
 class _LineError(Exception):
@@ -66,18 +76,18 @@ class _LineError(Exception):
 def read_messages(path: Path | str, settings: DataFileSettings) -> Messages:
     """Return each user's messages, both in file order. Blank messages are skipped. Raises DataError."""
     messages: Messages = {}
-    for user, text in iterate_messages(Path(path), settings):
+    for user, text, _ in iterate_rows(Path(path), settings):
         messages.setdefault(user, []).append(text)
     return messages
 
 
-def iterate_messages(
+def iterate_rows(
     path: Path, settings: DataFileSettings, on_progress: Callable[[float], None] = lambda fraction: None
-) -> Iterator[tuple[str, str]]:
-    """Yield the user and the cleaned text of each message that is not blank. Raises DataError."""
+) -> Iterator[Row]:
+    """Yield each message that is not blank, with its text cleaned. Raises DataError."""
     has_message = False
     try:
-        for line_number, user, text in _parse_records(path, settings, on_progress):
+        for line_number, user, text, locale in _parse_records(path, settings, on_progress):
             if not (text := clean_message(text)):
                 continue
             if not (user := normalize_user(user)):
@@ -87,7 +97,7 @@ def iterate_messages(
             if _exceeds_line_limit(user, text):
                 raise _LineError(line_number, f"as JSON, the row exceeds {MAX_LINE_CHARACTERS} characters")
             has_message = True
-            yield user, text
+            yield Row(user, text, locale and normalize_locale(clean_message(locale)))
     except _LineError as error:
         raise DataError(f"{path}, {error}") from None
     except OSError as error:
@@ -179,37 +189,53 @@ def _match_column(names: Sequence[str], column: str) -> list[int]:
     ]
 
 
-def _find_columns(names: Sequence[str], settings: DataFileSettings, line_number: int) -> list[int]:
+def _find_column(names: Sequence[str], parameter: str, column: str, line_number: int) -> int:
+    matches = _match_column(names, column)
+    if len(matches) > 1:
+        raise _LineError(line_number, f"{len(matches)} columns are named {column!r}; rename all but one")
+    if not matches:
+        found = ", ".join(repr(name[:40]) for name in names[:12]) or "none"
+        raise _LineError(
+            line_number, f"no column {column!r} (found {found}); add it, or set {parameter} to its name"
+        )
+    return matches[0]
+
+
+def _find_columns(names: Sequence[str], settings: DataFileSettings, line_number: int) -> tuple[int, int]:
     """Return the indexes of the user column and the text column."""
-    indexes = []
-    for parameter, column in (("user_column", settings.user_column), ("text_column", settings.text_column)):
-        matches = _match_column(names, column)
-        if len(matches) > 1:
-            raise _LineError(line_number, f"{len(matches)} columns are named {column!r}; rename all but one")
-        if not matches:
-            found = ", ".join(repr(name[:40]) for name in names[:12]) or "none"
-            raise _LineError(
-                line_number, f"no column {column!r} (found {found}); add it, or set {parameter} to its name"
-            )
-        indexes += matches
-    return indexes
+    return (
+        _find_column(names, "user_column", settings.user_column, line_number),
+        _find_column(names, "text_column", settings.text_column, line_number),
+    )
+
+
+def _find_locale_column(names: Sequence[str], settings: DataFileSettings, line_number: int) -> int | None:
+    if settings.locale_column == DEFAULT_LOCALE_COLUMN:
+        return next(iter(_match_column(names, DEFAULT_LOCALE_COLUMN)), None)
+    return _find_column(names, "locale_column", settings.locale_column, line_number)
 
 
 def _parse_json_lines(lines: Iterable[str], settings: DataFileSettings) -> Iterator[_Record]:
     example = json.dumps({settings.user_column: "u1", settings.text_column: "hello"})
     expected = f"each line must be one JSON object such as {example}"
     column_names = {"user": settings.user_column, "text": settings.text_column}
-    row_type: Any = msgspec.defstruct("Row", [("user", str | int), ("text", str)], rename=column_names)
-    decode_regular_row = msgspec.json.Decoder(row_type).decode
+    fields: list[Any] = [("user", str | int), ("text", str)]
+    if settings.locale_column not in column_names.values():
+        column_names["locale"] = settings.locale_column
+        fields.append(("locale", str, ""))
+    decode_regular_row = msgspec.json.Decoder(msgspec.defstruct("Row", fields, rename=column_names)).decode
+    is_locale_optional = settings.locale_column == DEFAULT_LOCALE_COLUMN
     for line_number, line in enumerate(lines, start=1):
         # A row with the exact column names and types is decoded ten times as fast.
         try:
-            row = decode_regular_row(line)
+            row: Any = decode_regular_row(line)
         except (msgspec.DecodeError, RecursionError):
             pass
         else:
-            yield line_number, str(row.user), row.text
-            continue
+            locale = getattr(row, "locale", "")
+            if locale or (is_locale_optional and not _LOCALE_KEY.search(line.casefold())):
+                yield line_number, str(row.user), row.text, locale
+                continue
         content = line.strip()
         if not content:
             continue
@@ -229,7 +255,9 @@ def _parse_json_lines(lines: Iterable[str], settings: DataFileSettings) -> Itera
             _get_string(record, names[index], line_number)
             for index in _find_columns(names, settings, line_number)
         )
-        yield line_number, user, text
+        locale_index = _find_locale_column(names, settings, line_number)
+        locale = "" if locale_index is None else _get_string(record, names[locale_index], line_number)
+        yield line_number, user, text, locale
 
 
 def _get_string(record: dict[str, object], name: str, line_number: int) -> str:
@@ -271,6 +299,7 @@ class _CsvLayout:
         self, header: list[str], delimiter: str, settings: DataFileSettings, line_number: int
     ) -> None:
         self.user_index, self.text_index = _find_columns(header, settings, line_number)
+        self._locale_index = _find_locale_column(header, settings, line_number)
         self._header = header
         self._delimiter = delimiter
         self._field_count = len(header)
@@ -286,6 +315,10 @@ class _CsvLayout:
         self._users: dict[str, int] = {}
         """The line number of each user's first row."""
         self._enclosed_user_errors: dict[str, _LineError] = {}
+
+    def get_locale(self, fields: list[str]) -> str:
+        index = self._locale_index
+        return "" if index is None or index >= len(fields) else fields[index]
 
     def is_header(self, fields: list[str], line_number: int) -> bool:
         """Return whether the row is a further header. A data row may also hold both column names."""
@@ -442,7 +475,12 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                         f"{quoting_rule}, or use JSON Lines",
                     )
                     layout.check_enclosed_rows(fields, quote_error)
-                yield line_number, fields[layout.user_index], fields[layout.text_index]
+                yield (
+                    line_number,
+                    fields[layout.user_index],
+                    fields[layout.text_index],
+                    layout.get_locale(fields),
+                )
             line_number = last_line_number + 1
         layout.require_unambiguous_rows()
     except csv.Error as error:

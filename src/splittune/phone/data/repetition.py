@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from splittune.model.batch import EARLIER_RUN_COPY_COUNT, Repetitions, TokenBatch, build_token_batch
+from splittune.model.batch import EARLIER_RUN_COPY_COUNT, TokenBatch, build_token_batch
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import PhraseFilter
+from splittune.training.update_weight import FULL_WEIGHT_UNMARKED_FRACTION
 
 if TYPE_CHECKING:
     from tokenizers import Tokenizer
@@ -63,10 +64,6 @@ class RepetitionCounter:
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
         """Count one batch."""
         return build_marked_batch(samples, self.count_copies(samples), self._max_repetition_count)
-
-    def find_repetitions(self, samples: Sequence[Sequence[int]]) -> Repetitions:
-        """Count one batch."""
-        return self.mark_batch(samples).layout.repetitions
 
     def count_copies(
         self, samples: Sequence[Sequence[int]], label_mask: np.ndarray | None = None
@@ -159,6 +156,17 @@ def build_marked_batch(
     repetitions = tuple((row, count) for row, count in enumerate(copy_counts[has_row].tolist(), 1) if count)
     omitted_indices = np.flatnonzero(copy_counts[~has_row] >= max(max_repetition_count, 1))
     return build_token_batch(samples, repetitions, tuple(omitted_indices.tolist()))
+
+
+def select_useful_parts(copy_counts: Sequence[np.ndarray], max_repetition_count: int) -> list[bool]:
+    """Return which parts of a batch to send, given each one's result of `count_copies`.
+
+    A batch that is mostly repeated has a low weight, which would also apply to its new text. So it loses the
+    parts that have none. Any other batch keeps them (journal/repeated-text-on-the-phone.md).
+    """
+    is_new = [counts[1:] < max_repetition_count for counts in copy_counts]
+    has_full_weight = sum(map(np.sum, is_new)) >= FULL_WEIGHT_UNMARKED_FRACTION * sum(map(len, is_new))
+    return [bool(has_full_weight or labels.any()) for labels in is_new]
 
 
 def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:

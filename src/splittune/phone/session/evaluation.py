@@ -6,11 +6,11 @@ import time
 from collections.abc import Iterable
 
 import msgspec
-import torch
 
 from splittune.evaluation.coding import decode_activation, decode_adapters, encode_activation
 from splittune.evaluation.keyboard import Keyboard
 from splittune.evaluation.scoring import score_batch
+from splittune.evaluation.sums import EvaluationSums, PhoneReport
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import Sample, unpack_samples
@@ -45,10 +45,13 @@ def select_evaluated_samples(samples: Iterable[Sample], max_token_count: int) ->
     return selected
 
 
-async def evaluate_candidates(context: SessionContext, all_samples: Iterable[Sample]) -> float | None:
+async def evaluate_candidates(
+    context: SessionContext, all_samples: Iterable[Sample], locale: str = ""
+) -> float | None:
     """Return the seconds until the next candidate is expected, or None if nothing is left to evaluate."""
     runtime = context.runtime
-    all_samples = unpack_samples(all_samples, runtime.spec, runtime.settings.samples)
+    all_samples = list(unpack_samples(all_samples, runtime.spec, runtime.settings.samples))
+    size_class = sum(len(sample) - 1 for sample in all_samples).bit_length()
     samples = select_evaluated_samples(all_samples, runtime.settings.evaluation_token_count)
     if not samples:
         return None
@@ -70,18 +73,21 @@ async def evaluate_candidates(context: SessionContext, all_samples: Iterable[Sam
             output = await context.call_shard(
                 "evaluation/forward", activation, EvaluationOutput, step_count=1
             )
-            result = await compute(functools.partial(_compute_result, runtime, batch, output))
+            sums = await compute(functools.partial(_compute_sums, runtime, batch, output))
+            result = EvaluationResult(
+                PhoneReport(**msgspec.structs.asdict(sums), size_class=size_class, locale=locale)
+            )
             await context.call_shard("evaluation/report", result, Message)
             context.retries.record_success(time.monotonic())
 
 
 def _compute_activation(runtime: PhoneRuntime, batch: TokenBatch, adapter_frame: bytes) -> EvaluationFrame:
-    adapters = torch.from_numpy(decode_adapters(adapter_frame, runtime.spec.phone_layout))
-    return EvaluationFrame(encode_activation(runtime.model.compute_output(batch, adapters).numpy()))
+    adapters = decode_adapters(adapter_frame, runtime.spec.phone_layout)
+    return EvaluationFrame(encode_activation(runtime.model.compute_output(batch, adapters)))
 
 
-def _compute_result(runtime: PhoneRuntime, batch: TokenBatch, output: EvaluationOutput) -> EvaluationResult:
+def _compute_sums(runtime: PhoneRuntime, batch: TokenBatch, output: EvaluationOutput) -> EvaluationSums:
     final_hidden = decode_activation(output.frame, batch.layout.row_count, runtime.spec.hidden_size)
     keyboard = _build_keyboard(runtime.tokenizer, runtime.spec.vocabulary_size, runtime.spec.eos_token_id)
-    sums = score_batch(runtime.model.head, keyboard, torch.from_numpy(final_hidden), batch)
-    return EvaluationResult(sums.replace_loss_sum(sums.loss_sum - output.excess_loss))
+    sums = score_batch(runtime.model.head, keyboard, final_hidden, batch)
+    return sums.replace_loss_sum(sums.loss_sum - output.excess_loss)

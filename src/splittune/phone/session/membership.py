@@ -1,24 +1,26 @@
 """A phone's `join` and `leave`: its enrolment, its shard, and what the ledger has saved of it."""
 
-import asyncio
+import contextlib
+import functools
 import itertools
-import random
-import time
-from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
 from splittune.errors import (
-    ByteLimitError,
-    CertificateError,
     RefusalCode,
     RefusalError,
     ShardUnreachableError,
 )
-from splittune.phone.client.retry_policy import MAX_IGNORED_HINT_COUNT, is_fatal_for_join, requires_join
+from splittune.phone.client.retry_policy import REQUEST_ERRORS, requires_join
 from splittune.phone.context import SessionContext
 from splittune.phone.history import JoinEvent
+from splittune.phone.session.opening import build_dataset_event
+from splittune.phone.session.shard_selection import ShardSelector
+from splittune.phone.state.checkpoint import record_checkpoint, skip_lost_ids
+from splittune.phone.state.phone_state import is_same_deployment
+from splittune.phone.state.withdrawals import read_withdrawals, record_confirmation
 from splittune.phone.step.runner import record_receipt
+from splittune.phone.storage import report_storage_errors
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
     JoinReply,
@@ -27,15 +29,13 @@ from splittune.protocol.messages import (
     LeaveRequest,
     ListedStep,
     Message,
-    ShardAddress,
+    MessageType,
     UpdateReply,
     UpdateRequest,
+    WithdrawReply,
+    WithdrawRequest,
 )
-from splittune.protocol.refusals import MIN_BACKOFF_SECONDS
-
-UNUSABLE_SECONDS = 10.0
-"""The time for which a phone reports a shard that was silent or has lost the store."""
-MAX_KNOWN_URLS = 16
+from splittune.protocol.runs import RunsReply, RunsRequest
 
 
 class MembershipClient:
@@ -46,47 +46,63 @@ class MembershipClient:
         """False once the run has ended for all phones."""
         self._context = context
         self._progress = context.run.progress
-        self._silent_times: dict[str, float] = {}
-        """The time of each URL's latest timeout."""
-        self._cut_off_times: dict[str, float] = {}
-        """The time of each URL's latest `store_unavailable`."""
-        self._rebalancing_target: ShardAddress | None = None
+        self._selector = ShardSelector(
+            context.runtime.bundle.shard_urls,
+            lambda url: context.client.send_request(url, "ping", None, Message, token=""),
+            context.listed_urls,
+        )
+        self._answering_url = ""
 
     def record_failure(self, error: Exception) -> None:
         """Call after an `error` for which `requires_join` holds."""
         if self.is_joined:
-            self._record_shard_failure(self._progress.shards[0].url, error)
+            self._selector.record_failure(self._progress.shards[0].url, error)
             self._context.client.close_connections()
         self.is_joined = False
         if isinstance(error, RefusalError) and error.code is RefusalCode.STEP_CONFLICT:
             self._context.run.record_step_conflict()
-        if isinstance(error, RefusalError) and error.code is RefusalCode.REBALANCED:
-            url, _, shard_id = error.detail.partition(" ")
-            self._rebalancing_target = ShardAddress(shard_id, url)
 
-    async def join_run(self) -> None:
+    async def join_run(self, *, is_deferrable: bool = False) -> None:
         """Select a shard, and record the saved steps that the phone may not know of."""
         context = self._context
         run = context.run
         steps: list[ListedStep] = []
-        is_final, self.is_joined = True, False
-        while not self.is_joined:
-            reply = await self._ask_shards(
-                steps[-1].receipt.step_index + 1 if steps else run.first_listed_index
-            )
+        is_final, is_list_complete, self.is_joined = True, False, False
+        is_deferrable = is_deferrable and not read_withdrawals(context.state.directory)
+        while not is_list_complete:
+            try:
+                first_index = steps[-1].receipt.step_index + 1 if steps else run.first_listed_index
+                reply = await self._selector.ask_shards(
+                    run.progress.shards,
+                    functools.partial(self._send_join, first_index, is_deferrable and not steps),
+                )
+            except RefusalError as refusal:
+                if refusal.code is not RefusalCode.RUN_CLOSED:
+                    raise
+                # The run has no list of saved steps for this phone.
+                self.accepts_updates = False
+                run.record_closure(ends_membership=True)
+                await self._fetch_next_run_url()
+                return
             run.record_join_reply(reply)
             context.marker.set_keys(reply.phrase_key, reply.phrase_filter_key)
             context.client.close_connections(kept_url=reply.shards[0].url)
             self.accepts_updates = not reply.is_run_closed
-            self.is_joined = len(reply.saved_steps) < MAX_LIST_LENGTH
+            is_list_complete = len(reply.saved_steps) < MAX_LIST_LENGTH
             is_final &= reply.is_run_closed
             steps += reply.saved_steps
-        if run.progress.is_membership_ended:
-            return
         assert run.progress.enrolment is not None
-        run.record_listing(steps, is_final, context.state.has_messages)
+        state = context.state
+        if not reply.checkpoint and any(step.batch_id not in run.batches for step in steps):
+            # An earlier release saved these steps.
+            state.identity.assume_lost_ids()
+        run.record_listing(steps, is_final, bool(state.listed_messages))
         for step in steps:
             record_receipt(context, step)
+        await self._confirm_withdrawals()
+        record_checkpoint(state, reply.checkpoint, run)
+        if skip_lost_ids(state):
+            context.history.record_dataset(build_dataset_event(run, 0, 0))
         batches = run.list_planned_batches().values()
         context.history.record_event(
             JoinEvent(
@@ -100,14 +116,17 @@ class MembershipClient:
                 first_proven_step_index=run.record.first_proven_step_index or 0,
             )
         )
-        context.state.record_join()
+        state.record_join(run)
         context.marker.mark_trained_batches()
+        self.is_joined = True
+        if reply.is_run_closed:
+            await self._fetch_next_run_url()
 
     async def check_shard(self) -> bool:
         """Return False if the phone must join again: its shard is lost or draining, or the run has ended."""
         try:
             await self._context.call_shard("check", Message(), Message)
-        except (RefusalError, ShardUnreachableError, ByteLimitError) as error:
+        except REQUEST_ERRORS as error:
             if requires_join(error):
                 self.record_failure(error)
         return self.is_joined
@@ -115,124 +134,83 @@ class MembershipClient:
     async def leave_run(self, reason: LeaveReason, update: UpdateRequest | None = None) -> UpdateReply:
         """Free the phone's slot, and have the shards delete the references that it no longer needs."""
         progress = self._progress
-        shard_id = progress.shards[0].shard_id
         request = LeaveRequest(
             reason=reason,
             update=update,
             dropped_batch_ids=tuple(itertools.islice(progress.dropped_batch_ids, MAX_LIST_LENGTH)),
-            former_shard_ids=tuple(sorted(progress.used_shard_ids - {shard_id})[:MAX_LIST_LENGTH]),
         )
         reply = await self._context.call_shard("leave", request, UpdateReply)
         self._context.run.record_leave(request)
         return reply
 
-    async def _ask_shards(self, first_step_index: int) -> JoinReply:
-        """Ask the known shards in turn. The phone keeps its own shard if a rebalancing target fails."""
-        target, self._rebalancing_target = self._rebalancing_target, None
-        known_urls = self._list_known_urls(target)
-        own_shard_id = self._progress.shards[0].shard_id if self._progress.shards else None
-        failed_urls = _list_recent_urls(self._silent_times)
-        refusals: list[RefusalError] = []
-        failures: list[ShardUnreachableError] = []
-        untried_urls = list(known_urls)
-        while untried_urls:
-            url = self._take_next_url(untried_urls)
-            if len(refusals) > MAX_IGNORED_HINT_COUNT:
-                await asyncio.sleep(min(refusals[-1].retry_after_seconds, MIN_BACKOFF_SECONDS))
-            # If several shards lost the store, it was down for all, which is no reason to change shards.
-            cut_off_urls = _list_recent_urls(self._cut_off_times)
-            unusable_urls = {*failed_urls, *(cut_off_urls if len(cut_off_urls) == 1 else ())} - {url}
-            request = JoinRequest(
-                manifest_digest=self._context.runtime.bundle.manifest_digest,
-                enrolment_key=None,
-                planned_token_count=self._context.plan.planned_token_count,
-                first_step_index=first_step_index,
-                preferred_shard_id=target.shard_id if target and url == target.url else own_shard_id,
-                unreachable_urls=tuple(unusable_urls),
-            )
-            try:
-                return await self._send_join(url, request)
-            except ShardUnreachableError as error:
-                self._record_shard_failure(url, error)
-                failed_urls.append(url)
-                failures.append(error)
-            except RefusalError as refusal:
-                if is_fatal_for_join(refusal):
-                    raise
-                self._record_shard_failure(url, refusal)
-                refusals.append(refusal)
-        if refusals:
-            raise refusals[-1]
-        if certificate_errors := [error for error in failures if isinstance(error, CertificateError)]:
-            if not certificate_errors[0].is_clock_behind:
-                # A shard that is only unreachable may come back with a renewed certificate.
-                certificate_errors[0].is_retryable |= len(certificate_errors) < len(known_urls)
-            raise certificate_errors[0]
-        raise failures[-1] if failures else ShardUnreachableError(f"no reply from {', '.join(known_urls)}")
-
-    def _list_known_urls(self, target: ShardAddress | None) -> list[str]:
-        """Return the target, the phone's shard, its fallbacks and other shards."""
-        shard_urls = self._context.runtime.bundle.shard_urls
-        seed_urls = random.sample(shard_urls, min(MAX_KNOWN_URLS, len(shard_urls)))
-        urls = [*(shard.url for shard in (target, *self._progress.shards) if shard), *seed_urls]
-        return list(dict.fromkeys(urls))
-
-    def _take_next_url(self, urls: list[str]) -> str:
-        """Remove and return the first URL that has not failed recently, and whose machine was not silent."""
-        silent_urls = _list_recent_urls(self._silent_times)
-        silent_hosts = {urlsplit(url).hostname for url in silent_urls}
-        cut_off_urls = _list_recent_urls(self._cut_off_times)
-        url = min(
-            urls,
-            key=lambda url: (url in silent_urls, urlsplit(url).hostname in silent_hosts, url in cut_off_urls),
+    async def _ask_deployment(
+        self, name: str, request: Message, reply_type: type[MessageType]
+    ) -> MessageType:
+        secret = self._context.runtime.bundle.enrolment_secret
+        return await self._context.client.send_request(
+            self._answering_url, name, request, reply_type, token=secret
         )
-        urls.remove(url)
-        return url
 
-    async def _send_join(self, url: str, request: JoinRequest) -> JoinReply:
+    async def _fetch_next_run_url(self) -> None:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            self._progress.next_run_url = (
+                await self._ask_deployment("runs", RunsRequest(), RunsReply)
+            ).next_run_url
+
+    async def _confirm_withdrawals(self) -> None:
+        """Only the reply shows what the directory's earlier phones have sent."""
+        context, directory = self._context, self._context.state.directory
+        for path, pending in read_withdrawals(directory).items():
+            if is_same_deployment(pending.deployment_id, context.runtime.bundle):
+                request = WithdrawRequest(pending.enrolment_key)
+                reply = await self._ask_deployment("withdraw", request, WithdrawReply)
+                with report_storage_errors(directory):
+                    record_checkpoint(context.state, reply.checkpoint, context.run)
+                    record_confirmation(path)
+
+    async def _send_join(
+        self,
+        first_step_index: int,
+        is_deferrable: bool,
+        url: str,
+        preferred_shard_id: str | None,
+        unusable_urls: tuple[str, ...],
+    ) -> JoinReply:
         """Present the stored credential, receipts and versions. Without valid ones, enrol again."""
-        context = self._context
-        progress = self._progress
-        request = replace(
-            request,
+        context, progress = self._context, self._progress
+        self._answering_url = url
+        request = JoinRequest(
+            manifest_digest=context.runtime.bundle.manifest_digest,
+            enrolment_key=None,
+            planned_token_count=context.plan.planned_token_count,
+            first_step_index=first_step_index,
+            preferred_shard_id=preferred_shard_id,
+            unreachable_urls=unusable_urls,
             last_receipt=progress.last_receipt,
             last_update_receipt=progress.last_update_receipt,
             highest_phone_version=progress.highest_phone_version,
             highest_shard_version=progress.highest_shard_version,
+            is_deferrable=is_deferrable,
         )
-        if progress.enrolment is not None:
-            token = ".".join([progress.enrolment.credential, *progress.enrolment.retirement_proofs])
+        identity = context.state.identity
+        enrolling = replace(
+            request,
+            enrolment_key=identity.enrolment_key,
+            role=identity.former_role if context.settings.role == "auto" else context.settings.role,
+            enrolment_token=context.enrolment_token,
+        )
+        reply = None
+        if enrolment := progress.enrolment or identity.enrolment:
+            token = ".".join([enrolment.credential, *enrolment.retirement_proofs])
             try:
-                return await context.client.send_request(url, "join", request, JoinReply, token=token)
+                message = request if progress.enrolment else enrolling
+                reply = await context.client.send_request(url, "join", message, JoinReply, token=token)
             except RefusalError as refusal:
                 # The signing key was rotated, or an imported signature is corrupt.
                 if refusal.code not in (RefusalCode.MALFORMED, RefusalCode.UNAUTHORIZED):
                     raise
-        request = replace(
-            request,
-            enrolment_key=context.state.identity.enrolment_key,
-            role=context.state.identity.former_role
-            if context.settings.role == "auto"
-            else context.settings.role,
-            enrolment_token=context.enrolment_token,
-        )
-        reply = await context.client.send_request(
-            url, "join", request, JoinReply, token=context.runtime.bundle.enrolment_secret
-        )
-        if reply.enrolment is None and reply.is_run_closed:
-            context.run.record_closure(ends_membership=True)
-        elif reply.enrolment is None or reply.renewed_records is None:
+        secret = context.runtime.bundle.enrolment_secret
+        reply = reply or await context.client.send_request(url, "join", enrolling, JoinReply, token=secret)
+        if not (reply.enrolment or progress.enrolment):
             raise ShardUnreachableError(f"the reply of {url} to `join` has no enrolment")
         return reply
-
-    def _record_shard_failure(self, url: str, error: Exception) -> None:
-        if isinstance(error, RefusalError):
-            if error.code is RefusalCode.STORE_UNAVAILABLE:
-                self._cut_off_times[url] = time.monotonic()
-        elif isinstance(error, ShardUnreachableError) and error.is_timeout:
-            self._silent_times[url] = time.monotonic()
-
-
-def _list_recent_urls(failure_times: dict[str, float]) -> list[str]:
-    now = time.monotonic()
-    return [url for url, failure_time in failure_times.items() if now - failure_time < UNUSABLE_SECONDS]

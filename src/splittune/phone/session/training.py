@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import logging
 import math
+import re
 import time
 
 from splittune.errors import (
@@ -16,15 +17,17 @@ from splittune.errors import (
     RefusalError,
     ShardUnreachableError,
 )
+from splittune.locales import LOCALE_PATTERN, normalize_locale
 from splittune.model.batch import build_token_batch
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES
-from splittune.phone.client.retry_policy import is_fatal_for_join, requires_join
+from splittune.phone.client.retry_policy import REQUEST_ERRORS, is_fatal_for_join, requires_join
 from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import Sample
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.phone.session.evaluation import evaluate_candidates
 from splittune.phone.session.membership import MembershipClient
+from splittune.phone.session.opening import build_dataset_event
 from splittune.phone.step.scheduler import StepScheduler
 from splittune.phone.step.stop_timing import STOP_TIMEOUT_SECONDS
 from splittune.phone.step.updates import UpdateOutbox
@@ -38,13 +41,14 @@ MAX_UPDATE_DELAY_SECONDS = 5.0
 FAILOVER_SECONDS = 4.0
 """A sleeping phone checks its shard this long before its next step, which hides part of a failover."""
 MAX_CHECK_INTERVAL_SECONDS = 20.0
-REQUEST_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError)
 
 logger = logging.getLogger(__name__)
 
 
 class TrainingSession:
-    def __init__(self, context: SessionContext, max_epochs: int | None) -> None:
+    def __init__(
+        self, context: SessionContext, max_epochs: int | None, epoch_interval_seconds: float
+    ) -> None:
         self.retry_after_seconds: float | None = None
         """The hint that ended the session."""
         self.byte_limit_error: ByteLimitError | None = None
@@ -55,6 +59,7 @@ class TrainingSession:
         self._plan = context.plan
         self._retries = context.retries
         self._max_epochs = max_epochs
+        self._epoch_interval_seconds = epoch_interval_seconds
         self._has_evaluated_all = False
         self._membership = MembershipClient(context)
         self._outbox = UpdateOutbox(context)
@@ -67,6 +72,12 @@ class TrainingSession:
         if self._progress.is_evaluating:
             return self._has_evaluated_all
         return self._progress.is_run_closed or not self._plan.remaining_token_count
+
+    @property
+    def has_pending_update(self) -> bool:
+        """Whether another session must send a phone update, even if no step is left."""
+        has_ended = self._progress.is_run_closed or self._context.run.record.is_text_erased
+        return not (self._outbox.is_empty or has_ended or self._progress.is_membership_ended)
 
     def run_until_stopped(self, stop_event: StopEvent | None) -> None:
         """The event loop has its own thread, because the caller's may run another, as in a notebook."""
@@ -116,7 +127,7 @@ class TrainingSession:
                     return
                 break
             except ByteLimitError as error:
-                if not (self._retries.success_time or self.is_finished):
+                if not self._retries.success_time and (self.has_pending_update or not self.is_finished):
                     self.byte_limit_error = error
                 break
             except (RefusalError, ShardUnreachableError, FrameError, ReferenceMismatchError) as error:
@@ -125,12 +136,7 @@ class TrainingSession:
                 ):
                     # With a wrong clock, even a finished phone could never learn that the run has closed.
                     raise
-                needs_listing = self._context.state.identity.is_copy and not self._progress.is_run_closed
-                if (
-                    self.is_finished
-                    and not needs_listing
-                    and (self._outbox.is_empty or not self._membership.accepts_updates)
-                ):
+                if self.is_finished and (self._outbox.is_empty or not self._membership.accepts_updates):
                     # The request only asked for the run's state.
                     return
                 await self._recover_from_failure(error)
@@ -161,7 +167,10 @@ class TrainingSession:
             )
             batch_ids = []
         samples = [sample for batch_id in batch_ids for sample in self._read_samples(batch_id)]
-        while (delay_seconds := await evaluate_candidates(self._context, samples)) is not None:
+        counts = self._context.run.record.locale_counts
+        locale = normalize_locale(max(counts, key=counts.__getitem__, default=""))
+        locale = locale if re.match(LOCALE_PATTERN, locale) else ""
+        while (delay_seconds := await evaluate_candidates(self._context, samples, locale)) is not None:
             self._retries.reset_failures()
             # Even a short hint only estimates the next candidate, and many of them may follow each other.
             if math.isfinite(self._context.settings.max_wait_seconds):
@@ -229,13 +238,20 @@ class TrainingSession:
         await asyncio.sleep(end_time - time.monotonic())
 
     async def _join_run(self) -> None:
-        await self._membership.join_run()
+        has_other_work = self.is_finished or self._progress.is_evaluating or not self._outbox.is_empty
+        await self._membership.join_run(is_deferrable=not (self.has_joined or has_other_work))
         if self._progress.is_membership_ended:
             return
+        context = self._context
+        will_train = not (self._progress.is_evaluating or self._progress.is_run_closed)
+        if will_train and await context.marker.drop_repeated_text():
+            context.history.record_dataset(build_dataset_event(context.run, 0, 0))
+            await self._membership.join_run()  # It reports the smaller plan.
+        if not self.has_joined:
+            if self._max_epochs is not None:
+                self._plan.limit_epochs(self._max_epochs)
+            self._plan.spread_epochs(self._epoch_interval_seconds, time.time())
         self.has_joined = True
-        if self._max_epochs is not None:
-            self._plan.limit_epochs(self._max_epochs)
-            self._max_epochs = None
         budget = self._context.client.budget
         if budget.is_limited and not budget.control_bytes:
             body_bytes = await self._outbox.estimate_update_bytes() + 2 * MIN_REPLY_BYTES

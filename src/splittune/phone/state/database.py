@@ -10,13 +10,14 @@ from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
-from splittune.errors import ConfigurationError, PhoneStorageError
+from splittune.errors import ConcurrentCallError, ConfigurationError, PhoneStorageError
 from splittune.phone.state.files import (
     DATABASE_FILE_NAME,
     LOST_DATABASE_FILE_NAME,
     STATE_FORMAT_VERSION,
     read_marker,
 )
+from splittune.phone.storage import lock_phone_directory
 
 PAGE_BYTES = 4096
 RESERVED_PAGE_COUNT = 8
@@ -31,8 +32,9 @@ Record = TypeVar("Record")
 
 
 class Database:
-    """Writes are staged in memory until `commit`, so SQLite holds no lock between two calls.
+    """Writes are staged in memory until `commit`, so no lock is held between two calls.
 
+    Once another connection has committed, every method raises ConcurrentCallError.
     The methods raise PhoneStorageError or OSError. A corrupt database is discarded before they raise.
     """
 
@@ -40,8 +42,8 @@ class Database:
         self._path = directory / DATABASE_FILE_NAME
         self._journal_path = directory / f"{DATABASE_FILE_NAME}-journal"
         self._staged: dict[tuple[str, bytes], Any] = {}
-        os.close(os.open(self._path, os.O_RDONLY | os.O_CREAT, 0o600))
-        with self._convert_errors():
+        with lock_phone_directory(directory), self._convert_errors():
+            os.close(os.open(self._path, os.O_RDONLY | os.O_CREAT, 0o600))
             self._connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             for pragma in (f"page_size={PAGE_BYTES}", "temp_store=MEMORY", *_PRAGMAS):
                 self._read_pragma(pragma)
@@ -51,7 +53,8 @@ class Database:
             # A kill may have interrupted an erasure, and recovery deletes the journal.
             with contextlib.suppress(OSError):
                 self._allocate_journal()
-        self._clear_journal()
+            self._clear_journal()
+            self._generation = self._read_generation()
 
     @property
     def is_empty(self) -> bool:
@@ -61,11 +64,32 @@ class Database:
     def has_staged_records(self) -> bool:
         return bool(self._staged)
 
+    @contextlib.contextmanager
+    def lock_if_current(self) -> Iterator[None]:
+        with lock_phone_directory(self._path.parent):
+            with self._convert_errors():
+                if self._read_generation() != self._generation:
+                    raise ConcurrentCallError(f"another call has changed {self._path.parent}; call again")
+            yield
+
+    def require_current(self) -> None:
+        with self.lock_if_current():
+            pass
+
+    def interrupt_other_calls(self) -> None:
+        """Change the header, which needs no free space. Storage that refuses it also stops those calls."""
+        try:
+            with self._lock_for_write(), self._convert_errors():
+                self._read_pragma(f"application_id={(self._read_pragma('application_id') + 1) % 2**31}")
+        except PhoneStorageError:
+            if not self._path.exists():
+                raise
+
     def find_record(self, name: str, key: bytes, record_type: type[Record]) -> Record | None:
         """Return None if the record is missing or corrupt."""
         if (name, key) in self._staged or self.is_empty:
             return self._staged.get((name, key))
-        with self._convert_errors():
+        with self.lock_if_current(), self._convert_errors():
             query = "SELECT checksum, CAST(content AS BLOB) FROM records WHERE name = ? AND key = ?"
             for checksum, content in self._connection.execute(query, (name, key)).fetchall():
                 if checksum == _compute_checksum(name, key, content or b""):
@@ -85,23 +109,12 @@ class Database:
 
     def commit(self, *, is_erasure: bool = False) -> None:
         """Write the staged records atomically and durably. An erasure leaves no old content."""
-        with self._convert_errors(), self._connection as connection:
-            connection.execute("BEGIN IMMEDIATE")
-            if self.is_empty:
-                connection.execute("CREATE TABLE records (name, key, checksum, content, UNIQUE (name, key))")
-                connection.execute(f"PRAGMA user_version={STATE_FORMAT_VERSION}")
-            # Deletions come first, because they free pages.
-            for (name, key), record in sorted(self._staged.items(), key=lambda item: item[1] is not None):
-                self._write_row(name, key, record)
-            if not is_erasure:
-                if self._read_pragma("freelist_count") < RESERVED_PAGE_COUNT:
-                    self._write_row("reserve", b"", bytes(2 * RESERVED_PAGE_COUNT * PAGE_BYTES))
-                    self._write_row("reserve", b"", None)
-                self._allocate_journal()
-        self._version = STATE_FORMAT_VERSION
-        self._staged.clear()
-        if is_erasure:
-            self._clear_journal()
+        with self._lock_for_write():
+            self._write_staged_records(is_erasure)
+            self._version = STATE_FORMAT_VERSION
+            self._staged.clear()
+            if is_erasure:
+                self._clear_journal()
 
     def try_commit(self) -> bool:
         """For records that a server can report again. Full storage must not stop a step that is sent."""
@@ -118,6 +131,33 @@ class Database:
         with contextlib.suppress(AttributeError):
             self._connection.close()
 
+    @contextlib.contextmanager
+    def _lock_for_write(self) -> Iterator[None]:
+        with self.lock_if_current():
+            try:
+                yield
+            finally:
+                # No other connection can commit while the lock is held, but the app can replace the file.
+                with self._convert_errors():
+                    generation = self._read_generation()
+                if generation and self._generation and generation[0] == self._generation[0]:
+                    self._generation = generation
+
+    def _write_staged_records(self, is_erasure: bool) -> None:
+        with self._convert_errors(), self._connection as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            if self.is_empty:
+                connection.execute("CREATE TABLE records (name, key, checksum, content, UNIQUE (name, key))")
+                connection.execute(f"PRAGMA user_version={STATE_FORMAT_VERSION}")
+            # Deletions come first, because they free pages.
+            for (name, key), record in sorted(self._staged.items(), key=lambda item: item[1] is not None):
+                self._write_row(name, key, record)
+            if not is_erasure:
+                if self._read_pragma("freelist_count") < RESERVED_PAGE_COUNT:
+                    self._write_row("reserve", b"", bytes(2 * RESERVED_PAGE_COUNT * PAGE_BYTES))
+                    self._write_row("reserve", b"", None)
+                self._allocate_journal()
+
     def _write_row(self, name: str, key: bytes, record: object) -> None:
         """SQLite overwrites a row of equal size in place. Otherwise it would allocate before it frees."""
         content = b"" if record is None else _PADDING + msgspec.msgpack.encode(record)
@@ -133,6 +173,16 @@ class Database:
             else:
                 # A damaged index must not hide a row from an erasure.
                 execute(f"DELETE FROM records NOT INDEXED {condition}", row[:2])
+
+    def _read_generation(self) -> tuple[int, int] | None:
+        """Return the inode and `data_version`, which the commits of other connections change.
+
+        So can a failed write of this connection, and after that every read, while the file is empty.
+        """
+        if not self._path.exists():
+            return None
+        status = self._path.stat()
+        return status.st_ino, self._read_pragma("data_version") if status.st_size else 0
 
     def _read_pragma(self, pragma: str) -> Any:
         rows = self._connection.execute(f"PRAGMA {pragma}").fetchall()
@@ -172,6 +222,7 @@ class Database:
     def _raise_corruption(self, cause: str) -> NoReturn:
         self.close()
         discard_database(self._path.parent)
+        self._generation = None
         raise PhoneStorageError(f"{self._path} was corrupt ({cause}), and is erased; call again")
 
 

@@ -19,8 +19,11 @@ DATABASE_FILE_NAME = "splittune-phone.db"
 LOST_DATABASE_FILE_NAME = "splittune-phone.lost"
 MARKER_FILE_NAME = "snapshot.msgpack"
 """Has a copy of the identity. Its name and format version make earlier releases refuse the directory."""
-STAMP_FILE_NAME = "splittune-stamp"
+CREATED_FILE_NAME = "splittune-created"
+"""An empty file that shows, after a withdrawal, that the directory must have a database."""
 REFERENCES_DIRECTORY_NAME = "references"
+RUNS_DIRECTORY_NAME = "splittune-runs"
+"""Has the histories of the runs that started while another one had `HISTORY_FILE_NAME`."""
 FAILED_ERASURE_FILE_NAME = "splittune-failed-erasure"
 """An empty file that exists while the directory holds messages that the user has deleted."""
 USER_FILE_NAME = "splittune-user"
@@ -33,6 +36,7 @@ _SIGNATURES = {
 """The first bytes of each file, in every format."""
 _NESTED_PATH_PATTERNS = {
     REFERENCES_DIRECTORY_NAME: r"(00|[0-9a-f]{32}|deleted-[0-9a-f]{16})(/[0-9a-f]{32}\.(ref|tmp))?",
+    RUNS_DIRECTORY_NAME: rf"[0-9a-f]{{32}}(/{re.escape(HISTORY_FILE_NAME)})?",
     FORMER_HISTORIES_DIRECTORY_NAME: rf"[0-9a-f]{{8}}(/{re.escape(HISTORY_FILE_NAME)})?",
 }
 
@@ -42,12 +46,18 @@ class Marker(msgspec.Struct, kw_only=True):
     checksum: int | bytes = 0
     run_id: bytes = b""
     secret: bytes = b""
+    message_secret: bytes = b""
+    deployment_id: bytes = b""
+
+    def compute_checksum(self) -> int:
+        content = self.run_id + self.secret + self.message_secret + self.deployment_id
+        return zlib.crc32(content, STATE_FORMAT_VERSION)
 
 
-def write_marker(directory: Path, run_id: bytes, secret: bytes) -> Marker:
-    marker = Marker(checksum=zlib.crc32(run_id + secret, STATE_FORMAT_VERSION), run_id=run_id, secret=secret)
-    replace_file(directory / MARKER_FILE_NAME, msgspec.msgpack.encode(marker))
-    return marker
+def write_marker(directory: Path, marker: Marker) -> None:
+    marker.checksum = marker.compute_checksum()
+    if marker != read_marker(directory):
+        replace_file(directory / MARKER_FILE_NAME, msgspec.msgpack.encode(marker))
 
 
 def read_marker(directory: Path) -> Marker | None:
@@ -57,7 +67,7 @@ def read_marker(directory: Path) -> Marker | None:
         marker = msgspec.msgpack.decode(path.read_bytes(), type=Marker)
     except (FileNotFoundError, *DECODE_ERRORS):
         return None
-    if marker.checksum == zlib.crc32(marker.run_id + marker.secret, STATE_FORMAT_VERSION):
+    if marker.checksum == marker.compute_checksum():
         return marker if marker.format_version == STATE_FORMAT_VERSION else None
     if marker.format_version > STATE_FORMAT_VERSION:
         raise ConfigurationError(f"{path} has format version {marker.format_version}; upgrade splittune")
@@ -89,8 +99,8 @@ def require_no_foreign_paths(directory: Path) -> None:
 
 
 def archive_history(directory: Path) -> None:
-    """Keep the history of a lost identity apart, as that of another phone."""
-    if (path := directory / HISTORY_FILE_NAME).exists():
+    """Keep the histories of a lost identity apart, as those of another phone."""
+    for path in [*directory.glob(HISTORY_FILE_NAME), *directory.glob(f"{RUNS_DIRECTORY_NAME}/*/*")]:
         former_directory = directory / FORMER_HISTORIES_DIRECTORY_NAME / secrets.token_hex(4)
         former_directory.mkdir(parents=True)
         path.rename(former_directory / HISTORY_FILE_NAME)

@@ -1,15 +1,18 @@
 """Which messages a phone holds, and which ones it must not train on again."""
 
+import functools
 import hashlib
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from splittune.phone.data.dataset import ParsedMessage
 from splittune.phone.state.database import Database
 from splittune.phone.state.records import BatchRecord, MessageRecord
 
 BUCKET_COUNT = 16
 """Each bucket is one record of the database. All exist from the start, so that a lost one is noticed."""
+RANGE_DIGEST_BYTES = 4
 
 
 class ListedMessage(NamedTuple):
@@ -17,6 +20,8 @@ class ListedMessage(NamedTuple):
     has_id: bool
     text: str
     text_digest: bytes
+    encoded_id: bytes | None
+    locale: str
 
 
 class MessageIndex:
@@ -31,16 +36,16 @@ class MessageIndex:
                 database.stage_record("messages", key, {})
             self._buckets.append(database.read_record("messages", key, dict[bytes, MessageRecord]))
 
-    def list_messages(self, messages: Iterable[tuple[bytes | None, str]]) -> list[ListedMessage]:
+    def list_messages(self, messages: Iterable[ParsedMessage]) -> list[ListedMessage]:
         """Derive the keys. That of a plain string depends on its text and on its number of earlier copies."""
         listed = []
         copy_counts: Counter[bytes] = Counter()
-        for encoded_id, text in messages:
+        for encoded_id, text, locale in messages:
             digest = self.compute_digest(b"t" + text.encode())
             if encoded_id is None:
                 copy_counts[digest] += 1
             key = self.compute_digest(encoded_id or b"c%d %b" % (copy_counts[digest], digest))
-            listed.append(ListedMessage(key, encoded_id is not None, text, digest))
+            listed.append(ListedMessage(key, encoded_id is not None, text, digest, encoded_id, locale))
         return listed
 
     def compute_digest(self, content: bytes) -> bytes:
@@ -53,6 +58,7 @@ class MessageIndex:
 
     def set_record(self, key: bytes, record: MessageRecord | None) -> None:
         bucket = self._buckets[key[0] % BUCKET_COUNT]
+        vars(self).pop("id_count", None)
         if record is None:
             del bucket[key]
         else:
@@ -69,9 +75,8 @@ class MessageIndex:
         digests = {message.key: message.text_digest for message in messages if message.text}
         unlisted = {
             key: record
-            for bucket in self._buckets
-            for key, record in bucket.items()
-            if record.text_digest and record.text_digest != digests.get(key)
+            for key, record in self._list_records()
+            if not digests.get(key, b"").startswith(record.text_digest or record.range_digest)
         }
         successors: dict[tuple[bytes, bool], list[bytes]] = {}
         for message in reversed(messages) if unlisted else ():
@@ -93,17 +98,19 @@ class MessageIndex:
                 self.set_record(new_key, record)
         return new_keys, {batch_id for record in unlisted.values() for batch_id in record.batch_ids}
 
+    def is_available(self, message: ListedMessage) -> bool:
+        """Return whether the message has tokens that no run holds or has trained on."""
+        record = self.get_record(message.key)
+        return bool(message.text) and not (record and (record.text_digest or record.is_trained))
+
     def select_new(
-        self, messages: Iterable[ListedMessage], tokenizer_id: str, skips_ids: bool
+        self, messages: Iterable[ListedMessage], tokenizer_id: str
     ) -> list[tuple[ListedMessage, MessageRecord]]:
-        """Return the messages that a run may take. With `skips_ids`, those with an ID count as trained."""
+        """Return the messages that a run may take."""
         selected = []
-        for message in messages:
+        for message in filter(self.is_available, messages):
             record = self.get_record(message.key) or MessageRecord(message.has_id)
-            if record.text_digest or not message.text or record.is_trained:
-                continue
-            is_changed = (record.tokenizer_id, record.text_length) != (tokenizer_id, len(message.text))
-            if (record.trained_ranges and is_changed) or (skips_ids and message.has_id):
+            if record.tokenizer_id not in ("", tokenizer_id):
                 self.set_record(message.key, MessageRecord(True, is_trained=True))
             else:
                 selected.append((message, record))
@@ -115,21 +122,41 @@ class MessageIndex:
         sent_ranges: Mapping[bytes, list[tuple[int, int]]],
         tokenizer_id: str,
     ) -> None:
-        """End a run. Of its messages, only the keys of IDs and the ranges of sent tokens remain."""
-        for key, record in [item for bucket in self._buckets for item in bucket.items()]:
+        """End the run of `batches`. Only the keys of its IDs and the ranges of sent tokens remain."""
+        for key, record in self._list_records():
+            if not all(batch_id in batches for batch_id in record.batch_ids):
+                continue
             if not record.has_id:
                 self.set_record(key, None)
             elif record.text_digest:
                 ranges = (*record.trained_ranges, *sent_ranges.get(key, ()))
                 if record.is_trained or all(
-                    batches[batch_id].may_be_trained for batch_id in record.batch_ids
+                    batches[batch_id].may_be_trained or not batches[batch_id].has_text
+                    for batch_id in record.batch_ids
                 ):
                     self.set_record(key, MessageRecord(True, is_trained=True))
                 else:
-                    partial = MessageRecord(
-                        True, trained_ranges=ranges, tokenizer_id=tokenizer_id, text_length=record.text_length
-                    )
+                    digest = record.text_digest[:RANGE_DIGEST_BYTES]
+                    partial = MessageRecord(True, b"", (), False, ranges, tokenizer_id, digest)
                     self.set_record(key, partial if ranges else None)
+
+    @functools.cached_property
+    def id_count(self) -> int:
+        return sum(record.has_id for _, record in self._list_records())
+
+    def count_settled_ids(self) -> int:
+        """Return the number of IDs that are trained or held, without the partly sent ones of ended runs."""
+        return sum(
+            item.has_id and bool(item.is_trained or item.text_digest) for _, item in self._list_records()
+        )
+
+    def select_ids(self, batch_ids: set[bytes]) -> dict[bytes, MessageRecord]:
+        """Return the messages with an ID that have a part in any of those batches."""
+        return {
+            key: record
+            for key, record in self._list_records()
+            if record.has_id and not batch_ids.isdisjoint(record.batch_ids)
+        }
 
     def is_covered(self, message: ListedMessage, pending_batch_ids: set[bytes]) -> bool:
         """Return whether the message is blank or trained, or a run holds it in other batches than those."""
@@ -138,3 +165,6 @@ class MessageIndex:
         return record.is_trained or bool(
             record.text_digest and pending_batch_ids.isdisjoint(record.batch_ids)
         )
+
+    def _list_records(self) -> list[tuple[bytes, MessageRecord]]:
+        return [item for bucket in self._buckets for item in bucket.items()]

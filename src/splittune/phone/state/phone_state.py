@@ -1,27 +1,28 @@
-"""A phone's state directory: its identity, its messages and its run. The caller holds its lock."""
+"""A phone's state directory: its identity, its messages and its runs."""
 
 import contextlib
-import logging
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from splittune.errors import ConfigurationError, PhoneStorageError
+from msgspec.structs import replace
+
+from splittune.errors import ConcurrentCallError, ConfigurationError, PhoneStorageError
 from splittune.files import sync_directory
 from splittune.phone.data.batches import encode_message
-from splittune.phone.data.dataset import Segment, create_batches
+from splittune.phone.data.dataset import Segment, compute_sort_key, create_batches
 from splittune.phone.data.phrase_filter import add_filter_hashes
+from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state import files
 from splittune.phone.state.database import Database
 from splittune.phone.state.messages import ListedMessage, MessageIndex
-from splittune.phone.state.records import BatchText, Identity, MessageRecord, RunRecord
+from splittune.phone.state.records import BatchRecord, BatchText, Identity, MessageRecord, RunRecord
 from splittune.phone.state.references import delete_reference_files
 from splittune.phone.state.run import PhoneRun
 from splittune.phone.state.withdrawals import has_withdrawals, read_withdrawals
 from splittune.protocol.manifest import PhoneBundle
-
-logger = logging.getLogger(__name__)
+from splittune.references.pages import list_page_ids
 
 
 class PhoneState:
@@ -30,223 +31,293 @@ class PhoneState:
     def __init__(self, directory: Path, database: Database) -> None:
         self.directory = directory
         self.database = database
-        self.has_messages = False
-        """Whether this call has a list that is not empty."""
+        self.listed_messages: list[ListedMessage] | None = None
+        """The app's messages, if this call has them."""
+        self.deleted_message_count = 0
         self._marker = files.read_marker(directory)
         self.identity = identity = self._read_identity(self._marker)
         self.messages = MessageIndex(database, identity.message_secret)
-        self.run = PhoneRun(database, identity.run_id) if identity.run_id else None
-        identity.is_copy |= identity.stamp_change_time not in (None, self._read_stamp())
+        self.runs = {run_id: PhoneRun(database, run_id) for run_id in identity.run_ids}
         if any(item.enrolment_key == identity.enrolment_key for item in read_withdrawals(directory).values()):
             self.erase_identity()
 
     @property
-    def run_id(self) -> bytes:
-        return self.identity.run_id or (self._marker.run_id if self._marker else b"")
+    def run(self) -> PhoneRun | None:
+        """That of the latest session."""
+        return next(reversed(self.runs.values()), None)
+
+    def has_text(self, run_id: bytes) -> bool:
+        return run_id in self.runs and not self.runs[run_id].record.is_text_erased
+
+    def require_current(self) -> None:
+        """Call before each request. Another call may have erased its text, or have failed to."""
+        self.database.require_current()
+        if any(map(self.has_text, self.runs)) and (self.directory / files.FAILED_ERASURE_FILE_NAME).exists():
+            raise ConcurrentCallError(
+                f"another call has failed to erase text in {self.directory}; call again"
+            )
+
+    def require_related_run(self, bundle: PhoneBundle) -> None:
+        require_same_deployment(self.identity.deployment_id, bundle, self.directory)
+        if bundle.run_id in set(self.identity.ended_run_ids) - self.runs.keys():
+            raise ConfigurationError(f"{self.directory} belongs to another run, which has replaced this one")
 
     def select_run(self, bundle: PhoneBundle) -> PhoneRun:
-        """Commit the start of the bundle's run, unless it is the current one."""
-        identity = self.identity
-        if not (self.run or self._marker):
-            if files.has_phone_files(self.directory) or has_withdrawals(self.directory):
-                identity.former_role = "train"
-            files.delete_nested_files(self.directory / files.REFERENCES_DIRECTORY_NAME)
-            files.archive_history(self.directory)
-        elif self.run_id != bundle.run_id:
-            self.close_run()
-            files.delete_run_files(self.directory)
-            sync_directory(self.directory)
-        run = self.run
-        if run is None or run.run_id != bundle.run_id:
-            if run is not None:
-                run.delete_records()
-            run = self.start_run(bundle.run_id, create_run_record(bundle, bool(self.read_filter())))
-            self.database.commit()
-        if self._marker is None or self._marker.run_id != run.run_id:
-            self._marker = files.write_marker(self.directory, run.run_id, identity.secret)
-        if identity.stamp_change_time is None:
-            self._renew_stamp()
-        (self.directory / files.LOST_DATABASE_FILE_NAME).unlink(missing_ok=True)
+        """Commit the start of the bundle's run, unless the phone has it. A start deletes the closed runs."""
+        identity, directory = self.identity, self.directory
+        with self.database.lock_if_current():
+            if not (self.runs or self._marker):
+                if files.has_phone_files(directory) or has_withdrawals(directory):
+                    identity.former_role = "train"
+                files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
+                files.archive_history(directory)
+            if is_known_run := bundle.run_id in self.runs:
+                run = self.runs[bundle.run_id] = self.runs.pop(bundle.run_id)
+            else:
+                if not self.runs and self._marker and self._marker.run_id != bundle.run_id:
+                    files.delete_run_files(directory)
+                for other in [item for item in self.runs.values() if item.record.is_text_erased]:
+                    self.delete_run(other)
+                run = self.start_run(bundle.run_id, bundle)
+                self.database.commit()
+            try:
+                self.write_marker()
+            except OSError:
+                # Only the marker's run ID is outdated. The session may have to erase a closed run's text.
+                if not (is_known_run and self._marker):
+                    raise
+            (directory / files.CREATED_FILE_NAME).touch(0o600)
+            (directory / files.LOST_DATABASE_FILE_NAME).unlink(missing_ok=True)
         return run
 
-    def start_run(self, run_id: bytes, record: RunRecord) -> PhoneRun:
-        # No server lists the steps of an earlier run.
-        self.identity.skips_new_ids |= self.identity.is_copy
-        self.identity.run_id, self.identity.stamp_change_time = run_id, None
-        self._stage_identity()
-        self.run = PhoneRun(self.database, run_id, record)
-        self.run.stage_run()
-        return self.run
+    def start_run(self, run_id: bytes, bundle: PhoneBundle) -> PhoneRun:
+        manifest = bundle.manifest
+        is_nested = any(run.record.history_path == HISTORY_FILE_NAME for run in self.runs.values())
+        record = RunRecord(
+            samples=manifest.settings.samples,
+            epoch_count=manifest.settings.training.epochs,
+            tokenizer_id=manifest.model_digest[:16],
+            audience=manifest.audience,
+            history_path=f"{files.RUNS_DIRECTORY_NAME}/{run_id.hex()}/" * is_nested + HISTORY_FILE_NAME,
+        )
+        has_other_phrases = bool(self.runs or self.read_filter())
+        self.runs[run_id] = PhoneRun(self.database, run_id, record)
+        for run in self.runs.values():
+            run.record.has_earlier_phrases = has_other_phrases
+            run.stage_run()
+        self.identity.deployment_id = bytes.fromhex(manifest.get_deployment_id())
+        self.stage_identity()
+        return self.runs[run_id]
 
-    def erase_unlisted(self, messages: Sequence[ListedMessage]) -> int:
-        """Erase the held messages that are not in `messages` with the same text, and return their number."""
-        run = self.run
-        new_keys, batch_ids = self.messages.remove_unlisted(messages, run.batches if run else {})
-        if run and new_keys:
-            self._replace_keys(run, batch_ids, new_keys)
+    def write_marker(self) -> None:
+        identity = self.identity
+        marker = files.Marker(
+            run_id=next(reversed(self.runs)),
+            secret=identity.secret,
+            message_secret=identity.message_secret,
+            deployment_id=identity.deployment_id,
+        )
+        files.write_marker(self.directory, marker)
+        self._marker = marker
+
+    def erase_unlisted(self, messages: list[ListedMessage]) -> None:
+        """Erase the held messages that are not in `messages` with the same text."""
+        batches = {key: batch for run in self.runs.values() for key, batch in run.batches.items()}
+        initial_id_count = self.messages.id_count
+        new_keys, batch_ids = self.messages.remove_unlisted(messages, batches)
+        if (erased_count := initial_id_count - self.messages.id_count) > 0:
+            self.identity.erased_id_count += erased_count
+            self.stage_identity()
+        self.replace_keys(new_keys, batch_ids)
+        self.listed_messages = messages
+        self.deleted_message_count = sum(key is None for key in new_keys.values())
+
+    def replace_keys(self, new_keys: Mapping[bytes, bytes | None], batch_ids: set[bytes]) -> None:
+        """Commit `new_keys` in those batches, where None erases a message.
+
+        The remaining tokens keep their marks, since the deleted copies of a phrase were counted.
+        """
+        erased: list[Segment] = []
+        reduced_ids = []
+        for run in self.runs.values():
+            for batch_id in batch_ids & run.batches.keys():
+                text = run.read_text(batch_id)
+                kept = []
+                for segment in text.segments:
+                    if key := new_keys.get(segment.message_key, segment.message_key):
+                        segment.message_key = key
+                        kept.append(segment)
+                    elif run.batches[batch_id].may_be_trained:
+                        erased.append(segment)
+                if len(kept) < len(text.segments):
+                    reduced_ids += [batch_id, *list_page_ids(run.run_id)]
+                    run.drop_derived_data(batch_id)
+                    text = BatchText(segments=kept)
+                run.stage_text(batch_id, text)
+        delete_reference_files(self.directory, reduced_ids)
+        self._stage_filter(erased)
         if self.database.has_staged_records and not self.database.is_empty:
             self._commit_erasure()
-        return sum(key is None for key in new_keys.values())
 
-    def add_messages(self, messages: Sequence[ListedMessage], runtime: TextRuntime) -> int:
+    def add_messages(self, run: PhoneRun, messages: Sequence[ListedMessage], runtime: TextRuntime) -> int:
         """Commit batches of all tokens that no run holds or has trained on. Return the message count."""
-        run, identity = self.run, self.identity
-        assert run is not None
-        selected = self.messages.select_new(messages, run.record.tokenizer_id, identity.skips_new_ids)
-        encoded = [
-            (
-                message.key,
-                encode_message(message.text, runtime.tokenizer, runtime.spec, run.record.samples),
-                record.trained_ranges,
-            )
-            for message, record in selected
-        ]
+        identity, samples = self.identity, run.record.samples
+        selected = self.messages.select_new(messages, run.record.tokenizer_id)
+        encoded = []
         for message, record in selected:
-            record.text_digest, record.text_length = message.text_digest, len(message.text)
+            token_ids = encode_message(message.text, runtime.tokenizer, runtime.spec, samples)
+            encoded.append((message.key, token_ids, record.trained_ranges))
+            run.record.locale_counts[message.locale] = run.record.locale_counts.get(message.locale, 0) + 1
+            record.text_digest = message.text_digest
+            record.sort_key = compute_sort_key(message.encoded_id) if message.encoded_id else b""
             self.messages.set_record(message.key, record)
-        self.add_batches(create_batches(encoded, run.record.samples))
-        self.has_messages = bool(messages)
-        if messages:
+        self.add_batches(run, create_batches(encoded, samples), not all(item.has_id for item, _ in selected))
+        if not all(batch.may_be_trained for batch in run.batches.values()):
+            ids = {
+                item.key: item.encoded_id
+                for item in self.listed_messages or ()
+                if item.encoded_id and item.text
+            }
+            highest = max([identity.highest_sort_key, *map(compute_sort_key, ids.values())])
+            waiting_count = sum(self.messages.get_record(key) is None for key in ids)
+            if (highest, waiting_count) != (identity.highest_sort_key, identity.waiting_id_count):
+                identity.highest_sort_key, identity.waiting_id_count = highest, waiting_count
+                self.stage_identity()
+        if self.listed_messages:
             run.end_skipping()
-        if identity.skips_new_ids and messages:
-            logger.warning("%s was restored or damaged; its untrained messages are skipped", self.directory)
-            identity.skips_new_ids = False
-            self._stage_identity()
         if self.database.has_staged_records:
             self.database.commit()
         return len(selected)
 
-    def add_batches(self, batches: list[list[Segment]]) -> None:
-        assert self.run is not None
-        for batch_id, segments in zip(self.run.add_batches(batches) if batches else (), batches, strict=True):
+    def add_batches(self, run: PhoneRun, batches: list[list[Segment]], has_strings: bool = True) -> None:
+        batch_ids = run.add_batches(batches, has_strings) if batches else []
+        for batch_id, segments in zip(batch_ids, batches, strict=True):
             for key in {segment.message_key for segment in segments}:
                 record = self.messages.get_record(key) or MessageRecord(False)
                 record.batch_ids += (batch_id,)
                 self.messages.set_record(key, record)
 
-    def list_sent_indexes(self, messages: Sequence[ListedMessage], next_batch_id: bytes = b"") -> list[int]:
-        """Return the messages of which every part may be trained once `next_batch_id` is sent."""
-        batches = self.run.list_planned_batches() if self.run else {}
-        unsent_ids = {key for key, batch in batches.items() if not batch.may_be_trained} - {next_batch_id}
-        return [index for index, item in enumerate(messages) if self.messages.is_covered(item, unsent_ids)]
+    def list_sent_indexes(self, next_batch_id: bytes = b"") -> list[int]:
+        """Return the listed messages of which every part may be trained once `next_batch_id` is sent."""
+        is_covered = self._check_coverage(lambda key, batch: batch.may_be_trained or key == next_batch_id)
+        return [index for index, flag in enumerate(is_covered) if flag]
 
-    def list_untrained_indexes(self, messages: Sequence[ListedMessage], is_final: bool) -> tuple[int, ...]:
-        """Return the messages with a part that is not acknowledged, and with `is_final` not sent either."""
-        batches = self.run.list_planned_batches() if self.run else {}
-        pending_ids = {
-            key
-            for key, batch in batches.items()
-            if not (batch.saved_epoch_count or (is_final and batch.may_be_trained))
-        }
-        return tuple(
-            index for index, item in enumerate(messages) if not self.messages.is_covered(item, pending_ids)
+    def list_untrained_indexes(self, is_final: bool) -> tuple[int, ...]:
+        """Return those with a part that is not acknowledged, and with `is_final` not sent either."""
+        is_covered = self._check_coverage(
+            lambda _, batch: batch.may_be_trained if is_final else batch.saved_epoch_count > 0
         )
+        return tuple(index for index, flag in enumerate(is_covered) if not flag)
 
-    def record_join(self) -> None:
+    def record_join(self, run: PhoneRun) -> None:
         """Commit the run's progress and the phone's role, after the listed steps are recorded."""
-        run, identity = self.run, self.identity
-        assert run is not None
+        identity = self.identity
         is_training = identity.former_role == "train" or not run.progress.is_evaluating
         identity.former_role = "train" if is_training else "evaluate"
-        identity.is_copy &= run.progress.is_run_closed
-        identity.stamp_change_time = None
-        self._stage_identity()
-        run.stage_run()
-        if self.database.try_commit():
-            self._renew_stamp()
+        identity.enrolment = run.progress.enrolment
+        identity.joined_erased_id_count = identity.erased_id_count
+        self.stage_identity()
+        run.record.joined_cohort_count = run.record.cohort_count
+        run.try_commit()
+
+    @contextlib.contextmanager
+    def mark_sent(self, batch: BatchRecord, step_index: int) -> Iterator[None]:
+        """The body commits the mark. If it fails, the batch stays unsent."""
+        batch.sent_step_index = step_index
+        self.identity.sent_batch_count += 1
+        self.stage_identity()
+        try:
+            yield
+        except BaseException:
+            batch.sent_step_index = None
+            self.identity.sent_batch_count -= 1
+            raise
 
     def read_filter(self) -> bytes:
         """Return the lossy, keyed record of the phrases of all runs. Only a withdrawal erases it."""
         return self.database.find_record("filter", b"", bytes) or b""
 
-    def close_run(self) -> None:
-        """Erase the text, and keep what the next run needs."""
-        if self.run is not None and not self.run.record.is_text_erased:
-            self._release_text(self.run)
+    def close_run(self, run: PhoneRun) -> None:
+        """Erase the run's text, and keep what later runs need."""
+        if not run.record.is_text_erased:
+            self._release_text(run)
             self._commit_erasure()
+
+    def delete_run(self, run: PhoneRun) -> None:
+        """Call after `close_run`. The caller commits."""
+        (path := self.directory / run.record.history_path).unlink(missing_ok=True)
+        if path.parent != self.directory:
+            with contextlib.suppress(OSError):
+                path.parent.rmdir()
+        sync_directory(self.directory)
+        self.runs.pop(run.run_id).delete_records()
+        self.identity.ended_run_ids += (run.run_id,)
+        self.stage_identity()
 
     def erase_identity(self) -> None:
         """Erase all but the keys of trained messages. The next session enrols another phone."""
         files.delete_run_files(self.directory)
-        if self.run is not None:
-            self._release_text(self.run)
-            self.run.delete_records()
+        for run in self.runs.values():
+            self._release_text(run)
+            run.delete_records()
         self.database.stage_record("filter", b"", None)
-        old, self.run, self._marker = self.identity, None, None
-        self.identity = Identity(
-            message_secret=old.message_secret,
+        self.runs, self._marker = {}, None
+        # A backup that withdraws again continues as the phone that followed it.
+        secret = self.identity.derive_key(b"successor")
+        self.identity = replace(
+            self.identity,
+            secret=secret,
+            deployment_id=b"",
+            ended_run_ids=(),
+            enrolment=None,
             former_role="train",
-            stamp_change_time=self._read_stamp(),
-            skips_new_ids=old.skips_new_ids or old.is_copy,
         )
-        self._stage_identity()
+        self.stage_identity()
         self._commit_erasure()
+
+    def stage_identity(self) -> None:
+        self.identity.run_ids = tuple(self.runs)
+        self.database.stage_record("identity", b"", self.identity)
 
     def _read_identity(self, marker: files.Marker | None) -> Identity:
         if not self.database.is_empty:
             return self.database.read_record("identity", b"", Identity)
-        # Only a run creates the stamp, so a withdrawal of an earlier release has none.
-        is_lost = (self.directory / files.LOST_DATABASE_FILE_NAME).exists()
-        identity = Identity(
-            skips_new_ids=is_lost or (has_withdrawals(self.directory) and bool(self._read_stamp()))
+        names = (
+            files.LOST_DATABASE_FILE_NAME,
+            *([files.CREATED_FILE_NAME] * has_withdrawals(self.directory)),
         )
+        is_lost = any((self.directory / name).exists() for name in names)
+        identity = Identity()
         if marker is not None and marker.format_version == files.STATE_FORMAT_VERSION:
-            # The database is lost. With the same secret, `join` lists the phone's saved steps.
-            identity = Identity(secret=marker.secret, former_role="train", skips_new_ids=True, is_copy=True)
-        if identity.skips_new_ids:
+            # With the same secrets, `join` lists the phone's saved steps and its checkpoint.
+            identity = Identity(
+                secret=marker.secret,
+                message_secret=marker.message_secret,
+                deployment_id=marker.deployment_id,
+                former_role="train",
+            )
+            is_lost = True
+        if is_lost:
+            identity.assume_lost_ids()
             files.delete_nested_files(self.directory / files.REFERENCES_DIRECTORY_NAME)
         self.database.stage_record("identity", b"", identity)
         return identity
 
-    def _read_stamp(self) -> int:
-        path = self.directory / files.STAMP_FILE_NAME
-        return path.stat().st_ctime_ns if path.exists() else 0
-
-    def _renew_stamp(self) -> None:
-        """The database must have no change time, or a kill would make the directory look like a copy."""
-        with contextlib.suppress(OSError):
-            (self.directory / files.STAMP_FILE_NAME).touch(0o600)
-        self.identity.stamp_change_time = self._read_stamp()
-        self._stage_identity()
-        self.database.try_commit()
-
-    def _stage_identity(self) -> None:
-        self.database.stage_record("identity", b"", self.identity)
-
-    def _replace_keys(
-        self, run: PhoneRun, batch_ids: set[bytes], new_keys: Mapping[bytes, bytes | None]
-    ) -> None:
-        """The remaining tokens keep their marks, since the deleted copies of a phrase were counted."""
-        erased: list[Segment] = []
-        for batch_id in batch_ids:
-            text = run.read_text(batch_id)
-            kept = []
-            for segment in text.segments:
-                if key := new_keys.get(segment.message_key, segment.message_key):
-                    segment.message_key = key
-                    kept.append(segment)
-                elif run.batches[batch_id].may_be_trained:
-                    erased.append(segment)
-            if len(kept) < len(text.segments):
-                delete_reference_files(self.directory, [batch_id])
-                run.drop_derived_data(batch_id)
-                text = BatchText(segments=kept)
-            run.stage_text(batch_id, text)
-        self._stage_filter(erased)
+    def _check_coverage(self, is_done: Callable[[bytes, BatchRecord], bool]) -> list[bool]:
+        planned = (item for run in self.runs.values() for item in run.list_planned_batches().items())
+        pending_ids = {key for key, batch in planned if not is_done(key, batch)}
+        return [self.messages.is_covered(message, pending_ids) for message in self.listed_messages or ()]
 
     def _release_text(self, run: PhoneRun) -> None:
         # Reading a record shows damage to its key, which would keep it from being deleted.
         run.read_count_tables()
-        texts = {key: run.read_text(key) for key, batch in run.batches.items() if batch.has_text}
-        segments = [
-            item for key, text in texts.items() if run.batches[key].may_be_trained for item in text.segments
-        ]
+        segments = run.read_sent_segments()
         ranges = defaultdict(list)
         for segment in segments:
             ranges[segment.message_key].append((segment.start, segment.start + len(segment.token_ids)))
         self.messages.release_messages(run.batches, ranges, run.record.tokenizer_id)
         self._stage_filter(segments)
-        files.delete_nested_files(self.directory / files.REFERENCES_DIRECTORY_NAME)
+        delete_reference_files(self.directory, [*run.batches, *list_page_ids(run.run_id)])
         run.erase_text()
 
     def _stage_filter(self, segments: Sequence[Segment]) -> None:
@@ -269,22 +340,12 @@ def open_database_state(directory: Path) -> Iterator[PhoneState]:
         yield PhoneState(directory, database)
 
 
-def create_run_record(bundle: PhoneBundle, has_earlier_phrases: bool) -> RunRecord:
-    return RunRecord(
-        samples=bundle.manifest.settings.samples,
-        epoch_count=bundle.manifest.settings.training.epochs,
-        tokenizer_id=bundle.manifest.model_digest[:16],
-        has_earlier_phrases=has_earlier_phrases,
-    )
+def is_same_deployment(identifier: bytes, bundle: PhoneBundle) -> bool:
+    """`identifier` is empty, a deployment's ID, or the run ID that an earlier release has stored."""
+    manifest = bundle.manifest
+    return identifier.hex() in ("", manifest.get_deployment_id(), manifest.run_id, *manifest.previous_runs)
 
 
-def is_related_run(run_id: bytes, bundle: PhoneBundle) -> bool:
-    """Return whether a phone of the run `run_id`, or of none, may continue with `bundle`."""
-    return run_id in (b"", bundle.run_id) or run_id.hex() in bundle.manifest.previous_runs
-
-
-def require_related_run(run_id: bytes, bundle: PhoneBundle, directory: Path) -> None:
-    if not is_related_run(run_id, bundle):
-        raise ConfigurationError(
-            f"{directory} belongs to another run, which this one does not follow; use a new directory"
-        )
+def require_same_deployment(identifier: bytes, bundle: PhoneBundle, directory: Path) -> None:
+    if not is_same_deployment(identifier, bundle):
+        raise ConfigurationError(f"{directory} belongs to another run's deployment; use a new directory")

@@ -5,6 +5,7 @@ import secrets
 
 import msgspec
 
+from splittune.config.audience import Audience
 from splittune.config.data import SampleSettings
 from splittune.config.evaluation import PhoneRole
 from splittune.phone.data.dataset import Segment
@@ -20,20 +21,37 @@ class Identity(msgspec.Struct, kw_only=True):
     """Never sent. A withdrawal replaces it."""
     message_secret: bytes = msgspec.field(default_factory=create_key)
     """Keys the digests of message IDs and of texts."""
-    run_id: bytes = b""
-    """Of the latest session. Empty before the first, and after a withdrawal."""
+    deployment_id: bytes = b""
+    run_ids: tuple[bytes, ...] = ()
+    """The runs that have records, that of the latest session last."""
+    ended_run_ids: tuple[bytes, ...] = ()
+    enrolment: Enrolment | None = None
+    """The latest. Its credential is valid in all runs."""
     former_role: PhoneRole = "auto"
     """`train` if the phone may have trained in any run, and `evaluate` if it has only evaluated."""
-    stamp_change_time: int | None = None
-    """Each `join` changes it, and no copy of the stamp file has it. None while it is being changed."""
-    is_copy: bool = False
-    """The directory may be a backup, and no open run has listed the phone's steps since."""
-    skips_new_ids: bool = False
-    """The record of trained messages is incomplete, so all IDs in the next list count as trained."""
+    sent_batch_count: int = 0
+    """A server's checkpoint with a higher count shows that a restore has lost sessions."""
+    highest_sort_key: bytes = b""
+    waiting_id_count: int = 0
+    """Listed IDs that no run has taken. `highest_sort_key` covers them, so a checkpoint must count them."""
+    erased_id_count: int = 0
+    """IDs that were erased unsent, and so have no record. An older backup may still count them as known."""
+    joined_erased_id_count: int = 0
+    """`erased_id_count` at the latest `join`. A lost session may have sent those that were erased later."""
+    lost_id_count: int = 0
+    """IDs that lost sessions may have sent, and that no list has had since."""
+    lost_sort_key: bytes = b""
+    """None of those is higher."""
+    waiting_digest: int = 0
+    """Of the keys of those that no run had taken."""
 
     @property
     def enrolment_key(self) -> bytes:
         return self.derive_key(b"enrolment")
+
+    def assume_lost_ids(self) -> None:
+        """Without a checkpoint, all IDs of the next list that has new ones count as trained."""
+        self.lost_id_count, self.lost_sort_key, self.waiting_digest = 1, b"\xff", 0
 
     def derive_key(self, purpose: bytes) -> bytes:
         return hmac.digest(self.secret, purpose, "sha256")
@@ -50,8 +68,10 @@ class MessageRecord(msgspec.Struct, array_like=True, gc=False):
     trained_ranges: tuple[tuple[int, int], ...] = ()
     """The tokens that ended runs may have trained on, if those are not all."""
     tokenizer_id: str = ""
-    text_length: int = 0
-    """The ranges are valid only for the same tokenizer and text, of which nothing else is kept."""
+    range_digest: bytes = b""
+    """The start of the digest of the text to which the ranges refer. An edit or a deletion erases it."""
+    sort_key: bytes = b""
+    """Of the ID, while a run holds the message."""
 
 
 class BatchText(msgspec.Struct, kw_only=True):
@@ -72,8 +92,12 @@ class BatchRecord(msgspec.Struct, kw_only=True, omit_defaults=True):
     is_marked: bool = False
     """Whether the batch's phrases are in the run's counts."""
     sent_step_index: int | None = None
-    """Committed before the first request that can save a step of the batch."""
+    """Committed before the first request that can save a step of the batch. No attempt has a lower index."""
     saved_epoch_count: int = 0
+    saved_time: int = 0
+    """Unix seconds at which the phone learned of the last saved epoch."""
+    has_strings: bool = True
+    """Whether a message has no ID, so that no checkpoint covers it."""
     is_skipped: bool = False
     """A session that a restored backup lacks may have trained on the same messages."""
 
@@ -86,18 +110,25 @@ class RunRecord(msgspec.Struct, kw_only=True):
     samples: SampleSettings
     epoch_count: int
     tokenizer_id: str
+    audience: Audience = Audience()
+    history_path: str = ""
+    """Within the state directory."""
     batches: dict[bytes, BatchRecord] = {}
     """By batch ID. A sent batch stays after its text is deleted."""
+    locale_counts: dict[str, int] = {}
+    """Of the messages that the run has taken."""
     cohort_count: int = 0
     joined_cohort_count: int = 0
     """`cohort_count` at the latest `join`."""
     skips_next_cohort: bool = False
     """A `join` has listed unknown batches in a call that had no messages."""
     saved_token_count: int = 0
+    dictionary_key: bytes = msgspec.field(default_factory=create_key)
+    """Encrypts the pages on both sides. Each may hold rows of any batch, so every deletion replaces it."""
     count_table_count: int = 0
     """The run's records of phrase counts."""
     has_earlier_phrases: bool = False
-    """Whether the phrase filter is from an earlier run."""
+    """Whether the phrase filter also has another run's phrases."""
     is_text_erased: bool = False
     """The run is closed, and stores no more text."""
     first_proven_step_index: int | None = 0
@@ -134,7 +165,7 @@ class Progress(msgspec.Struct, kw_only=True):
     highest_phone_version: VersionStamp | None = None
     highest_shard_version: VersionStamp | None = None
     used_shard_ids: set[str] = set()
-    """Shards that may hold references of the phone."""
+    """The shard of the last grant, while the servers may hold references of the phone."""
     dropped_batch_ids: set[bytes] = set()
     """Batches whose references the phone's shard has yet to delete."""
     has_open_session: bool = False

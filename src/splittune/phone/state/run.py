@@ -1,9 +1,9 @@
 """A phone's batches and progress in one run. Only this class changes them."""
 
-import contextlib
 import logging
 import secrets
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import time
+from collections.abc import Iterable, Mapping, Sequence
 
 from splittune.phone.data.batches import split_samples
 from splittune.phone.data.dataset import Segment, join_copy_counts
@@ -15,6 +15,7 @@ from splittune.phone.state.records import (
     HeldAdapters,
     Progress,
     RunRecord,
+    create_key,
 )
 from splittune.protocol.messages import (
     JoinReply,
@@ -40,10 +41,8 @@ class PhoneRun:
         self.progress = database.find_record("progress", run_id, Progress) or Progress()
         self.progress.is_run_closed |= self.record.is_text_erased
         if self.progress.has_open_session:
-            self.progress.has_open_session, self.progress.cautious_session_count = (
-                False,
-                CAUTIOUS_SESSION_COUNT,
-            )
+            self.progress.has_open_session = False
+            self.progress.cautious_session_count = CAUTIOUS_SESSION_COUNT
         self._database = database
 
     @property
@@ -79,8 +78,26 @@ class PhoneRun:
     def list_planned_batches(self) -> dict[bytes, BatchRecord]:
         return {key: item for key, item in self.batches.items() if item.token_count and not item.is_skipped}
 
+    def list_recent_batch_ids(self) -> set[bytes]:
+        """Return the unsent batches that were added since the last `join`."""
+        first_index = self.record.joined_cohort_count
+        return {
+            key
+            for key, item in self.batches.items()
+            if item.cohort_index >= first_index and not item.may_be_trained
+        }
+
     def read_text(self, batch_id: bytes) -> BatchText:
+        if not self.batches[batch_id].has_text:
+            return BatchText(segments=[])
         return self._database.read_record("text", batch_id, BatchText)
+
+    def read_sent_segments(self) -> list[Segment]:
+        """It reads every text, since damage to a record's key would keep that record from being deleted."""
+        texts = {key: self.read_text(key) for key, batch in self.batches.items() if batch.has_text}
+        return [
+            item for key, text in texts.items() if self.batches[key].may_be_trained for item in text.segments
+        ]
 
     def read_adapters(self) -> HeldAdapters | None:
         return self._database.find_record("adapters", self.run_id, HeldAdapters)
@@ -108,11 +125,13 @@ class PhoneRun:
             self._database.stage_record("adapters", self.run_id, adapters)
             self._database.try_commit()
 
-    def add_batches(self, batches: Iterable[list[Segment]]) -> list[bytes]:
+    def add_batches(self, batches: Iterable[list[Segment]], has_strings: bool) -> list[bytes]:
         texts = {secrets.token_bytes(16): BatchText(segments=segments) for segments in batches}
         for batch_id, text in texts.items():
             self.batches[batch_id] = BatchRecord(
-                cohort_index=self.record.cohort_count, is_skipped=self.record.skips_next_cohort
+                cohort_index=self.record.cohort_count,
+                has_strings=has_strings,
+                is_skipped=has_strings and self.record.skips_next_cohort,
             )
             self.stage_text(batch_id, text)
         self.record.cohort_count += 1
@@ -140,6 +159,8 @@ class PhoneRun:
         self._stage_count_tables({}, 0)
         self._database.stage_record("adapters", self.run_id, None)
         self.stage_sums(())
+        self.record.dictionary_key = create_key()
+        self.record.locale_counts = {}
         self.record.is_text_erased = self.progress.is_run_closed = True
         self.stage_run()
 
@@ -173,16 +194,6 @@ class PhoneRun:
                 self.batches[batch_id].is_marked = False
             raise
 
-    @contextlib.contextmanager
-    def mark_sent(self, batch_id: bytes, step_index: int) -> Iterator[None]:
-        """The body commits the mark. If it fails, the batch stays unsent."""
-        self.batches[batch_id].sent_step_index = step_index
-        try:
-            yield
-        except BaseException:
-            self.batches[batch_id].sent_step_index = None
-            raise
-
     def record_unsent(self, batch_id: bytes) -> None:
         """Commit that the batch's only request has saved nothing."""
         self.batches[batch_id].sent_step_index = None
@@ -190,6 +201,7 @@ class PhoneRun:
 
     def drop_derived_data(self, batch_id: bytes) -> None:
         """Call for a batch that has lost a message. The next request deletes the shard's references."""
+        self.record.dictionary_key = create_key()
         self.stage_sums(total for total in self.read_sums() if batch_id not in total.batch_ids)
         if self.progress.used_shard_ids:
             self.progress.dropped_batch_ids.add(batch_id)
@@ -199,7 +211,6 @@ class PhoneRun:
         progress.enrolment = reply.enrolment or progress.enrolment
         progress.shards = reply.shards
         progress.is_run_closed |= reply.is_run_closed
-        progress.next_run_url = reply.next_run_url
         if renewed := reply.renewed_records:
             progress.last_receipt = renewed.last_receipt
             progress.last_update_receipt = renewed.last_update_receipt
@@ -210,16 +221,15 @@ class PhoneRun:
         """Call before `record_saved_step` for each of `steps`. `is_final` says that no other can be saved."""
         listed_ids = {step.batch_id for step in steps}
         unknown_ids = listed_ids - self.batches.keys()
+        recent_ids = self.list_recent_batch_ids() if unknown_ids else set()
         for batch_id, batch in self.batches.items():
             if batch_id not in listed_ids and not batch.saved_epoch_count:
-                is_recent = batch.cohort_index >= self.record.joined_cohort_count
-                batch.is_skipped |= bool(unknown_ids) and is_recent
+                batch.is_skipped |= batch.has_strings and batch_id in recent_ids
                 batch.sent_step_index = None if is_final else batch.sent_step_index
         if unknown_ids:
-            logger.warning("the phone's state is older than its saved steps; its newest messages are skipped")
+            logger.warning("the phone's state is older than its saved steps")
             self.record.skips_next_cohort = not has_messages
         self.batches |= {batch_id: BatchRecord() for batch_id in unknown_ids}
-        self.record.joined_cohort_count = self.record.cohort_count
         if self.record.first_proven_step_index is None:
             indexes = [step.receipt.step_index + 1 for step in steps]
             self.record.first_proven_step_index = max([self.progress.next_step_index, *indexes])
@@ -241,7 +251,7 @@ class PhoneRun:
             or progress.shards[0].shard_id not in progress.used_shard_ids
         ):
             progress.highest_phone_version = highest
-            progress.used_shard_ids.add(progress.shards[0].shard_id)
+            progress.used_shard_ids = {progress.shards[0].shard_id}
             self.try_commit()
 
     def record_saved_step(
@@ -251,6 +261,7 @@ class PhoneRun:
         progress, batch = self.progress, self.batches[step.batch_id]
         if (new_epoch_count := step.epoch_index + 1 - batch.saved_epoch_count) > 0:
             batch.saved_epoch_count += new_epoch_count
+            batch.saved_time = int(time.time())
             self.record.saved_token_count += new_epoch_count * batch.token_count
             progress.last_receipt = step.receipt
         progress.highest_shard_version = _select_highest(progress.highest_shard_version, shard_version)
@@ -273,10 +284,9 @@ class PhoneRun:
     def record_leave(self, request: LeaveRequest) -> None:
         progress = self.progress
         progress.dropped_batch_ids.difference_update(request.dropped_batch_ids)
-        progress.used_shard_ids.difference_update(request.former_shard_ids)
         if request.reason is not LeaveReason.SESSION_ENDED:
             progress.dropped_batch_ids.clear()
-            progress.used_shard_ids.discard(progress.shards[0].shard_id)
+            progress.used_shard_ids.clear()
 
     def _stage_count_tables(self, changed_tables: Mapping[int, bytes], table_count: int) -> None:
         for index in {*changed_tables, *range(table_count, self.record.count_table_count)}:

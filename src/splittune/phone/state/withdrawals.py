@@ -1,6 +1,7 @@
 """Unconfirmed withdrawals. Each is a file's name, which needs no free block or database."""
 
 import contextlib
+import os
 import re
 from pathlib import Path
 from typing import NamedTuple
@@ -14,7 +15,8 @@ _NAME_PATTERN = re.compile(r"splittune-([0-9a-f]{32})-([0-9a-f]{64})\.pending")
 class PendingWithdrawal(NamedTuple):
     """The defaults stand for a phone whose identity was lost."""
 
-    run_id: bytes = bytes(16)
+    deployment_id: bytes = bytes(16)
+    """An earlier release has stored its run ID."""
     enrolment_key: bytes = bytes(32)
     shard_urls: tuple[str, ...] = ()
 
@@ -25,7 +27,7 @@ class PendingWithdrawal(NamedTuple):
 
 def write_withdrawal(directory: Path, withdrawal: PendingWithdrawal, replaced_path: Path) -> None:
     """Rename `replaced_path`, which erases its content. The shard URLs are lost on full storage."""
-    path = directory / f"splittune-{withdrawal.run_id.hex()}-{withdrawal.enrolment_key.hex()}.pending"
+    path = directory / f"splittune-{withdrawal.deployment_id.hex()}-{withdrawal.enrolment_key.hex()}.pending"
     if replaced_path.exists():
         replaced_path.replace(path)
     path.touch(0o600)
@@ -53,5 +55,5 @@ def has_withdrawals(directory: Path) -> bool:
 
 
 def record_confirmation(path: Path) -> None:
-    path.write_bytes(b"")
+    os.truncate(path, 0)
     path.replace(path.with_name(_CONFIRMED_FILE_NAME))

@@ -17,6 +17,7 @@ from splittune.phone.data.dataset import join_copy_counts
 from splittune.phone.data.repetition import build_marked_batch
 from splittune.phone.history import GrantEvent
 from splittune.phone.state.records import HeldAdapters
+from splittune.phone.step.dictionary import SessionDictionary
 from splittune.phone.step.plan import Step
 from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.protocol.messages import (
@@ -28,17 +29,17 @@ from splittune.protocol.messages import (
     StepOffer,
     encode_row_mask,
 )
-from splittune.references.chain import compute_root_digest
+from splittune.references.pages import PagePlan
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True)
 class OfferedStep:
     step: Step
-    attempt_id: bytes
+    offer: StepOffer
     samples: list[Sample]
     batch: TokenBatch
-    reference_key: bytes
     reference: Reference
+    page_plan: PagePlan | None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -61,6 +62,7 @@ class AdmissionClient:
     """Admissions must not overlap, since each names the adapters that the one before it left."""
 
     def __init__(self, context: SessionContext) -> None:
+        self.dictionary = SessionDictionary(context)
         self._context = context
         self._progress = context.run.progress
         self._stored_adapters = context.run.read_adapters()
@@ -69,6 +71,8 @@ class AdmissionClient:
         """Of `_held_adapters`, from the first grant on."""
         self._granted_epoch_indices: dict[bytes, int] = {}
         """Of the granted steps that may be unsaved, by batch ID."""
+        self._queued_shard_id = ""
+        """Of the session's last grant, or else of its first request."""
 
     def build_admission(
         self,
@@ -88,9 +92,10 @@ class AdmissionClient:
             for batch_id, epoch_index in self._granted_epoch_indices.items()
             if epoch_index >= self._context.run.batches[batch_id].saved_epoch_count
         }
-        used_shard_ids = self._progress.used_shard_ids
+        shard_id = self._progress.shards[0].shard_id
+        self._queued_shard_id = self._queued_shard_id or shard_id
         request = AdmitRequest(
-            offers=tuple(map(_build_offer, offered_steps)),
+            offers=tuple(offered.offer for offered in offered_steps),
             remaining_token_count=remaining_token_count,
             held_version_number=self._held_adapters.version.number if self._held_adapters else None,
             highest_phone_version=self._progress.highest_phone_version,
@@ -98,7 +103,7 @@ class AdmissionClient:
             last_receipt=self._progress.last_receipt,
             dropped_batch_ids=tuple(itertools.islice(self._progress.dropped_batch_ids, MAX_LIST_LENGTH)),
             remaining_step_count=remaining_step_count,
-            is_displaced=bool(used_shard_ids) and self._progress.shards[0].shard_id not in used_shard_ids,
+            is_displaced=shard_id != self._queued_shard_id,
             interrupted_step_count=max(len(self._granted_epoch_indices) - in_flight_step_count, 0),
         )
         return PendingAdmission(offered_steps=offered_steps, request=request)
@@ -107,6 +112,7 @@ class AdmissionClient:
         """Return the attempts of the first offers. Raises FrameError or ReferenceMismatchError."""
         if not reply.grants:
             return []
+        self._queued_shard_id = self._progress.shards[0].shard_id
         held, weights = await self._sync_adapters(reply.sync)
         self._context.run.record_grant(held.version, admission.request.dropped_batch_ids)
         attempts: list[AdmittedStep] = []
@@ -115,7 +121,7 @@ class AdmissionClient:
             self._context.history.record_event(
                 GrantEvent(
                     step_index=offered.step.step_index,
-                    attempt_id=offered.attempt_id.hex(),
+                    attempt_id=offered.offer.attempt_id.hex(),
                     shard_id=self._progress.shards[0].shard_id,
                     version_number=held.version.number,
                     version_digest=held.version.digest.hex(),
@@ -123,11 +129,19 @@ class AdmissionClient:
                     offered_reference_version=offered.reference.version,
                     shard_reference_version=grant.reference_version,
                     shard_reference_digest=grant.reference_digest.hex(),
+                    offered_page_count=len(offered.page_plan.pages) if offered.page_plan else 0,
+                    shard_page_count=grant.page_mask.bit_count(),
                 )
             )
+            dictionary = None
+            if offered.page_plan is not None and not grant.reference_version:
+                dictionary = self.dictionary.accept_pages(
+                    offered.step.batch_id, offered.page_plan, grant.page_mask
+                )
             coder_context = StepContext(
                 layout=offered.batch.layout,
                 reference=self._select_reference(offered, grant),
+                dictionary=dictionary,
                 epoch_index=offered.step.epoch_index,
                 random_generator=np.random.default_rng(),
                 run_progress=reply.run_progress_percent / 100,
@@ -155,29 +169,31 @@ class AdmissionClient:
         samples = context.build_samples(text)
         copy_counts = np.frombuffer(join_copy_counts(text.segments), np.uint8)
         fields = (step.step_index, step.epoch_index, step.batch_id, len(samples), step.token_count)
-        empty_reference = self._build_empty_reference(step.batch_id)
-        return OfferedStep(
-            step=step,
+        empty_reference = self.dictionary.build_empty_reference(step.batch_id)
+        page_plan = self.dictionary.plan_page(step.batch_id)
+        reference = context.references.load_reference(step.batch_id, text.reference_key, empty_reference)
+        batch = build_marked_batch(samples, copy_counts, context.run.record.samples.max_phrase_repetitions)
+        offer = StepOffer(
             attempt_id=create_attempt_id(context.attempt_key, *fields),
-            samples=samples,
-            batch=build_marked_batch(samples, copy_counts, context.run.record.samples.max_phrase_repetitions),
+            step_index=step.step_index,
+            epoch_index=step.epoch_index,
+            batch_id=step.batch_id,
+            sample_row_counts=list(batch.layout.sample_row_counts),
             reference_key=text.reference_key,
-            reference=context.references.load_reference(step.batch_id, text.reference_key, empty_reference),
+            reference_version=reference.version,
+            reference_digest=reference.digest if reference.version else b"",
+            row_mask=encode_row_mask(row for row, _ in batch.layout.repetitions),
+            copy_counts=bytes(count for _, count in batch.layout.repetitions),
+            omitted_label_count=batch.layout.omitted_label_count,
+            dictionary=self.dictionary.build_offer(page_plan) if page_plan else None,
         )
-
-    def _build_empty_reference(self, batch_id: bytes) -> Reference:
-        bundle, enrolment = self._context.runtime.bundle, self._progress.enrolment
-        assert enrolment is not None
-        profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
-        return Reference(
-            digest=compute_root_digest(bundle.run_id, profile_digest, enrolment.phone_id, batch_id)
-        )
+        return OfferedStep(step, offer, samples, batch, reference, page_plan)
 
     def _select_reference(self, offered: OfferedStep, grant: Grant) -> Reference:
         reference = (
             offered.reference
             if grant.reference_version
-            else self._build_empty_reference(offered.step.batch_id)
+            else self.dictionary.build_empty_reference(offered.step.batch_id)
         )
         if (grant.reference_version, grant.reference_digest) != (reference.version, reference.digest):
             self._context.references.delete_reference(offered.step.batch_id)
@@ -215,19 +231,3 @@ class AdmissionClient:
         if held is None:
             raise FrameError("the grant has no sync, and the phone holds no adapters")
         return held, codec.dequantize(held.canonical)
-
-
-def _build_offer(offered: OfferedStep) -> StepOffer:
-    return StepOffer(
-        attempt_id=offered.attempt_id,
-        step_index=offered.step.step_index,
-        epoch_index=offered.step.epoch_index,
-        batch_id=offered.step.batch_id,
-        sample_row_counts=list(offered.batch.layout.sample_row_counts),
-        reference_key=offered.reference_key,
-        reference_version=offered.reference.version,
-        reference_digest=offered.reference.digest if offered.reference.version else b"",
-        row_mask=encode_row_mask(row for row, _ in offered.batch.layout.repetitions),
-        copy_counts=bytes(count for _, count in offered.batch.layout.repetitions),
-        omitted_label_count=offered.batch.layout.omitted_label_count,
-    )

@@ -7,9 +7,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import numpy as np
-import torch
 
-from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.codec.half_precision import encode_half_precision
 from splittune.codec.interface import StepContext, TensorKind
 from splittune.errors import FrameError
@@ -42,7 +40,7 @@ class PhoneComputation:
         self._model = runtime.model
         self._codec = runtime.codec
         self._batch = batch
-        self._adapters = torch.from_numpy(adapters)
+        self._adapters = adapters
         self._context = context
 
     def run_forward(self) -> bytes:
@@ -50,7 +48,7 @@ class PhoneComputation:
         with self._measure_time():
             self._coder = self._call_codec(self._codec.open_step, self._context)
             self._pass = self._model.forward(self._batch, self._adapters)
-            frame = self._call_codec(self._coder.encode, TensorKind.CUT_ACTIVATION, self._pass.output.numpy())
+            frame = self._call_codec(self._coder.encode, TensorKind.CUT_ACTIVATION, self._pass.output)
             self.activation_error = self._coder.max_activation_error
             self.exchanges_head_tensors = self._coder.exchanges_head_tensors
             return frame
@@ -59,30 +57,34 @@ class PhoneComputation:
         layout = self._batch.layout
         if sample_index >= layout.sample_count:
             raise FrameError(f"audit_sample_index is {sample_index}, past the last sample")
-        return encode_half_precision(self._pass.output[layout.get_sample_rows(sample_index)].numpy())
+        return encode_half_precision(self._pass.output[layout.get_sample_rows(sample_index)])
 
     def run_head(self, hidden_frame: bytes, transform_gradient: Callable[[np.ndarray], np.ndarray]) -> bytes:
         """Return the head gradient's frame."""
         with self._measure_time():
             final_hidden = self._call_codec(self._coder.decode, TensorKind.FINAL_HIDDEN, hidden_frame)
-            _, gradient = self._model.head.compute_loss_gradient(torch.from_numpy(final_hidden), self._batch)
+            _, gradient = self._model.head.compute_loss_gradient(final_hidden, self._batch)
             del final_hidden
             return self._call_codec(
-                self._coder.encode, TensorKind.HEAD_GRADIENT, transform_gradient(gradient.numpy())
+                self._coder.encode, TensorKind.HEAD_GRADIENT, transform_gradient(gradient)
             )
+
+    def build_page(self) -> tuple[bytes, ...]:
+        with self._measure_time():
+            return self._call_codec(self._coder.build_page)
 
     def run_backward(self, cut_gradient_frame: bytes, builds_link: bool) -> BackwardResult:
         with self._measure_time():
-            gradient = self._compute_adapter_gradient(cut_gradient_frame) if cut_gradient_frame else None
+            gradient = None
+            if cut_gradient_frame:
+                gradient = self._call_codec(self._coder.decode, TensorKind.CUT_GRADIENT, cut_gradient_frame)
             link = self._call_codec(self._coder.build_link) if builds_link else None
+            # The backward pass has the phone's peak of memory, and needs neither the output nor the coder.
+            backward = self._pass.backward
             del self._pass, self._coder
+            if gradient is not None:
+                gradient = backward(gradient) if gradient.any() else np.zeros(len(self._adapters), np.float32)
             return BackwardResult(adapter_gradient=gradient, link=link)
-
-    def _compute_adapter_gradient(self, cut_gradient_frame: bytes) -> np.ndarray:
-        cut_gradient = self._call_codec(self._coder.decode, TensorKind.CUT_GRADIENT, cut_gradient_frame)
-        if not cut_gradient.any():
-            return np.zeros(len(self._adapters), np.float32)
-        return self._pass.backward(torch.from_numpy(cut_gradient)).numpy()
 
     @contextlib.contextmanager
     def _measure_time(self) -> Iterator[None]:
@@ -92,7 +94,6 @@ class PhoneComputation:
 
     def _call_codec(self, function: Callable[..., Result], *arguments: Any) -> Result:
         start_seconds = time.thread_time()
-        with use_single_blas_thread():
-            result = function(*arguments)
+        result = function(*arguments)
         self.codec_seconds += time.thread_time() - start_seconds
         return result

@@ -1,11 +1,19 @@
 """Marks a batch's repeated phrases when it is first offered, with the keys from the reply to `join`."""
 
+import asyncio
+import itertools
+
 import numpy as np
 
 from splittune.errors import FrameError
 from splittune.phone.data.phrase_counts import PhraseCounts
-from splittune.phone.data.phrase_filter import PhraseFilter, create_filter_content, encode_filter_hashes
-from splittune.phone.data.repetition import RepetitionCounter
+from splittune.phone.data.phrase_filter import (
+    PhraseFilter,
+    add_filter_hashes,
+    create_filter_content,
+    encode_filter_hashes,
+)
+from splittune.phone.data.repetition import RepetitionCounter, select_useful_parts
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state.phone_state import PhoneState
 from splittune.phone.state.records import BatchText
@@ -37,13 +45,7 @@ class PhraseMarker:
         if is_marked or not self._run.record.samples.max_phrase_repetitions:
             return text
         counter = self._counter = self._counter or self._create_counter()
-        samples, masks = [], []
-        for segment in text.segments:
-            parts = (segment.preceding_ids, segment.token_ids, segment.following_ids)
-            samples.append([self._runtime.spec.bos_token_id, *parts[0], *parts[1], *parts[2]])
-            masks.append(np.repeat([False, True, False], list(map(len, parts))))
-        label_mask = np.concatenate(masks)
-        ends = np.cumsum([len(segment.token_ids) for segment in text.segments])
+        samples, label_mask, ends = self._build_samples(text)
         hashes = np.split(counter.hash_filter_phrases(samples)[label_mask], ends)
         # An imported batch may be counted already.
         is_counted = bool(text.segments[0].copy_counts)
@@ -55,6 +57,39 @@ class PhraseMarker:
             segment.filter_hashes = encode_filter_hashes(hashes[index])
         self._pending_texts[batch_id] = text
         return text
+
+    async def drop_repeated_text(self) -> bool:
+        """Stage the new batches without the parts that `select_useful_parts` rejects. Return whether any did.
+
+        Call it before `mark_batch` for any of them. It counts their phrases only in a temporary copy.
+        """
+        run = self._run
+        max_repetition_count = run.record.samples.max_phrase_repetitions
+        batches = run.list_planned_batches()
+        old_cohorts = {
+            item.cohort_index for item in batches.values() if item.is_marked or item.may_be_trained
+        }
+        batch_ids = [key for key, item in batches.items() if item.cohort_index not in old_cohorts]
+        if not (batch_ids and max_repetition_count and self._keys) or self._pending_texts:
+            return False
+        counts = PhraseCounts(self._keys[0], run.read_count_tables())
+        # Only a plain string can be a message of an earlier run.
+        has_strings = any(batches[batch_id].has_strings for batch_id in batch_ids)
+        phrase_filter = PhraseFilter(self._keys[1], self._state.read_filter()) if has_strings else None
+        counter = self._build_counter(counts, phrase_filter)
+        changed_texts = {}
+        for batch_id in batch_ids:
+            await asyncio.sleep(0)  # A stop must not wait for a long history.
+            text = run.read_text(batch_id)
+            samples, label_mask, ends = self._build_samples(text)
+            copy_counts = np.split(counter.count_copies(samples, label_mask), ends[:-1])
+            if not all(is_useful := select_useful_parts(copy_counts, max_repetition_count)):
+                changed_texts[batch_id] = BatchText(
+                    segments=list(itertools.compress(text.segments, is_useful))
+                )
+        for batch_id, text in changed_texts.items():
+            run.stage_text(batch_id, text)
+        return bool(changed_texts)
 
     def mark_trained_batches(self) -> None:
         """Count the batches that an earlier release or a lost session may have sent."""
@@ -78,6 +113,15 @@ class PhraseMarker:
         self._run.commit_marks(self._pending_texts, changed, table_count, self._new_filter)
         self._stored_tables, self._pending_texts, self._new_filter = tables, {}, None
 
+    def _build_samples(self, text: BatchText) -> tuple[list[list[int]], np.ndarray, np.ndarray]:
+        """Return the segments with their contexts, a mask of their own tokens, and their ends among those."""
+        samples, masks = [], []
+        for segment in text.segments:
+            parts = (segment.preceding_ids, segment.token_ids, segment.following_ids)
+            samples.append([self._runtime.spec.bos_token_id, *parts[0], *parts[1], *parts[2]])
+            masks.append(np.repeat([False, True, False], list(map(len, parts))))
+        return samples, np.concatenate(masks), np.cumsum([len(item.token_ids) for item in text.segments])
+
     def _create_counter(self) -> RepetitionCounter:
         if self._keys is None:
             raise FrameError("the reply to `join` has no phrase_key")
@@ -86,14 +130,21 @@ class PhraseMarker:
         if not content:
             token_count = sum(batch.token_count for batch in record.batches.values())
             content = self._new_filter = create_filter_content(token_count)
+        for other in set(self._state.runs.values()) - {self._run}:
+            # The stored filter gets a run's phrases only when its text is erased.
+            content = add_filter_hashes(content, (item.filter_hashes for item in other.read_sent_segments()))
         self._stored_tables = self._run.read_count_tables()
         self._counts = PhraseCounts(self._keys[0], self._stored_tables)
+        return self._build_counter(self._counts, PhraseFilter(self._keys[1], content))
+
+    def _build_counter(self, counts: PhraseCounts, phrase_filter: PhraseFilter | None) -> RepetitionCounter:
+        record = self._run.record
         return RepetitionCounter(
             self._runtime.tokenizer,
             record.samples.max_phrase_repetitions,
-            self._counts,
+            counts,
             eos_token_id=self._runtime.spec.eos_token_id,
             has_uncounted_messages=record.has_uncounted_messages,
-            phrase_filter=PhraseFilter(self._keys[1], content),
+            phrase_filter=phrase_filter,
             has_earlier_runs=record.has_earlier_phrases,
         )

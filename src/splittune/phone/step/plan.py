@@ -57,6 +57,13 @@ class StepPlan:
                 cohort_epochs[batch.cohort_index] + max_epochs, self._epoch_count
             )
 
+    def spread_epochs(self, interval_seconds: float, now: float) -> None:
+        """Plan one epoch of each batch whose last one is `interval_seconds` old, and none of the others."""
+        for batch_id, batch in self._run.list_planned_batches().items() if interval_seconds else ():
+            # A clock that was set back must not stop a batch until it has caught up.
+            is_due = abs(now - batch.saved_time) >= interval_seconds or not batch.saved_epoch_count
+            self._epoch_limits[batch_id] = min(self._epoch_limits[batch_id], batch.saved_epoch_count + is_due)
+
     def cancel_unsaved_steps(self) -> None:
         self._is_cancelled = True
 

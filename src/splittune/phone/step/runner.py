@@ -10,8 +10,10 @@ from splittune.phone.client.byte_budget import ReservationError
 from splittune.phone.client.transport import HandshakeError
 from splittune.phone.context import SessionContext
 from splittune.phone.history import CommitEvent, ReceiptEvent, RepetitionEvent, StepEndEvent
+from splittune.phone.state.checkpoint import seal_checkpoint
 from splittune.phone.step.admission import AdmittedStep
 from splittune.phone.step.computation import PhoneComputation
+from splittune.phone.step.dictionary import SessionDictionary
 from splittune.phone.step.updates import UpdateOutbox
 from splittune.protocol.messages import ListedStep, StepReply, StepRequest, StepStage, VersionStamp
 from splittune.references.chain import extend_reference
@@ -26,7 +28,11 @@ class SendStepRequest(Protocol):
 
 
 async def run_step(
-    context: SessionContext, attempt: AdmittedStep, send_request: SendStepRequest, outbox: UpdateOutbox
+    context: SessionContext,
+    attempt: AdmittedStep,
+    send_request: SendStepRequest,
+    outbox: UpdateOutbox,
+    dictionary: SessionDictionary,
 ) -> float:
     """Return the processor time in seconds."""
     step, run, hooks = attempt.step, context.run, context.hooks
@@ -50,7 +56,9 @@ async def run_step(
     is_first_request = not run.batches[step.batch_id].may_be_trained
     if is_first_request:
         context.report_sent_batch(step.batch_id)
-        with run.mark_sent(step.batch_id, step.step_index):
+        # A later session may give the batch any index from `next_step_index` on.
+        lowest_index = min(step.step_index, run.progress.next_step_index)
+        with context.state.mark_sent(run.batches[step.batch_id], lowest_index):
             context.marker.commit_marks()
         context.history.record_event(RepetitionEvent(repeated_token_count=run.repeated_token_count))
     commit = _build_commit_event(attempt, computation, activation_frame, hidden_frame, head_frame)
@@ -59,16 +67,17 @@ async def run_step(
 
     # The shard's backward pass and its commit.
     audit_rows = None
+    checkpoint = b"" if step.epoch_index else seal_checkpoint(context.state, run.run_id)
     try:
         if not computation.exchanges_head_tensors:
-            reply = await send_request("forward", StepRequest(activation_frame), is_last=True)
+            request = StepRequest(activation_frame, checkpoint=checkpoint)
+            reply = await send_request("forward", request, is_last=True)
             hooks.observe_stage(StepStage.FORWARD_DONE)
         if reply.receipt is None:
             if reply.audit_sample_index is not None:
                 audit_rows = computation.encode_audit_rows(reply.audit_sample_index)
-            reply = await send_request(
-                "backward", StepRequest(head_frame, audit_rows=audit_rows), is_last=True
-            )
+            request = StepRequest(head_frame, audit_rows=audit_rows, checkpoint=checkpoint)
+            reply = await send_request("backward", request, is_last=True)
             hooks.observe_stage(StepStage.BACKWARD_DONE)
     except (ReservationError, HandshakeError, RefusalError) as error:
         if is_first_request and (not isinstance(error, RefusalError) or error.code in _UNSAVED_REFUSAL_CODES):
@@ -82,14 +91,16 @@ async def run_step(
     record_receipt(context, ListedStep(reply.receipt, step.batch_id, step.epoch_index), reply.shard_version)
 
     # The phone's backward pass. If an earlier attempt was saved, the batch's reference stays unchanged.
-    is_saved_attempt = reply.receipt.attempt_id == attempt.attempt_id
+    is_saved_attempt = reply.receipt.attempt_id == attempt.offer.attempt_id
+    if is_saved_attempt and attempt.page_plan and (page := await compute(computation.build_page)):
+        dictionary.store_page(attempt.page_plan, page)
     has_next_epoch = step.epoch_index + 1 < run.record.epoch_count
     result = await compute(
         functools.partial(computation.run_backward, reply.frame, is_saved_attempt and has_next_epoch)
     )
     if result.link is not None:
         reference = extend_reference(attempt.coder_context.reference, *result.link)
-        context.references.store_reference(step.batch_id, attempt.reference_key, reference)
+        context.references.store_reference(step.batch_id, attempt.offer.reference_key, reference)
     elif is_saved_attempt or not has_next_epoch:
         context.references.delete_reference(step.batch_id)
     context.history.record_event(
@@ -144,7 +155,7 @@ def _build_commit_event(
     uplink_frames = [frame for frame in (activation_frame, head_frame) if frame]
     return CommitEvent(
         step_index=attempt.step.step_index,
-        attempt_id=attempt.attempt_id.hex(),
+        attempt_id=attempt.offer.attempt_id.hex(),
         epoch_index=attempt.step.epoch_index,
         batch_id=attempt.step.batch_id.hex(),
         sample_count=layout.sample_count,

@@ -18,10 +18,9 @@ from splittune.errors import (
     ReferenceMismatchError,
     RefusalCode,
     RefusalError,
-    ShardUnreachableError,
 )
 from splittune.phone.client.byte_budget import HEAD_BYTES
-from splittune.phone.client.retry_policy import is_shard_failure, requires_join
+from splittune.phone.client.retry_policy import REQUEST_ERRORS, is_shard_failure, requires_join
 from splittune.phone.client.shard_client import convert_refusal
 from splittune.phone.context import SessionContext
 from splittune.phone.history import build_refusal_event
@@ -34,7 +33,7 @@ from splittune.phone.step.window import PipelineLoad, StepWindow
 from splittune.protocol.messages import AdmitReply, Message, StepReply, StepRequest
 from splittune.protocol.refusals import RefusalKind, get_refusal_kind
 
-RECOVERABLE_ERRORS = (RefusalError, ShardUnreachableError, ByteLimitError, FrameError, ReferenceMismatchError)
+RECOVERABLE_ERRORS = (*REQUEST_ERRORS, FrameError, ReferenceMismatchError)
 
 
 @dataclass
@@ -78,6 +77,7 @@ class StepScheduler:
         self._next_admission_time = 0.0
         self._is_admitting = False
         self._is_sending_update = False
+        self.admissions.dictionary.release_all_slots()
         extender = asyncio.create_task(self._turns.extend_turns())
         try:
             while self._error is None or isinstance(self._error, RECOVERABLE_ERRORS):
@@ -187,7 +187,9 @@ class StepScheduler:
     ) -> None:
         if reply.grants:
             self._turns.timeout_seconds = reply.turn_timeout_milliseconds / 1000
-            self._turns.start_turns(step.attempt_id for step in admission.offered_steps[: len(reply.grants)])
+            self._turns.start_turns(
+                offer.attempt_id for offer in admission.request.offers[: len(reply.grants)]
+            )
         attempts = await self.admissions.accept_grants(admission, reply)
         for attempt in attempts:
             self._plan.start_times.setdefault((attempt.step.batch_id, attempt.step.epoch_index), start_time)
@@ -206,7 +208,7 @@ class StepScheduler:
     ) -> None:
         self._is_admitting = False
         for offered in admission.offered_steps[grant_count:]:
-            self._plan.release_batch(offered.step.batch_id)
+            self._release_batch(offered.step.batch_id)
         self._window.record_grants(grant_count, len(admission.offered_steps))
         if refusal is None:
             return
@@ -215,10 +217,16 @@ class StepScheduler:
         retry_time = time.monotonic() + refusal.retry_after_seconds
         self._next_admission_time = max(self._next_admission_time, retry_time)
 
+    def _release_batch(self, batch_id: bytes) -> None:
+        self.admissions.dictionary.release_slot(batch_id)
+        self._plan.release_batch(batch_id)
+
     async def _run_step(self, step: _RunningStep) -> None:
         send_request = functools.partial(self._send_step_request, step)
         try:
-            compute_seconds = await run_step(self._context, step.attempt, send_request, self._outbox)
+            compute_seconds = await run_step(
+                self._context, step.attempt, send_request, self._outbox, self.admissions.dictionary
+            )
         except (RefusalError, FrameError, ReferenceMismatchError) as error:
             if get_refusal_kind(error) in (None, RefusalKind.INVALID):
                 self._context.references.delete_reference(step.attempt.step.batch_id)
@@ -233,11 +241,11 @@ class StepScheduler:
             self._window.record_activation(len(request.frame))
         self._set_unsent_bytes(step, len(request.frame))
         step.has_sent_last_request = is_last
-        self._turns.end_turn(step.attempt.attempt_id)
+        self._turns.end_turn(step.attempt.offer.attempt_id)
         admission = self._open_piggybacked_admission(step) if is_last else None
         with self._outbox.take_update() as update:
             reply = await self._context.call_shard(
-                f"{request_name}/{step.attempt.attempt_id.hex()}",
+                f"{request_name}/{step.attempt.offer.attempt_id.hex()}",
                 replace(request, admission=admission and admission.request, update=update),
                 StepReply,
                 step_count=len(self._steps) + (self._is_admitting and admission is None),
@@ -245,7 +253,7 @@ class StepScheduler:
             )
         step.is_saved = reply.receipt is not None
         if not step.is_saved:
-            self._turns.start_turns([step.attempt.attempt_id])
+            self._turns.start_turns([step.attempt.offer.attempt_id])
         step.wire_bytes += len(request.frame) + len(reply.frame) + HEAD_BYTES
         if update and reply.update and (refusal := self._outbox.accept_reply(update, reply.update)):
             self._record_error(refusal)
@@ -276,8 +284,8 @@ class StepScheduler:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
         if step := self._steps.pop(task, None):
-            self._turns.end_turn(step.attempt.attempt_id)
-            self._plan.release_batch(step.attempt.step.batch_id)
+            self._turns.end_turn(step.attempt.offer.attempt_id)
+            self._release_batch(step.attempt.step.batch_id)
         if not task.cancelled() and (error := task.exception()):
             if isinstance(error, RECOVERABLE_ERRORS):
                 # The traceback would keep the step's forward pass alive until a garbage collection.

@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NoReturn
 
-from splittune.errors import ByteLimitError, RefusalError, ShardUnreachableError
+from splittune.phone.client.retry_policy import REQUEST_ERRORS
 
 EXTENSION_FRACTION = 0.5
 RETRY_FRACTION = 0.1
@@ -44,7 +44,7 @@ class TurnExtender:
                 await asyncio.sleep(due_time - now)
                 continue
             # The step's own request reports a failure of the shard.
-            with contextlib.suppress(ByteLimitError, RefusalError, ShardUnreachableError):
+            with contextlib.suppress(*REQUEST_ERRORS):
                 await self._send_extension()
                 self._start_times = {key: max(start, now) for key, start in self._start_times.items()}
             await asyncio.sleep(RETRY_FRACTION * self.timeout_seconds)

@@ -67,14 +67,11 @@ class UpdateOutbox:
         total.noise_factor = attempt.coder_context.gradient_noise_factor
         self._context.run.stage_sums(self._sums)
         self._context.run.try_commit()
-        is_full = total.token_count >= attempt.max_update_token_count
+        is_full = (
+            total.token_count >= attempt.max_update_token_count or len(total.step_indexes) == MAX_LIST_LENGTH
+        )
         is_stale = attempt.version_number > total.version_number
-        if (
-            is_full
-            or is_stale
-            or self._context.run.expects_kill
-            or len(total.step_indexes) == MAX_LIST_LENGTH
-        ):
+        if is_full or is_stale or self._context.run.expects_kill:
             await self.close_sum()
 
     async def close_sum(self) -> None:

@@ -1,7 +1,9 @@
 """What a shard may have in flight, and the throughput that follows (journal/admission.md). No I/O."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splittune.protocol.aggregation import Shares
 
@@ -20,13 +22,21 @@ OUTAGE_DURATION_RATIO = 4.0
 class ShardLimits:
     worker_count: int
     max_admitted_token_count: int
-    """Bounds the shard's memory."""
+    """Of all runs. Bounds the shard's memory."""
     batch_token_count: int
+
+
+class RunUsage(NamedTuple):
+    """Recent means of one run on a shard."""
+
+    admitted_token_count: float
+    local_token_count: float
+    """Of the passes that are queued or running."""
 
 
 @dataclass(frozen=True)
 class FleetLimits:
-    """Limits on the sum over all shards."""
+    """A run's limits on the sum over all shards."""
 
     admitted_token_count: int
     """Bounds the staleness of the phone stream."""
@@ -37,9 +47,11 @@ class FleetLimits:
 
 @dataclass(frozen=True, kw_only=True)
 class Capacity:
-    """One shard's limits."""
+    """One run's limits on one shard."""
 
     admitted_token_count: float
+    memory_token_count: float = math.inf
+    """For admitted and suspended steps together."""
     max_step_token_count: float = math.inf
     """A step up to this size runs alone if it exceeds `admitted_token_count`."""
     phone_token_count: float
@@ -103,18 +115,31 @@ class StepRate:
 
 
 def compute_capacity(
-    shard: ShardLimits, fleet: FleetLimits, shares: Shares, mean_remote_token_count: float
+    shard: ShardLimits,
+    fleet: FleetLimits,
+    shares: Shares,
+    mean_remote_token_count: float,
+    other_runs: Sequence[RunUsage] = (),
+    suspended_token_count: int = 0,
 ) -> Capacity:
     """Cover the tokens that are on phones and links, plus those that keep the workers busy.
 
     While workers are idle, admitted steps raise `mean_remote_token_count`, and so the capacity. Once steps
     queue for the workers, it stays at throughput times link latency (Little's law).
     """
-    max_token_count = min(shard.max_admitted_token_count, shares.token_count, fleet.admitted_token_count)
+    memory_token_count = _divide_limit(
+        shard.max_admitted_token_count, [usage.admitted_token_count for usage in other_runs]
+    )
+    max_token_count = min(
+        max(memory_token_count - suspended_token_count, 0), shares.token_count, fleet.admitted_token_count
+    )
     local_step_count = LOCAL_STEPS_PER_WORKER * shard.worker_count + SPARE_LOCAL_STEP_COUNT
-    required_token_count = mean_remote_token_count + local_step_count * shard.batch_token_count
+    required_token_count = mean_remote_token_count + _divide_limit(
+        local_step_count * shard.batch_token_count, [usage.local_token_count for usage in other_runs]
+    )
     return Capacity(
         admitted_token_count=min(required_token_count, max_token_count),
+        memory_token_count=memory_token_count,
         max_step_token_count=shares.token_count,
         phone_token_count=MAX_PHONE_FRACTION * max_token_count,
         large_phone_token_count=MAX_LARGE_PHONE_FRACTION * max_token_count,
@@ -122,3 +147,8 @@ def compute_capacity(
         active_phone_count=shares.phone_count,
         keyframe_bytes_per_second=shares.fraction * fleet.keyframe_bytes_per_second,
     )
+
+
+def _divide_limit(limit: float, other_counts: Sequence[float]) -> float:
+    """Return what the other runs leave of `limit`, but at least an equal part. Those above it then shrink."""
+    return max(limit - sum(other_counts), limit / (1 + len(other_counts)))

@@ -104,6 +104,14 @@ class AdmissionQueue:
         queued_token_count = max(self._order.count_remaining_tokens() - self._overdue_token_count, 0)
         return queued_token_count + self.admitted_token_count
 
+    def has_phone(self, phone_id: bytes) -> bool:
+        return phone_id in self._order.phones
+
+    def estimate_phone_seconds(self, default_token_count: int) -> float:
+        """Return the shard's time for the remaining steps of an average phone."""
+        token_count = self._order.count_remaining_tokens() / max(self.phone_count, 1) or default_token_count
+        return max(token_count, 1) / self._estimate_tokens_per_second()
+
     def list_slots(self) -> list[Slot]:
         """Return the admitted slots and the waiting ones."""
         return [*self._admitted, *self._wait_deadlines]

@@ -1,4 +1,4 @@
-"""Operator actions on a run."""
+"""Operator actions on a run or its deployment."""
 
 from splittune.errors import ConfigurationError, FrameError
 from splittune.protocol import aggregation
@@ -13,7 +13,7 @@ async def apply_admin_action(store: StoreClient, request: AdminRequest) -> Messa
             await store.call_method(aggregation.DRAIN_SHARD, request.target)
         else:
             operation, arguments = select_operation(request)
-            await store.call_ledger(operation, *arguments)
+            await store.select_run(request.run_id).call_ledger(operation, *arguments)
     except ConfigurationError as error:
         raise FrameError(str(error)) from error
     return Message()

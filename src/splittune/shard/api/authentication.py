@@ -1,4 +1,4 @@
-"""Checks a request's bearer token against the run's current secrets."""
+"""Checks a request's bearer token against the deployment's current secrets."""
 
 from dataclasses import dataclass
 
@@ -8,8 +8,8 @@ from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.rotations import SecretKind
 from splittune.run.keyring import Keyring
 from splittune.shard.api.listener import mark_authenticated
+from splittune.shard.deployment_tracker import DeploymentTracker
 from splittune.shard.refusals import build_retryable_refusal
-from splittune.shard.run_tracker import RunTracker
 
 
 def get_token(request: web.Request) -> str:
@@ -21,12 +21,19 @@ class Authenticator:
     """Accepts nothing before the shard's first view, since the secrets in `server.json` may be retired."""
 
     keyring: Keyring
-    tracker: RunTracker
+    tracker: DeploymentTracker
 
     def require_secret(self, request: web.Request, kind: SecretKind) -> None:
-        self._require_recent_view()
+        self.tracker.require_recent_view()
         if not self.keyring.is_valid_secret(kind, get_token(request)):
-            raise RefusalError(RefusalCode.UNAUTHORIZED, f"the token is not this run's current {kind}")
+            raise RefusalError(RefusalCode.UNAUTHORIZED, f"the token is not this deployment's current {kind}")
+        mark_authenticated(request)
+
+    def authorize_download(self, request: web.Request) -> None:
+        """Accept a credential, or a current enrolment secret. The bytes count as no phone's traffic."""
+        self.tracker.require_recent_view()
+        if not self.keyring.is_valid_secret(SecretKind.ENROLMENT_SECRET, get_token(request)):
+            self._verify_credential(request, get_token(request).partition(".")[0])
         mark_authenticated(request)
 
     def authenticate_phone(self, request: web.Request) -> bytes:
@@ -34,9 +41,9 @@ class Authenticator:
             self.tracker.require_current()
         return self._verify_credential(request, get_token(request))
 
-    async def authenticate_join(self, request: web.Request) -> bytes | None:
+    async def identify_phone(self, request: web.Request) -> bytes | None:
         """Return the phone's ID, or None if the token is an enrolment secret, which may be retired."""
-        self._require_recent_view()
+        self.tracker.require_recent_view()
         token = get_token(request)
         if self.keyring.is_known_enrolment_secret(token):
             mark_authenticated(request)
@@ -45,7 +52,7 @@ class Authenticator:
         if self.keyring.is_signing_key_retired(proofs):
             await self.tracker.refresh_view()
             if self.keyring.is_signing_key_retired(proofs):
-                await self.tracker.halt_run("the store lacks a rotation of the signing key")
+                await self.tracker.halt_deployment("the store lacks a rotation of the signing key")
         return self._verify_credential(request, credential)
 
     def require_not_revoked(self, phone_id: bytes) -> None:
@@ -61,8 +68,3 @@ class Authenticator:
         self.require_not_revoked(phone_id)
         mark_authenticated(request, phone_id)
         return phone_id
-
-    def _require_recent_view(self) -> None:
-        """Unlike `require_current`, this passes in a halted run."""
-        if not self.tracker.has_recent_view:
-            self.tracker.require_current()

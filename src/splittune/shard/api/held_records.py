@@ -6,9 +6,9 @@ from typing import NoReturn
 
 from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.client import Ledger
-from splittune.ledger.records import SavedStep, StoredReceipt, Stream
+from splittune.ledger.records import PhoneResumption, StoredReceipt, Stream
 from splittune.protocol.messages import MAX_LIST_LENGTH, JoinRequest, Receipt, RenewedRecords, VersionStamp
-from splittune.run.credentials import has_equal_signature
+from splittune.run.credentials import Signer, has_equal_signature
 from splittune.run.keyring import Keyring
 from splittune.shard.run_gate import RunGate
 
@@ -20,20 +20,21 @@ class RecordChecker:
     """Halts the run if the ledger lacks a record that is signed with the current key."""
 
     keyring: Keyring
+    signer: Signer
     gate: RunGate
     _has_logged_refusal: bool = False
 
-    async def resume_phone(self, phone_id: bytes, request: JoinRequest) -> list[SavedStep]:
+    async def resume_phone(self, phone_id: bytes, request: JoinRequest) -> PhoneResumption:
         """Record an enrolled phone's plan, and return its saved steps from `request.first_step_index` on.
 
         Raises FrameError if a signature is invalid.
         """
-        await self.gate.confirm_versions(request)
+        stamps = self.gate.verify_stamps(request)
         receipts = {Stream.SHARD: request.last_receipt, Stream.PHONE: request.last_update_receipt}
         held_receipts = {}
         for stream, receipt in receipts.items():
             if receipt is not None:
-                self.keyring.signer.verify_receipt(stream, phone_id, receipt)
+                self.signer.verify_receipt(stream, phone_id, receipt)
                 held_receipts[stream] = _convert_receipt(receipt)
         store = self.gate.tracker.store
         resumption = await store.call_ledger(
@@ -43,12 +44,16 @@ class RecordChecker:
             held_receipts,
             request.first_step_index,
             MAX_LIST_LENGTH,
+            {stream: stamp.number for stream, stamp in stamps.items()},
         )
         if resumption is None:
             await self.gate.tracker.halt_run("the store lacks a phone that was enrolled")
+        for stream, stamp in stamps.items():
+            stored_digest = resumption.version_digests[stream]
+            await self.gate.tracker.confirm_version(stream, stamp.number, stamp.digest, stored_digest)
         for stream, missing_receipt in resumption.missing_receipts.items():
             await self._halt_for_missing_update(stream, missing_receipt.step_index)
-        return resumption.saved_steps
+        return resumption
 
     async def renew_records(self, phone_id: bytes, request: JoinRequest) -> RenewedRecords:
         """Sign the records that the ledger has, whichever key signed them before."""
@@ -65,7 +70,7 @@ class RecordChecker:
         if receipt is None:
             return None
         store = self.gate.tracker.store
-        renewed = self.keyring.signer.sign_receipt(stream, phone_id, receipt.step_index, receipt.attempt_id)
+        renewed = self.signer.sign_receipt(stream, phone_id, receipt.step_index, receipt.attempt_id)
         if await store.call_ledger(Ledger.has_receipt, stream, phone_id, _convert_receipt(receipt)):
             return renewed
         if has_equal_signature(receipt, renewed):
@@ -97,7 +102,7 @@ class RecordChecker:
         if stamp is None:
             return None
         tracker = self.gate.tracker
-        renewed = self.keyring.signer.sign_version(stream, stamp.number, stamp.digest)
+        renewed = self.signer.sign_version(stream, stamp.number, stamp.digest)
         if not has_equal_signature(stamp, renewed):
             stored_digest = await tracker.store.call_ledger(Ledger.read_version_digest, stream, stamp.number)
             if stored_digest != stamp.digest:

@@ -89,15 +89,14 @@ class _Connection(web.RequestHandler):
         if (resp.content_length or 0) > LARGE_REPLY_BYTES and self.phone_id is not None:
             self.large_reply_phone_id = self.phone_id
         result = await super().finish_response(request, resp, start_time)
-        # The ledger has no record of a phone before its enrolment, so those bytes count with a later request.
-        awaits_enrolment = self.phone_id is not None and self.enrolled_phone_id is None
-        if self.is_authenticated and self.transport is not None and not awaits_enrolment:
+        # A phone's bytes before its enrolment, or outside a run, count with its next request of a run.
+        meter = request.get(TRAFFIC_METER_KEY) if self.enrolled_phone_id else None
+        if self.is_authenticated and self.transport is not None and (meter or self.phone_id is None):
             previous = self._metered_bytes
             current = self._metered_bytes = (
                 read_socket_bytes(self.transport.get_extra_info("socket")) or previous
             )
-            if self.phone_id is not None and isinstance(request, web.Request):
-                meter = request.app[TRAFFIC_METER_KEY]
+            if meter and self.phone_id:
                 meter.add_bytes(self.phone_id, current[0] - previous[0], current[1] - previous[1])
         return result
 

@@ -1,10 +1,14 @@
 """The requests that begin and end a phone's session: join and leave."""
 
+import asyncio
 import time
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splittune.config.evaluation import EvaluationSettings
 from splittune.errors import RefusalCode, RefusalError
+from splittune.futures import suppress_exception_log
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import PhoneRecord, SavedStep, Stream
 from splittune.protocol.messages import (
@@ -18,6 +22,7 @@ from splittune.protocol.messages import (
     ShardAddress,
     UpdateReply,
 )
+from splittune.run.credentials import Signer
 from splittune.run.keyring import Keyring
 from splittune.shard.admission.service import Admission
 from splittune.shard.api.held_records import RecordChecker
@@ -28,12 +33,16 @@ from splittune.shard.step.references import StepReferences
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.store_client import StoreClient
 
+MAX_DEFERRABLE_JOIN_SECONDS = 0.5
+"""A shard whose queue is full waits this long for the ledger. `admit` would defer the phone in any case."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class MembershipService:
     manifest_digest: bytes
     evaluation: EvaluationSettings
     keyring: Keyring
+    signer: Signer
     records: RecordChecker
     store: StoreClient
     gate: RunGate
@@ -47,20 +56,34 @@ class MembershipService:
     ) -> JoinReply:
         """Report the phone's shard and progress, after checking the ledger against what the phone holds.
 
-        `enrolment_secret` is None if the phone has presented a credential.
+        With `request.enrolment_key`, enrol it in the run. `enrolment_secret` is None if it has a credential.
         """
+        joining = self._join_run(phone_id, request, enrolment_secret)
+        if not request.is_deferrable or self.admission.has_vacancy(phone_id):
+            return await joining
+        # The task outlasts a deferral, because the run's schedule must count the phone's plan.
+        task = suppress_exception_log(asyncio.create_task(joining))
+        await asyncio.wait([task], timeout=MAX_DEFERRABLE_JOIN_SECONDS)
+        if not (task.done() or self.gate.is_run_closed):
+            raise self.admission.defer_phone(request.planned_token_count)
+        return await task
+
+    async def _join_run(
+        self, phone_id: bytes, request: JoinRequest, enrolment_secret: str | None
+    ) -> JoinReply:
         if request.manifest_digest != self.manifest_digest:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the phone's manifest is not this run's")
         tracker = self.gate.tracker
         tracker.require_current()
-        if enrolment_secret is not None or self._requires_fresh_view(request):
+        if request.enrolment_key is not None or self._lacks_fallbacks():
             await tracker.refresh_view()
         # Read before the steps: to the phone, a closed run's list is final.
         is_closed = self.gate.is_run_closed
-        if enrolment_secret is None:
+        if request.enrolment_key is None:
             enrolment = None
             renewed = None
-            steps = await self.records.resume_phone(phone_id, request)
+            resumption = await self.records.resume_phone(phone_id, request)
+            steps, checkpoint = resumption.saved_steps, resumption.checkpoint
             shards = self._choose_shards(request)
         else:
             # Signed first, so that a rotation during this request invalidates it if it invalidates a record.
@@ -71,66 +94,64 @@ class MembershipService:
             record = await self._enrol_phone(phone_id, request, enrolment_secret)
             enrolment = Enrolment(phone_id, credential, record.is_evaluating, proofs)
             steps = await self._list_saved_steps(phone_id, request) if record.step_count else []
+            checkpoint = await self.store.call_ledger(Ledger.read_checkpoint, phone_id)
         saved_steps = self._sign_steps(phone_id, steps)
-        next_run_url = tracker.view.next_run_url or None
         phrase_key = None if is_closed else self.keyring.derive_phrase_key(phone_id)
         filter_key = None if is_closed else self.keyring.derive_filter_key(phone_id)
         return JoinReply(
-            shards, enrolment, saved_steps, is_closed, next_run_url, renewed, phrase_key, filter_key
+            shards, enrolment, saved_steps, is_closed, renewed, phrase_key, filter_key, checkpoint
         )
 
     async def leave_run(self, phone_id: bytes, request: LeaveRequest) -> UpdateReply:
         self.admission.remove_phone(phone_id)
         await self.references.delete_batches(phone_id, request.dropped_batch_ids)
-        if request.reason is not LeaveReason.SESSION_ENDED:
-            await self.references.delete_phone(phone_id)
+        await self.references.end_session(
+            phone_id, is_finished=request.reason is not LeaveReason.SESSION_ENDED
+        )
         reply = UpdateReply()
         if request.update is not None:
             reply = await self.updates.save_phone_update(phone_id, request.update)
         if request.reason is LeaveReason.FINISHED:
             await self.store.call_ledger(Ledger.record_completion, phone_id)
-        if request.former_shard_ids:
-            await self.store.call_ledger(Ledger.record_former_shards, phone_id, request.former_shard_ids)
         return reply
 
-    async def withdraw_phone(self, phone_id: bytes) -> None:
-        """Also succeeds for a phone that is already revoked, or whose enrolment never arrived."""
-        await self.store.call_ledger(Ledger.withdraw_phone, phone_id)
-        self.admission.remove_phone(phone_id)
-        await self.references.delete_phone(phone_id)
-        await self.gate.tracker.refresh_view()
+    def convert_join_refusal(self, refusal: RefusalError, request: JoinRequest) -> RefusalError:
+        """A phone that may not enrol must still learn that the run has closed, so that it erases its text."""
+        is_own_run = request.manifest_digest == self.manifest_digest
+        is_closed = self.gate.tracker.has_view and self.gate.is_run_closed
+        if refusal.code is RefusalCode.UNAUTHORIZED and is_own_run and is_closed:
+            return RefusalError(RefusalCode.RUN_CLOSED, "the run is closed")
+        return refusal
 
-    def _requires_fresh_view(self, request: JoinRequest) -> bool:
-        """Whether a shard that has just started could be the phone's own, or fill its list of fallbacks."""
-        shard_ids = {lease.shard_id for lease in self.gate.tracker.shards if not lease.is_draining}
-        return request.preferred_shard_id not in shard_ids or len(shard_ids) <= FALLBACK_SHARD_COUNT
+    def _lacks_fallbacks(self) -> bool:
+        """Whether a shard that has just started would enter the phone's list."""
+        return sum(not lease.is_draining for lease in self.gate.tracker.shards) <= FALLBACK_SHARD_COUNT
 
     def _choose_shards(self, request: JoinRequest) -> list[ShardAddress]:
         tracker = self.gate.tracker
         if all(lease.shard_id != request.preferred_shard_id for lease in tracker.shards):
             tracker.require_complete_shard_list()
+            if self.admission.is_full:
+                # Any shard would defer the phone, so a referral would only cost another TLS handshake.
+                request = replace(request, preferred_shard_id=tracker.deployment.shard_id)
         shards = self.router.choose_shards(request, tracker.shards, time.monotonic())
         if not shards:
             raise build_retryable_refusal(RefusalCode.SHARD_DRAINING, "every shard is draining")
         return shards
 
-    async def _report_plan(self, phone_id: bytes, request: JoinRequest) -> PhoneRecord | None:
-        """Return None if the phone is not enrolled."""
-        return await self.store.call_ledger(
-            Ledger.report_plan,
-            phone_id,
-            request.planned_token_count,
-        )
-
-    async def _enrol_phone(self, phone_id: bytes, request: JoinRequest, secret: str) -> PhoneRecord:
+    async def _enrol_phone(self, phone_id: bytes, request: JoinRequest, secret: str | None) -> PhoneRecord:
+        view = self.gate.tracker.view
+        if not view.audience.includes_phone(phone_id):
+            raise RefusalError(RefusalCode.UNAUTHORIZED, f"the run is only for {view.audience}")
+        token_id = None
         try:
-            token_id = self.keyring.authorize_enrolment(secret, request.enrolment_token, time.time())
+            if secret is not None:
+                token_id = self.keyring.authorize_enrolment(secret, request.enrolment_token, time.time())
         except RefusalError:
             # An enrolled phone has proved its identity with `enrolment_key`, and only needs a credential.
-            if record := await self._report_plan(phone_id, request):
-                return record
-            raise
-        phone_count = self.gate.tracker.view.progress.phone_count
+            if not await self.store.call_ledger(Ledger.is_phone_enrolled, phone_id):
+                raise
+        phone_count = view.progress.phone_count
         is_evaluating = self.evaluation.selects_phone(request.role, phone_id, phone_count)
         return await self.store.call_ledger(
             Ledger.enrol_phone,
@@ -146,10 +167,9 @@ class MembershipService:
         )
 
     def _sign_steps(self, phone_id: bytes, steps: list[SavedStep]) -> tuple[ListedStep, ...]:
-        signer = self.keyring.signer
         return tuple(
             ListedStep(
-                receipt=signer.sign_receipt(Stream.SHARD, phone_id, step.step_index, step.attempt_id),
+                receipt=self.signer.sign_receipt(Stream.SHARD, phone_id, step.step_index, step.attempt_id),
                 batch_id=step.batch_id,
                 epoch_index=step.epoch_index,
             )

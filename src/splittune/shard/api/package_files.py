@@ -1,4 +1,4 @@
-"""Serves the phone package's files without delaying steps, which share the shard's event loop."""
+"""Serves the runs' phone packages without delaying steps, which share the shard's event loop."""
 
 import asyncio
 import contextlib
@@ -6,8 +6,9 @@ import os
 import random
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from http import HTTPStatus
+from pathlib import Path
 
 from aiohttp import web
 
@@ -31,11 +32,13 @@ class PackageFileService:
     """All downloads together get `bytes_per_second`, in equal shares."""
 
     def __init__(
-        self, files: PackageFiles, bytes_per_second: float, authorize: Callable[[web.Request], None]
+        self,
+        list_packages: Callable[[], Iterable[PackageFiles]],
+        bytes_per_second: float,
+        authorize: Callable[[web.Request], None],
     ) -> None:
         """`authorize` raises RefusalError."""
-        self._directory = files.directory
-        self._byte_counts = {entry.digest: entry.byte_count for entry in files.entries.values()}
+        self._list_packages = list_packages
         self._bytes_per_second = bytes_per_second
         self._max_download_count = min(MAX_DOWNLOAD_COUNT, bytes_per_second // MIN_DOWNLOAD_BYTES_PER_SECOND)
         self._authorize = authorize
@@ -53,10 +56,7 @@ class PackageFileService:
             self._authorize(request)
         except RefusalError as refusal:
             raise convert_download_refusal(refusal) from None
-        digest = request.match_info["digest"]
-        if digest not in self._byte_counts or not (self._directory / digest).is_file():
-            raise web.HTTPNotFound()
-        byte_count = self._byte_counts[digest]
+        path, byte_count = self._find_file(request.match_info["digest"])
         offsets = _parse_range(request, byte_count)
         if len(self._downloads) >= self._max_download_count and not self._preempt_download(request):
             if request.transport is not None:
@@ -77,7 +77,7 @@ class PackageFileService:
         self._downloads.append(request)
         try:
             await response.prepare(request)
-            with (self._directory / digest).open("rb") as file:
+            with path.open("rb") as file:
                 for offset in offsets[::_CHUNK_BYTES]:
                     chunk = await self._read_chunk(
                         file.fileno(), offset, min(_CHUNK_BYTES, offsets.stop - offset)
@@ -85,12 +85,19 @@ class PackageFileService:
                     async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
                         await response.write(chunk)
                     self._sent_bytes += len(chunk)
-        except (ConnectionError, TimeoutError):
+        except (ConnectionError, FileNotFoundError, TimeoutError):
             if request.transport is not None:
                 request.transport.abort()
         finally:
             self._remove_download(request)
         return response
+
+    def _find_file(self, digest: str) -> tuple[Path, int]:
+        for files in self._list_packages():
+            for entry in files.entries.values():
+                if entry.digest == digest and (files.directory / digest).is_file():
+                    return files.directory / digest, entry.byte_count
+        raise web.HTTPNotFound()
 
     def _preempt_download(self, request: web.Request) -> bool:
         """Abort a download of the address with the most, if it has two more than that of `request`."""

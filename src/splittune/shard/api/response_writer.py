@@ -21,8 +21,8 @@ from splittune.protocol.messages import (
 )
 from splittune.protocol.refusals import REFUSAL_RULES
 from splittune.shard.drain import DrainState
+from splittune.shard.outage import OutageTimer
 from splittune.shard.refusals import build_refusal_message
-from splittune.shard.run_gate import RunGate
 
 COUNTER_NAMES = (
     "uplink_body_bytes_total",
@@ -35,8 +35,8 @@ Handler = Callable[[web.Request], Awaitable[Message]]
 
 
 class ResponseWriter:
-    def __init__(self, drain: DrainState, gate: RunGate) -> None:
-        self._gate = gate
+    def __init__(self, drain: DrainState, outage: OutageTimer) -> None:
+        self._outage = outage
         self._drain = drain
         self._counters = create_counters(COUNTER_NAMES)
 
@@ -63,10 +63,10 @@ class ResponseWriter:
         return web.Response(body=body, status=REFUSAL_RULES[reply.code].http_status, headers=headers)
 
     def _apply_outage_hint(self, reply: Message) -> Message:
-        """Any component may refuse because of an outage, but only the gate knows the outage's duration."""
+        """Any component may refuse because of an outage, but only the timer knows the outage's duration."""
         if isinstance(reply, UpdateReply) and reply.refusal is not None:
             return replace(reply, refusal=self._apply_outage_hint(reply.refusal))
-        if isinstance(reply, Refusal) and (hint_seconds := self._gate.draw_outage_hint(reply.code)):
+        if isinstance(reply, Refusal) and (hint_seconds := self._outage.draw_hint(reply.code)):
             return replace(reply, retry_after_milliseconds=math.ceil(1000 * hint_seconds))
         return reply
 

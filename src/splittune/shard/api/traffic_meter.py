@@ -1,4 +1,4 @@
-"""Counts each phone's bytes at the shard's sockets, and saves the totals for `status` and `report`."""
+"""Counts each phone's bytes of one run at the shard's sockets, and saves them for `status` and `report`."""
 
 import asyncio
 import contextlib
@@ -37,7 +37,7 @@ class TrafficMeter:
             row_count = await self._save_oldest_counts()
             await asyncio.sleep(max(MIN_SAVE_INTERVAL_SECONDS, row_count / SAVED_ROWS_PER_SECOND))
 
-    async def save_all_totals(self, application: web.Application) -> None:
+    async def save_all_totals(self) -> None:
         """Called when the shard stops, which a store that is down must not delay."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(MIN_SAVE_INTERVAL_SECONDS):
@@ -60,4 +60,4 @@ class TrafficMeter:
         return row_count
 
 
-TRAFFIC_METER_KEY = web.AppKey("traffic_meter", TrafficMeter)
+TRAFFIC_METER_KEY = web.RequestKey("traffic_meter", TrafficMeter)

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
 import msgspec
@@ -28,9 +27,10 @@ from splittune.protocol.evaluation import (
     EvaluationResult,
 )
 from splittune.protocol.messages import Message
-from splittune.shard.api.routes import PhoneRoute
+from splittune.shard.api.run_routes import PhoneRoute
 from splittune.shard.evaluation.candidates import CandidateTracker
 from splittune.shard.refusals import build_retryable_refusal
+from splittune.shard.step.worker_pool import WorkerThreads
 from splittune.shard.store_client import StoreClient
 
 MAX_GRANT_COUNT = 16
@@ -59,7 +59,7 @@ class _OpenEvaluation:
 
 @dataclass(kw_only=True)
 class EvaluationService:
-    """Evaluations occupy at most one worker. They need no recovery, because a phone can repeat one."""
+    """Evaluations need no recovery, because a phone can repeat one."""
 
     settings: RunSettings
     store: StoreClient
@@ -67,11 +67,10 @@ class EvaluationService:
     model: ShardModel
     phone_head: OutputHead
     package_excess_loss_nats: float
-    executor: Executor
+    threads: WorkerThreads
     _grants: dict[bytes, _OpenEvaluation] = field(default_factory=dict)
     """By phone ID."""
     _adapters: dict[int, _CandidateAdapters] = field(default_factory=dict)
-    _worker_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _counters: dict[str, float] = field(default_factory=lambda: dict.fromkeys(COUNTER_NAMES, 0))
 
     def list_routes(self) -> list[PhoneRoute]:
@@ -118,9 +117,9 @@ class EvaluationService:
         grant = self._get_grant(phone_id, "forward")
         grant.next_request = ""
         try:
-            async with self._worker_lock:
+            async with self.threads.evaluation_lock:
                 output = await asyncio.wrap_future(
-                    self.executor.submit(self._compute_output, grant, request.frame)
+                    self.threads.pass_executor.submit(self._compute_output, grant, request.frame)
                 )
         except BaseException:
             del self._grants[phone_id]

@@ -20,6 +20,7 @@ MIN_LINK_BYTES_PER_SECOND = 30_000
 """A third of a 3G uplink. Each transfer extends an attempt's deadline by its duration at this rate."""
 MAX_TURN_TIMEOUT_FACTOR = 16
 """Turn timeouts up to which `extend` prolongs a turn, for each attempt that shares the phone's processor."""
+SUSPENDED_HINT_FRACTION = 0.25
 
 RequestName = Literal["forward", "backward"]
 
@@ -29,16 +30,25 @@ class Attempt:
     phone_id: bytes
     offer: StepOffer
     context: StepContext
+    page_mask: int = 0
+    """The slots of the pages in `context.dictionary`."""
     slot: Slot
+    planned_token_count: float
+    """Of the phone, over all epochs. It is extrapolated from the phone's remaining steps."""
     held_receipt: Receipt | None
     """The phone's newest receipt at admission. Its signature is verified."""
     is_connected: Callable[[], bool]
     """Whether the connection of the attempt's last request is open."""
     start_time: float = field(default_factory=time.monotonic)
+    checkpoint: bytes = b""
+    """Of the latest request."""
     next_request: RequestName | None = None
     """None while the shard works on the attempt, during which it cannot expire."""
     deadline: float = 0.0
     max_deadline: float = 0.0
+    slot_deadline: float = 0.0
+    """The turn's first deadline. `extend` keeps the attempt beyond it, but not its share of the limits."""
+    is_suspended: bool = False
     is_lease_expired: bool = False
     """Whether the shard's lease has expired since the admission, so that other shards may use its slot."""
     replies: AsyncGenerator[StepReply, StepRequest] | None = None
@@ -52,7 +62,7 @@ class Attempt:
 
 
 class AttemptTable:
-    """An attempt holds its admission slot until it is removed from this table."""
+    """An attempt holds its admission slot until it is removed from this table, or suspended."""
 
     def __init__(self, admission: Admission, turn_timeout_seconds: float) -> None:
         self._admission = admission
@@ -63,7 +73,8 @@ class AttemptTable:
 
     @property
     def has_attempts(self) -> bool:
-        return bool(self._attempts)
+        """Whether a draining shard has an attempt to wait for."""
+        return any(item.next_request is None or not item.is_suspended for item in self._list_attempts())
 
     def collect_metrics(self) -> dict[str, float]:
         return {"expired_attempts_total": self._expired_count}
@@ -74,6 +85,11 @@ class AttemptTable:
         for other in list(self._attempts.get(attempt.phone_id, {}).values()):
             if attempt.is_retry_of(other) and other.next_request is not None:
                 self.remove_attempt(other, Outcome.FAILED)
+        if any(other.is_suspended for other in self._attempts.get(attempt.phone_id, {}).values()):
+            detail = "the phone has not finished a step whose turn it has extended"
+            raise RefusalError(
+                RefusalCode.OVERLOADED, detail, SUSPENDED_HINT_FRACTION * self.turn_timeout_seconds
+            )
         phone_attempts = self._attempts.setdefault(attempt.phone_id, {})
         if offer.attempt_id in phone_attempts:
             raise FrameError("attempt_id is in use")
@@ -94,7 +110,7 @@ class AttemptTable:
         transfer_seconds = reply_bytes / MIN_LINK_BYTES_PER_SECOND
         start_time = time.monotonic() + transfer_seconds
         attempt_count = max(len(self._attempts.get(attempt.phone_id, {})), 1)
-        attempt.deadline = start_time + self.turn_timeout_seconds
+        attempt.deadline = attempt.slot_deadline = start_time + self.turn_timeout_seconds
         attempt.max_deadline = (
             start_time + attempt_count * MAX_TURN_TIMEOUT_FACTOR * self.turn_timeout_seconds
         )
@@ -164,3 +180,5 @@ class AttemptTable:
                 if attempt.next_request is not None and (is_late or has_failed):
                     self._expired_count += 1
                     self.remove_attempt(attempt, Outcome.EXPIRED if is_late else Outcome.FAILED)
+                elif attempt.next_request and now > attempt.slot_deadline and not attempt.is_suspended:
+                    attempt.is_suspended = self._admission.suspend_slot(attempt.slot)

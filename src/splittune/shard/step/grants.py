@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -25,12 +25,13 @@ from splittune.shard.admission.queue import Slot
 from splittune.shard.admission.service import Admission
 from splittune.shard.participation import require_participation
 from splittune.shard.refusals import build_refusal_message
-from splittune.shard.routing import Router, estimate_keyframe_fraction
+from splittune.shard.routing import Router
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.adapter_sync import SyncEncoder
 from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
 from splittune.training.repetition_limit import compute_copy_limit
+from splittune.training.update_weight import compute_share_factor
 
 
 def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
@@ -84,14 +85,20 @@ class GrantService:
         refusal = None
         try:
             await self.references.delete_batches(phone_id, request.dropped_batch_ids)
+            if not (request.is_displaced or self.admission.has_vacancy(phone_id)):
+                self.gate.require_open_run()
+                raise self.admission.defer_phone(request.remaining_token_count)
             if request.last_receipt is not None:
                 self.signer.verify_receipt(Stream.SHARD, phone_id, request.last_receipt)
             await self.gate.confirm_versions(request)
             if may_wait:
                 self._rebalance_phone(phone_id, request)
             remaining_token_count = request.remaining_token_count
+            planned_step_count = request.offers[0].step_index + request.remaining_step_count
+            mean_token_count = remaining_token_count / (request.remaining_step_count or math.inf)
             for offer in request.offers:
-                context = await self._build_context(phone_id, offer)
+                await self.references.delete_replaced_pages(phone_id, offer)
+                context = await self._build_context(phone_id, offer, planned_step_count)
                 remaining_token_count = max(remaining_token_count - context.layout.token_count, 0)
                 slot = Slot(
                     phone_id=phone_id,
@@ -108,6 +115,7 @@ class GrantService:
                     offer=offer,
                     context=context,
                     slot=slot,
+                    planned_token_count=planned_step_count * mean_token_count,
                     held_receipt=request.last_receipt,
                     is_connected=is_connected,
                 )
@@ -119,15 +127,20 @@ class GrantService:
             return AdmitReply((), refusal=refusal)
         round_plan = self.gate.compute_round_plan()
         traffic_plan = self.gate.plan_traffic(self.gate.tracker.view.progress)
-        max_version_lag = traffic_plan.compute_max_version_lag(round_plan.phone_round_token_count)
+        max_version_lag = traffic_plan.compute_max_version_lag(
+            round_plan.phone_round_token_count,
+            any(attempt.context.sends_cut_gradient for attempt in admitted),
+        )
         sync = await self.sync_encoder.encode_sync(request, max_version_lag)
         reply_bytes = enclosing_reply_bytes + (len(sync.frame) if sync else 0)
         for attempt in admitted:
             self.attempts.expect_request(attempt, "forward", reply_bytes)
-        references = [attempt.context.reference for attempt in admitted]
         delay_seconds = admitted[-1].slot.next_step_delay_seconds
         return AdmitReply(
-            grants=tuple(Grant(reference.version, reference.digest) for reference in references),
+            grants=tuple(
+                Grant(item.context.reference.version, item.context.reference.digest, item.page_mask)
+                for item in admitted
+            ),
             turn_timeout_milliseconds=round(1000 * self.attempts.turn_timeout_seconds),
             max_update_token_count=round_plan.max_summed_token_count,
             run_progress_percent=round(100 * admitted[0].context.run_progress),
@@ -137,8 +150,15 @@ class GrantService:
             next_step_delay_milliseconds=None if delay_seconds is None else math.ceil(1000 * delay_seconds),
         )
 
+    def compute_share_factor(self, attempt: Attempt) -> float:
+        return compute_share_factor(
+            attempt.planned_token_count,
+            *self.admission.sample_phone_counts(),
+            self.gate.tracker.view.progress,
+        )
+
     def _estimate_fallback_bytes(self, context: StepContext) -> int:
-        """The first link of a reference holds the keyframes of its batch, in both directions."""
+        """The first link of a reference is about as large as the activation's keyframe, or larger."""
         links = context.reference.links
         return (
             min(len(links[0]), context.layout.token_count * self.max_keyframe_bytes_per_token) if links else 0
@@ -146,22 +166,19 @@ class GrantService:
 
     def _rebalance_phone(self, phone_id: bytes, request: AdmitRequest) -> None:
         """Refuse with `rebalanced` if the phone should move to a shard that has far less load."""
-        if request.is_displaced or self.attempts.has_phone(phone_id) or not self.admission.is_saturated:
+        if request.is_displaced or not self.admission.is_saturated:
             return
-        keyframe_fraction = estimate_keyframe_fraction(
-            request.offers[0].epoch_index, self.settings.training.epochs
-        )
         target = self.router.choose_rebalancing_target(
             request.remaining_token_count,
-            keyframe_fraction,
             self.gate.tracker.shards,
             time.monotonic(),
+            has_step_in_flight=self.attempts.has_phone(phone_id),
         )
         if target is not None:
             self.admission.remove_phone(phone_id)
             raise RefusalError(RefusalCode.REBALANCED, f"{target.url} {target.shard_id}")
 
-    async def _build_context(self, phone_id: bytes, offer: StepOffer) -> StepContext:
+    async def _build_context(self, phone_id: bytes, offer: StepOffer, planned_step_count: int) -> StepContext:
         layout = parse_layout(offer, self.settings)
         self.gate.require_open_run()
         progress = self.gate.tracker.view.progress
@@ -176,7 +193,7 @@ class GrantService:
             random_generator=np.random.default_rng(),
             run_progress=plan.run_progress,
             gradient_noise_factor=plan.gradient_noise_factor,
-            sends_cut_gradient=plan.trains_phone_adapters,
+            sends_cut_gradient=plan.trains_phone_adapters(phone_id, offer.step_index, planned_step_count),
         )
 
     async def _admit_attempt(self, attempt: Attempt, *, may_wait: bool) -> None:
@@ -191,6 +208,12 @@ class GrantService:
                     self.attempts.has_other_step(attempt),
                 )
                 await self.attempts.add_attempt(attempt, may_wait=may_wait)
+            # Pages are far larger than a reference, so a waiting or refused offer must not load them.
+            if not attempt.context.reference.version:
+                dictionary, attempt.page_mask = await self.references.select_dictionary(
+                    attempt.phone_id, attempt.offer
+                )
+                attempt.context = replace(attempt.context, dictionary=dictionary)
             # The run may have been paused or closed during the wait.
             self.gate.require_open_run()
         self.observe_stage(StepStage.ADMITTED)

@@ -81,7 +81,7 @@ class GroupCommitter:
 
     async def _commit_update(self, update: AnyUpdate) -> SavedStep | SavedPhoneUpdate:
         if self._is_stopped:
-            raise self._build_refusal(RefusalCode.STORE_UNAVAILABLE, "the shard is stopping")
+            raise self._build_refusal(RefusalCode.STORE_UNAVAILABLE, "the shard no longer serves the run")
         pending_count = len(self._queued) + len(self._committing)
         if pending_count >= MAX_PENDING_UPDATE_COUNT or self._pending_bytes >= MAX_PENDING_BYTES:
             raise self._build_refusal(RefusalCode.OVERLOADED, f"{pending_count} updates await their commit")

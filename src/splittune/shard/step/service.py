@@ -2,30 +2,39 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass, field
 
+import numpy as np
+import torch
 from msgspec.structs import replace
 
+from splittune.codec.error_bound import require_finite
 from splittune.codec.frames import read_frame_header
+from splittune.codec.interface import TensorKind
 from splittune.errors import ReferenceMismatchError, RefusalCode, RefusalError
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import StepReply, StepRequest, StepStage
 from splittune.shard.admission.queue import Outcome
 from splittune.shard.step.attempts import Attempt, AttemptTable
-from splittune.shard.step.computation import ComputeResources, ShardComputation
+from splittune.shard.step.coder_processes import CodecSource, CoderCall, CoderProcesses
 from splittune.shard.step.error_audit import ErrorAuditor
 from splittune.shard.step.grants import GrantService
+from splittune.shard.step.model_passes import PassInput, PassKind
 from splittune.shard.step.references import StepReferences
-from splittune.shard.step.updates import UpdateService
+from splittune.shard.step.updates import GradientResult, UpdateService
 from splittune.shard.step.worker_pool import WorkerPool
+from splittune.training.shard_coder import DecodedInputs, ShardCoder
+from splittune.training.update_weight import count_weighted_tokens
 
 COUNTER_NAMES = (
     "acknowledged_steps_total",
     "acknowledged_tokens_total",
     "acknowledged_rows_total",
+    "implausible_steps_total",
     "keyframe_bytes_total",
     "keyframe_steps_total",
 )
@@ -36,7 +45,9 @@ class StepService:
     attempts: AttemptTable
     grants: GrantService
     workers: WorkerPool
-    resources: ComputeResources
+    coders: CoderProcesses
+    codec_source: CodecSource
+    vocabulary_size: int
     auditor: ErrorAuditor
     updates: UpdateService
     references: StepReferences
@@ -50,41 +61,50 @@ class StepService:
     ) -> AsyncGenerator[StepReply, StepRequest]:
         """One attempt, from its cut activation to its receipt. Each `yield` is a reply to the phone."""
         self._record_upload(attempt, activation_frame)
-        computation = ShardComputation(self.resources, attempt.context, activation_frame)
-        audit_sample_index = self.auditor.choose_sample(attempt.context.layout)
+        context, layout = attempt.context, attempt.context.layout
+        audit_sample_index = self.auditor.choose_sample(layout)
+        with contextlib.ExitStack() as stack:
+            call_coder = stack.enter_context(self.coders.open_coder(self.codec_source, context))
+            activation, needs_head_gradient = await call_coder(ShardCoder.decode_activation, activation_frame)
 
-        hidden_frame = b""
-        preparation = None
-        if computation.needs_head_gradient:
-            hidden_frame = await self._run_first_pass(attempt, computation)
-            preparation = asyncio.create_task(self._prepare_correction(attempt, computation))
-        self.observe_stage(StepStage.FORWARD_DONE)
+            hidden_frame = b""
+            preparation = None
+            if needs_head_gradient:
+                hidden_frame = await self._run_first_pass(attempt, call_coder, activation)
+                preparation = asyncio.create_task(self._prepare_correction(attempt, call_coder))
+                stack.callback(preparation.cancel)
+            self.observe_stage(StepStage.FORWARD_DONE)
 
-        head_gradient_frame = None
-        if computation.needs_head_gradient or audit_sample_index is not None:
-            backward = yield StepReply(hidden_frame, audit_sample_index=audit_sample_index)
-            if backward.frame:
-                head_gradient_frame = backward.frame
-                self._record_upload(attempt, head_gradient_frame)
-            if audit_sample_index is not None:
-                await self._audit_sample(attempt, computation, audit_sample_index, backward.audit_rows)
+            head_gradient_frame = None
+            if needs_head_gradient or audit_sample_index is not None:
+                backward = yield StepReply(hidden_frame, audit_sample_index=audit_sample_index)
+                if backward.frame:
+                    head_gradient_frame = backward.frame
+                    self._record_upload(attempt, head_gradient_frame)
+                if audit_sample_index is not None:
+                    decoded_rows = activation[layout.get_sample_rows(audit_sample_index)]
+                    await self._audit_sample(attempt, decoded_rows, backward.audit_rows)
 
-        self.attempts.release_unused_keyframe_bytes(attempt)
-        if preparation is not None:
-            await preparation
-        await self.workers.start_coding(attempt, computation.decode_inputs, head_gradient_frame)
-        result = await self.workers.run_pass(attempt, computation.run_gradient_pass, is_gradient_pass=True)
-        encoding = self.workers.start_coding(attempt, computation.encode_reply)
-        self.observe_stage(StepStage.BACKWARD_DONE)
+            self.attempts.release_unused_keyframe_bytes(attempt)
+            expected_rows = None
+            if preparation is not None and (expected_rows := await preparation) is None:
+                expected_rows = await self._evaluate_phone_head(attempt, call_coder)
+            inputs = await call_coder(ShardCoder.decode_inputs, head_gradient_frame, expected_rows)
+            cut_gradient, is_plausible, result = await self._run_gradient_pass(attempt, activation, inputs)
+            encoding = asyncio.create_task(call_coder(ShardCoder.encode_reply, cut_gradient, is_plausible))
+            stack.callback(encoding.cancel)
+            self.observe_stage(StepStage.BACKWARD_DONE)
 
-        receipt, shard_version = await self.updates.save_shard_update(attempt, result)
-        self.attempts.remove_attempt(attempt, Outcome.COMPLETED)
+            receipt, shard_version = await self.updates.save_shard_update(attempt, result)
+            self.attempts.remove_attempt(attempt, Outcome.COMPLETED)
+            cut_gradient_frame, link, page = await encoding
 
-        cut_gradient_frame, link = await encoding
         if receipt.attempt_id == attempt.offer.attempt_id:
             self._record_acknowledgement(attempt)
             if link is not None:
                 await self.references.append_link(attempt, link)
+            if page:
+                await self.references.store_page(attempt, page)
         self.observe_stage(StepStage.REFERENCE_STORED)
         yield StepReply(
             cut_gradient_frame, receipt, shard_version, weighted_token_count=result.weighted_token_count
@@ -92,6 +112,8 @@ class StepService:
 
     async def handle_request(self, attempt: Attempt, request: StepRequest) -> StepReply:
         """Answer a claimed attempt's request, with the phone update and the admission that it carries."""
+        if request.admission is not None:
+            self.references.prefetch_references(attempt.phone_id, request.admission.offers)
         if request.update is None:
             return await self._advance_step(attempt, request)
         self.auditor.record_uplink(len(request.update.gradient_frame))
@@ -105,6 +127,7 @@ class StepService:
         return {**self._counters, **self._step_durations.collect_metrics("step_duration_seconds")}
 
     async def _advance_step(self, attempt: Attempt, request: StepRequest) -> StepReply:
+        attempt.checkpoint = request.checkpoint
         with self.attempts.remove_on_error(attempt):
             try:
                 if attempt.replies is None:
@@ -127,26 +150,51 @@ class StepService:
         )
         return replace(reply, admission=admission)
 
-    async def _run_first_pass(self, attempt: Attempt, computation: ShardComputation) -> bytes:
-        await self.workers.start_coding(attempt, computation.decode_activation)
-        hidden = await self.workers.run_pass(attempt, computation.run_first_pass, is_gradient_pass=False)
-        return await self.workers.start_coding(attempt, computation.encode_hidden, hidden)
+    async def _run_first_pass(self, attempt: Attempt, call_coder: CoderCall, activation: np.ndarray) -> bytes:
+        step = PassInput(attempt.context.layout, activation)
+        output, _ = await self.workers.run_pass(attempt, PassKind.FIRST, step)
+        return await call_coder(ShardCoder.encode_hidden, output.rows)
 
-    async def _prepare_correction(self, attempt: Attempt, computation: ShardComputation) -> None:
-        """Runs while the phone evaluates its head. After a refusal, the gradient pass does this work."""
+    async def _prepare_correction(self, attempt: Attempt, call_coder: CoderCall) -> np.ndarray | None:
+        """Runs while the phone evaluates its head. After a refusal, the next request does this work."""
         with contextlib.suppress(RefusalError):
-            await self.workers.run_pass(
-                attempt, lambda _: computation.prepare_correction(), is_gradient_pass=False
-            )
+            return await self._evaluate_phone_head(attempt, call_coder)
+        return None
+
+    async def _evaluate_phone_head(self, attempt: Attempt, call_coder: CoderCall) -> np.ndarray:
+        step = PassInput(attempt.context.layout, await call_coder(ShardCoder.decode_hidden))
+        output, _ = await self.workers.run_pass(attempt, PassKind.PHONE_HEAD, step)
+        return output.rows
+
+    async def _run_gradient_pass(
+        self, attempt: Attempt, activation: np.ndarray, inputs: DecodedInputs
+    ) -> tuple[np.ndarray, bool, GradientResult]:
+        """Return the cut gradient, whether the head gradient is plausible, and what the shard commits."""
+        layout, needs_cut_gradient = attempt.context.layout, attempt.context.sends_cut_gradient
+        step = PassInput(layout, activation, inputs.label_term, inputs.gradient_sample, needs_cut_gradient)
+        output, version = await self.workers.run_pass(attempt, PassKind.GRADIENT, step)
+        if needs_cut_gradient:
+            # A step whose reply cannot be encoded must fail before its commit.
+            await asyncio.to_thread(require_finite, output.rows, TensorKind.CUT_GRADIENT.name)
+        is_plausible = inputs.is_plausible and output.is_plausible
+        self._counters["implausible_steps_total"] += not is_plausible
+        weighted_token_count = count_weighted_tokens(layout, output.loss_sum, self.vocabulary_size)
+        weighted_token_count = math.ceil(self.grants.compute_share_factor(attempt) * weighted_token_count)
+        result = GradientResult(
+            version=version,
+            adapter_gradient=output.adapter_gradient,
+            loss_sum=output.loss_sum,
+            weighted_token_count=weighted_token_count if is_plausible else 0,
+        )
+        return output.rows, is_plausible, result
 
     async def _audit_sample(
-        self, attempt: Attempt, computation: ShardComputation, sample_index: int, audit_rows: bytes | None
+        self, attempt: Attempt, decoded_rows: np.ndarray, audit_rows: bytes | None
     ) -> None:
-        decoded_rows = await self.workers.start_coding(attempt, computation.decode_sample, sample_index)
         try:
-            self.auditor.check_sample(decoded_rows, audit_rows)
+            self.auditor.check_sample(torch.from_numpy(decoded_rows), audit_rows)
         except RefusalError:
-            await self.references.delete_batches(attempt.phone_id, [attempt.offer.batch_id])
+            await self.references.delete_reference(attempt)
             raise
 
     def _record_upload(self, attempt: Attempt, frame: bytes) -> None:

@@ -11,18 +11,19 @@ import numpy as np
 from splittune.codec.interface import AdapterCodec
 from splittune.config.training import ClipNorms
 from splittune.errors import FrameError, RefusalCode, RefusalError
-from splittune.ledger.records import PhoneUpdate, ShardUpdate, StoredReceipt, Stream
+from splittune.ledger.records import AdapterVersion, PhoneUpdate, ShardUpdate, StoredReceipt, Stream
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
 from splittune.run.credentials import Signer
 from splittune.shard.refusals import build_refusal_message
-from splittune.shard.run_tracker import RunTracker
+from splittune.shard.run_gate import RunGate
 from splittune.shard.step.attempts import Attempt
-from splittune.shard.step.computation import GradientResult
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.training.update_weight import WeightedUpdate, weigh_update
 
 MAX_LOSS_PER_TOKEN = 100.0
+MIN_COMMIT_SECONDS = 2.0
+"""A commit has this long also without a recent view, which a shard lacks for a moment after a pause."""
 COUNTER_NAMES = (
     "clipped_updates_total",
     "duplicate_commits_total",
@@ -32,9 +33,18 @@ COUNTER_NAMES = (
 
 
 @dataclass(frozen=True, kw_only=True)
+class GradientResult:
+    version: AdapterVersion
+    adapter_gradient: np.ndarray
+    loss_sum: float
+    """Estimated on the shard, because the phone sees a coarse final hidden state, or none."""
+    weighted_token_count: int
+
+
+@dataclass(frozen=True, kw_only=True)
 class UpdateService:
     signer: Signer
-    tracker: RunTracker
+    gate: RunGate
     get_lease_number: Callable[[], int]
     committer: GroupCommitter
     adapter_codec: AdapterCodec
@@ -64,7 +74,7 @@ class UpdateService:
         held_receipt = None
         if (held := attempt.held_receipt) is not None:
             held_receipt = StoredReceipt(step_index=held.step_index, attempt_id=held.attempt_id)
-        gradient = result.adapter_gradient.numpy()
+        gradient = result.adapter_gradient
         is_loss_valid = abs(result.loss_sum) < MAX_LOSS_PER_TOKEN * layout.token_count
         gradient, weight, _ = await self._weigh_update(
             gradient, layout.token_count, result.weighted_token_count, self.clip_norms.shard
@@ -83,9 +93,11 @@ class UpdateService:
             weight=weight,
             held_receipt=held_receipt,
             lease_number=lease_number,
+            checkpoint=attempt.checkpoint,
         )
         self.observe_stage(StepStage.BEFORE_COMMIT)
-        saved = await self.committer.commit_shard_update(update)
+        async with self.gate.require_store_contact(MIN_COMMIT_SECONDS):
+            saved = await self.committer.commit_shard_update(update)
         self._commit_durations.record_duration(time.monotonic() - start_time)
         self.observe_stage(StepStage.COMMITTED)
         self._counters["duplicate_commits_total"] += saved.attempt_id != offer.attempt_id
@@ -102,7 +114,7 @@ class UpdateService:
             return UpdateReply(refusal=build_refusal_message(error))
 
     async def _commit_phone_update(self, phone_id: bytes, request: UpdateRequest) -> Receipt:
-        self.tracker.require_current()
+        self.gate.tracker.require_current()
         if request.token_count == 0:
             raise FrameError("token_count is 0; it must be the sum over the update's steps")
         gradient = await asyncio.to_thread(self.adapter_codec.decode_gradient, request.gradient_frame)
@@ -115,12 +127,13 @@ class UpdateService:
             step_indices=request.step_indexes,
             token_count=request.token_count,
             # The number is unsigned, so one above the store's must not count as evidence of a rollback.
-            version_number=min(request.version_number, self.tracker.phone_version.number),
+            version_number=min(request.version_number, self.gate.tracker.phone_version.number),
             gradient=gradient,
             weight=weight,
         )
         self.observe_stage(StepStage.BEFORE_PHONE_UPDATE)
-        saved = await self.committer.commit_phone_update(update)
+        async with self.gate.require_store_contact(MIN_COMMIT_SECONDS):
+            saved = await self.committer.commit_phone_update(update)
         self.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         if saved.attempt_id == request.update_id:
             self._counters["phone_updates_total"] += 1

@@ -4,20 +4,21 @@ import dataclasses
 import functools
 import json
 import logging
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
-from splittune.ledger import records
-from splittune.ledger.events import Lifecycle, RunHeader
-from splittune.ledger.importing import ImportedPhone, RunContents
+from splittune.ledger import events, records
+from splittune.ledger.events import AnyEvent, Lifecycle, Member, Participant, RunHeader, UpdateRow
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.rotations import Rotation
 from splittune.ledger.vectors import GROUP_ID_BYTES, compute_content_digest, decode_vector
 from splittune.training.optimizer_state import OptimizerState, update_average
 from splittune.training.progress import RunProgress
+from splittune.upgrade.store.importing import RunContents
 from splittune.upgrade.store.snapshot import Row, Snapshot
 
 logger = logging.getLogger(__name__)
@@ -65,7 +66,6 @@ def read_run_contents(snapshot: Snapshot) -> RunContents:
             for row in snapshot.iterate_rows("revocations", "entry_index")
             if row.get("shard_id") is None
         ),
-        former_phones=_iterate_former_phones(snapshot),
         rounds=(
             _build_record(records.RoundRecord, {"progress": None} | row)
             for row in snapshot.iterate_rows("rounds", "stream, number")
@@ -84,9 +84,7 @@ def read_run_contents(snapshot: Snapshot) -> RunContents:
             for row in snapshot.iterate_rows("evaluation_candidates", "candidate_index")
             if row["candidate_index"] < candidate_count
         ),
-        phones=(
-            _read_phone(snapshot, row, candidate_count) for row in snapshot.iterate_rows("phones", "phone_id")
-        ),
+        phone_events=_iterate_phone_events(snapshot, candidate_count),
     )
 
 
@@ -104,36 +102,64 @@ def _build_record(record_type: type[Record], row: Row) -> Record:
     )
 
 
-def _iterate_former_phones(snapshot: Snapshot) -> Iterator[records.RevokedPhone]:
-    """A later record of a phone replaces an earlier one, so those with a token ID come last."""
+def _iterate_phone_events(snapshot: Snapshot, candidate_count: int) -> Iterator[AnyEvent]:
+    """A later record of a phone or token replaces an earlier one, so the phones of earlier runs are first."""
     rows = [row for row in snapshot.iterate_rows("earlier_phones") if not row["is_revoked"]]
     for row in (
         *sorted(rows, key=lambda row: bool(row.get("token_id"))),
         *snapshot.iterate_rows("former_phones"),
     ):
-        yield records.RevokedPhone(phone_id=row["phone_id"], token_id=row.get("token_id"))
+        yield from _iterate_member_events(row["phone_id"], Member(row.get("token_id")))
+    for row in snapshot.iterate_rows("phones", "phone_id"):
+        member = Member(row.get("token_id"), bool(row["is_revoked"]), bool(row.get("is_withdrawn")))
+        yield from _iterate_member_events(row["phone_id"], member)
+        yield from _iterate_participant_events(snapshot, row, candidate_count)
 
 
-def _read_phone(snapshot: Snapshot, phone: Row, candidate_count: int) -> ImportedPhone:
-    def read_records(record_type: type[Record], table_name: str, order: str = "rowid") -> list[Record]:
-        rows = snapshot.iterate_rows(table_name, order, phone_id=phone["phone_id"])
-        return [_build_record(record_type, row) for row in rows]
+def _iterate_member_events(phone_id: bytes, member: Member) -> Iterator[AnyEvent]:
+    yield events.MemberChanged(phone_id, member)
+    if member.token_id is not None:
+        yield events.TokenAssigned(member.token_id, phone_id)
 
-    traffic = list(snapshot.iterate_rows("phone_traffic", phone_id=phone["phone_id"]))
-    uplink_bytes, downlink_bytes = (
-        sum(row[name] for row in traffic) for name in ("uplink_bytes", "downlink_bytes")
+
+def _iterate_participant_events(snapshot: Snapshot, phone: Row, candidate_count: int) -> Iterator[AnyEvent]:
+    record = _build_record(records.PhoneRecord, phone)
+    phone_id = record.phone_id
+    traffic = list(snapshot.iterate_rows("phone_traffic", phone_id=phone_id))
+    if record.is_revoked and not (record.is_evaluating or record.step_count or traffic):
+        # An inherited revocation or a withdrawal also gave a row to a phone that never enrolled.
+        return
+    participant = Participant(
+        record.is_evaluating, record.is_revoked, record.planned_token_count, phone.get("finished_step_index")
     )
-    reports = read_records(records.EvaluationReport, "evaluation_reports")
-    return ImportedPhone(
-        record=_build_record(records.PhoneRecord, phone),
-        token_id=phone.get("token_id"),
-        is_withdrawn=bool(phone.get("is_withdrawn")),
-        finished_step_index=phone.get("finished_step_index"),
-        traffic=(uplink_bytes, downlink_bytes) if traffic else None,
-        steps=read_records(records.ShardUpdateRecord, "shard_updates", "step_index"),
-        phone_updates=read_records(records.UpdateRecord, "phone_updates", "step_index"),
-        reports=[report for report in reports if report.candidate_index < candidate_count],
-    )
+    yield events.ParticipantChanged(phone_id, participant, is_enrolment=True)
+    for stream, rows in _read_update_rows(snapshot, phone_id).items():
+        yield events.UpdatesSaved(stream, b"", rows)
+    for row in snapshot.iterate_rows("evaluation_reports", phone_id=phone_id):
+        if row["candidate_index"] < candidate_count:
+            yield events.ReportSaved(_build_record(records.EvaluationReport, row))
+    if traffic:
+        counts = sum(row["uplink_bytes"] for row in traffic), sum(row["downlink_bytes"] for row in traffic)
+        yield events.TrafficAdded(b"", 0, 0.0, {phone_id: counts})
+
+
+def _read_update_rows(snapshot: Snapshot, phone_id: bytes) -> dict[Stream, list[UpdateRow]]:
+    """Nearly all of a large store is these rows, so they are read as tuples."""
+
+    def select_rows(columns: str, table_name: str) -> Iterator[Any]:
+        shared = "attempt_id, sample_count, token_count, version_number, weight, sketch"
+        query = f"SELECT group_id, step_index, {columns.format(shared)} FROM {table_name} WHERE phone_id = ?"
+        return snapshot.connection.execute(f"{query} ORDER BY step_index", [phone_id])
+
+    steps, covered_indices = [], defaultdict(list)
+    for row in select_rows("phone_update_index, {}, batch_id, epoch_index", "shard_updates"):
+        covered_indices[row[2]].append(row[1])
+        steps.append(UpdateRow(phone_id, row[1:2], *row[3:], group_id=row[0]))  # type: ignore[misc]
+    phone_updates = [
+        UpdateRow(phone_id, tuple(covered_indices[row[1]]) or row[1:2], *row[2:], group_id=row[0])  # type: ignore[misc]
+        for row in select_rows("{}", "phone_updates")
+    ]
+    return {Stream.SHARD: steps, Stream.PHONE: phone_updates}
 
 
 def _matches_digest(digest: bytes | None, weights: np.ndarray, canonical: bytes = b"") -> bool:

@@ -21,9 +21,9 @@ from splittune.errors import (
     ObjectLostError,
     StoreUnavailableError,
 )
-from splittune.ledger.importing import import_run
 from splittune.ledger.opening import open_stores
 from splittune.upgrade.store.contents import read_run_contents
+from splittune.upgrade.store.importing import import_run
 from splittune.upgrade.store.member_source import MemberSource
 from splittune.upgrade.store.snapshot import Snapshot
 from splittune.upgrade.store.sql_source import SqlSource

@@ -1,0 +1,126 @@
+"""The record on a server that tells a restored phone what it has lost (journal/phone-restores.md).
+
+A checkpoint is the count of sent batches, by which servers order them. The encrypted rest is the count of the
+phone's message IDs, the start of the step's run ID, the digest of the IDs that no run has taken, and the
+highest sort key.
+"""
+
+import functools
+import logging
+import operator
+from collections import defaultdict
+from collections.abc import Iterable
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from splittune.phone.data.dataset import SORT_KEY_BYTES, compute_sort_key
+from splittune.phone.state.messages import ListedMessage
+from splittune.phone.state.phone_state import PhoneState
+from splittune.phone.state.records import MessageRecord, create_key
+from splittune.phone.state.run import PhoneRun
+
+MAX_WAITING_LOCALE_COUNT = 10
+
+logger = logging.getLogger(__name__)
+
+
+def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
+    """Call once a batch's mark is committed, so that every copy without that mark has a lower count."""
+    identity, messages = state.identity, state.messages
+    header = identity.sent_batch_count.to_bytes(4)
+    id_count = (
+        messages.id_count + identity.erased_id_count + identity.waiting_id_count + identity.lost_id_count
+    )
+    waiting = (item for item in state.listed_messages or () if messages.get_record(item.key) is None)
+    digest = _compute_set_digest(_select_ids_up_to(waiting, identity.highest_sort_key))
+    sort_key = identity.highest_sort_key.ljust(SORT_KEY_BYTES, b"\0")
+    content = id_count.to_bytes(4) + run_id[:2] + digest.to_bytes(6) + sort_key
+    return header + AESSIV(identity.message_secret).encrypt(content, [header])
+
+
+def record_checkpoint(state: PhoneState, sealed: bytes, joined_run: PhoneRun | None = None) -> None:
+    """Commit how many IDs a restore has lost, if any. Call after the listed steps are recorded."""
+    identity, header = state.identity, sealed[:4]
+    if int.from_bytes(header) <= identity.sent_batch_count:
+        return
+    try:
+        content = AESSIV(identity.message_secret).decrypt(sealed[4:], [header])
+    except (InvalidTag, ValueError):
+        # The key was lost with the database, so `assume_lost_ids` applies.
+        return
+    for run in state.runs.values():
+        # The shard's pages may have rows of lost messages, whose deletion would not replace this key.
+        run.record.dictionary_key = create_key()
+        # Another run may end before it lists the steps of the lost sessions. And unless the last of those
+        # was in `joined_run`, that run's unsent messages may have been trained in its successor.
+        if run is not joined_run or not run.run_id.startswith(content[4:6]):
+            run.record.joined_cohort_count = 0
+        run.stage_run()
+    known_count = state.messages.count_settled_ids() - len(_select_recent_ids(state))
+    known_count += identity.joined_erased_id_count
+    identity.sent_batch_count = int.from_bytes(header)
+    identity.lost_id_count = max(int.from_bytes(content[:4]) - known_count, 0)
+    identity.waiting_digest, identity.lost_sort_key = int.from_bytes(content[6:12]), content[12:]
+    identity.highest_sort_key = max(identity.highest_sort_key, identity.lost_sort_key)
+    state.stage_identity()
+    state.database.commit()
+
+
+def skip_lost_ids(state: PhoneState) -> bool:
+    """Erase the new messages that lost sessions may have sent, and return whether there were any."""
+    identity = state.identity
+    if not identity.lost_id_count:
+        return False
+    recent = _select_recent_ids(state)
+    lost = {key: item.batch_ids for key, item in recent.items() if item.sort_key <= identity.lost_sort_key}
+    # The whole list is skipped at once, or one run's messages would use up the count before another's.
+    listed = (
+        item for item in state.listed_messages or () if item.key in lost or state.messages.is_available(item)
+    )
+    suspects = _select_ids_up_to(listed, identity.lost_sort_key)
+    waiting = _find_waiting_messages(suspects, identity.waiting_digest)
+    lost = {message.key: () for message in suspects} | lost
+    for message in waiting:
+        del lost[message.key]
+    remaining_count = identity.lost_id_count - len(lost)
+    if lost or remaining_count <= len(waiting):
+        identity.lost_id_count = remaining_count if remaining_count > len(waiting) else 0
+        state.stage_identity()
+    if lost:
+        logger.warning(
+            "%s is older than its saved steps; %d messages are skipped", state.directory, len(lost)
+        )
+        for key in lost:
+            state.messages.set_record(key, MessageRecord(True, is_trained=True))
+        state.replace_keys(dict.fromkeys(lost), set().union(*lost.values()))
+    return bool(lost)
+
+
+def _find_waiting_messages(messages: list[ListedMessage], digest: int) -> list[ListedMessage]:
+    """Return the messages of the locales that together have `digest`, which no lost session has sent."""
+    groups = defaultdict(list)
+    for message in messages:
+        groups[message.locale].append(message)
+    unions: dict[int, list[str]] = {0: []}
+    for locale in list(groups)[:MAX_WAITING_LOCALE_COUNT]:
+        group_digest = _compute_set_digest(groups[locale])
+        unions |= {other ^ group_digest: [*locales, locale] for other, locales in unions.items()}
+    return [message for locale in unions.get(digest, ()) for message in groups[locale]]
+
+
+def _compute_set_digest(messages: Iterable[ListedMessage]) -> int:
+    return functools.reduce(operator.xor, (int.from_bytes(message.key[:6]) for message in messages), 0)
+
+
+def _select_ids_up_to(messages: Iterable[ListedMessage], sort_key: bytes) -> list[ListedMessage]:
+    return [
+        item
+        for item in messages
+        if item.text and item.encoded_id and compute_sort_key(item.encoded_id) <= sort_key
+    ]
+
+
+def _select_recent_ids(state: PhoneState) -> dict[bytes, MessageRecord]:
+    """Return the IDs with an unsent part that a run has taken since its last `join`."""
+    return state.messages.select_ids(set().union(*map(PhoneRun.list_recent_batch_ids, state.runs.values())))
