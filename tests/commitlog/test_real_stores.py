@@ -1,10 +1,12 @@
 """Packing and scrubbing on each kind of store."""
 
 import asyncio
+import errno
 
 from splittune.commitlog import LogFollower, StoreSet, create_log, write_blob
 from splittune.commitlog.format import parse_index
 from splittune.config.store import StoreSettings
+from splittune.objects import files
 from splittune.objects.opening import clear_tombstones, open_object_stores
 from tests.commitlog.state import RecordList
 from tests.store_servers import object_store_url, postgresql_server, replicas, s3_server  # noqa: F401
@@ -71,3 +73,29 @@ def test_leader_replaces_a_lost_entry_and_reports_a_lost_pack_and_blob(object_st
             await stores.close()
 
     assert asyncio.run(open_and_run()) == records
+
+
+def test_entry_whose_fsync_failed_is_written_again_before_it_commits(tmp_path, monkeypatch):
+    """Linux reports a write error once, so a later fsync of the same directory proves nothing."""
+    sync_directory, failed_inodes = files.sync_directory, {}
+
+    def fail_first_sync_of_entry(directory):
+        for path in directory.glob("*.entry"):
+            if b"record" in path.read_bytes() and not failed_inodes:
+                failed_inodes[path] = path.stat().st_ino
+                (tmp_path / "failed-file").hardlink_to(path)
+                raise OSError(errno.EIO, "Input/output error")
+        sync_directory(directory)
+
+    async def commit_record():
+        stores = StoreSet(open_object_stores(StoreSettings(url=f"file:{tmp_path}/store"), create=True))
+        async with create_log(stores) as leader:
+            await leader.publish()
+            monkeypatch.setattr(files, "sync_directory", fail_first_sync_of_entry)
+            leader.submit(b"record")
+            await leader.commit()
+            ((path, failed_inode),) = failed_inodes.items()
+            assert path.stat().st_ino != failed_inode
+        await stores.close()
+
+    asyncio.run(commit_record())

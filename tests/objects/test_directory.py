@@ -1,11 +1,13 @@
 """The store of one machine, and the URLs of all stores."""
 
+import errno
 import os
 import shutil
 import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -132,3 +134,28 @@ def test_listing_of_the_tail_reads_only_its_partitions(tmp_path, monkeypatch):
     assert directory.list_names("log/", names[-2]) == names[-1:]
     assert directory.list_highest_names("log/", 3) == names[-3:]
     assert len(read_paths) < 15
+
+
+def test_only_a_process_that_has_not_written_lists_names_whose_fsync_fails(tmp_path, monkeypatch):
+    """After a journal abort, ext4 fails every fsync with EROFS. A backup must still be able to read it."""
+    writer, other_writer, reader = (ObjectDirectory(tmp_path, create=True) for _ in range(3))
+    writer.write_object("log/a", b"")
+    other_writer.write_object("log/b", b"")
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=OSError(errno.EROFS, "Read-only file system")))
+    with pytest.raises(OSError, match="Read-only"):
+        writer.list_durable_names("log/")
+    assert reader.list_durable_names("log/") == ["log/a", "log/b"]
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EBADMSG, errno.EMFILE, errno.EACCES])
+def test_object_on_a_bad_sector_is_lost_and_other_read_errors_are_outages(
+    tmp_path, monkeypatch, error_number
+):
+    with StoreClient(f"file:{tmp_path}") as client:
+        client.put_objects(["blobs/a"])
+        monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(error_number, "cause")))
+        if error_number in (errno.EIO, errno.EBADMSG):
+            assert client.get_content("blobs/a") is None
+        else:
+            with pytest.raises(StoreUnavailableError, match="cause"):
+                client.get_content("blobs/a")

@@ -104,7 +104,7 @@ async def commit_object(
     still the highest when the call began.
     """
     sealed = stores.seal_object(name, content)
-    write_errors: list[StoreUnavailableError] = []
+    write_errors: dict[Member, StoreUnavailableError] = {}
 
     async def write_and_list(member: Member) -> Listing:
         listing = None if is_new else await member.list_objects(LOG_PREFIX, start_after)
@@ -113,20 +113,24 @@ async def commit_object(
                 await member.put_object(name, sealed)
             except StoreUnavailableError as error:
                 # A store with a full disk can still show that it has no higher epoch.
-                write_errors.append(error)
+                write_errors[member] = error
             listing = await member.list_objects(LOG_PREFIX, start_after)
         _require_highest_epoch(name, _get_highest_epoch(listing))
         if observe_listing:
             await observe_listing(member, listing)
         return listing
 
+    def select_durable_holders(listings: Listings) -> Listings:
+        """After a failed fsync, a store lists the object, and loses it at the next mount."""
+        return {key: item for key, item in select_holders(listings, name).items() if key not in write_errors}
+
     def has_quorum_of_holders(listings: Listings) -> bool:
-        return is_confirmed_quorum(stores, select_holders(listings, name))
+        return is_confirmed_quorum(stores, select_durable_holders(listings))
 
     listings = await stores.gather_results(
         write_and_list, lambda results: has_quorum_of_holders(results) or stores.is_all(results)
     )
-    holders, is_claim = select_holders(listings, name), not name.endswith(ENTRY_SUFFIX)
+    holders, is_claim = select_durable_holders(listings), not name.endswith(ENTRY_SUFFIX)
     if has_quorum_of_holders(listings):
         # Between the first two listings of a claim, one replica could forget it and be confirmed by the
         # previous leader.
@@ -138,7 +142,9 @@ async def commit_object(
         # restarted replica has acknowledged and lost.
         view = await repeat_listings(stores, listings, start_after)
     else:
-        reasons = "; ".join(map(str, write_errors)) or "the stores acknowledged it, but do not list it"
+        reasons = (
+            "; ".join(map(str, write_errors.values())) or "the stores acknowledged it, but do not list it"
+        )
         raise StoreUnavailableError(f"{stores.prefix}{name} was not stored: {reasons}")
     _require_highest_epoch(name, view.find_highest_epoch())
     return view

@@ -1,6 +1,7 @@
 """The store of one machine: a directory that its processes share."""
 
 import asyncio
+import errno
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,6 +15,8 @@ from splittune.objects.limits import compute_transfer_timeout
 THREAD_COUNT = 16
 _BULK_TIMEOUT_RATIO = 16
 """For operations whose size is not known in advance. A local disk has no failover that they could delay."""
+_DAMAGE_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG)
+"""A bad sector, and a wrong checksum of the file system."""
 
 Result = TypeVar("Result")
 
@@ -29,7 +32,7 @@ class DirectoryStore:
         await self._run_in_thread(lambda: self._directory.write_object(name, sealed), timeout_seconds)
 
     async def get_object(self, name: str) -> bytes | None:
-        return await self._run_in_thread(lambda: self._directory.read_object(name))
+        return await self._run_in_thread(lambda: self._read_undamaged_object(name))
 
     async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
         return Listing(
@@ -44,6 +47,14 @@ class DirectoryStore:
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False)
+
+    def _read_undamaged_object(self, name: str) -> bytes | None:
+        try:
+            return self._directory.read_object(name)
+        except OSError as error:
+            if error.errno not in _DAMAGE_ERROR_NUMBERS:
+                raise
+            return None
 
     async def _run_in_thread(self, operation: Callable[[], Result], timeout_seconds: float = 0.0) -> Result:
         timeout_seconds = timeout_seconds or _BULK_TIMEOUT_RATIO * self._timeout_seconds

@@ -33,6 +33,7 @@ class ObjectDirectory:
         """Without `create`, a missing `path` is not created: it may be a volume that is not mounted."""
         self.path = path
         self._may_create = create
+        self._is_writer = False
         self._durable_directories: set[Path] = set()
         self._durable_names: set[str] = set()
 
@@ -46,7 +47,7 @@ class ObjectDirectory:
 
     def write_object(self, name: str, content: bytes | bytearray) -> None:
         """Return once the file, and each directory entry that leads to it, is on the disk."""
-        path = self.get_path(name)
+        path, self._is_writer = self.get_path(name), True
         try:
             self._replace_file(path, content)
         except FileNotFoundError:
@@ -131,8 +132,10 @@ class ObjectDirectory:
             try:
                 sync_directory(directory)
             except OSError as error:
-                # A backup may be on a read-only file system, and a partition may have been deleted.
-                if error.errno not in (errno.EROFS, errno.EINVAL, errno.ENOENT):
+                # A partition may have been deleted, and a backup's file system may have no fsync. EROFS
+                # follows a disk error. A process that only reads acknowledges nothing, so it may continue.
+                is_readable = error.errno == errno.EROFS and not self._is_writer
+                if not is_readable and error.errno not in (errno.EINVAL, errno.ENOENT):
                     raise
         self._remember_durable_names(names)
 
