@@ -149,7 +149,7 @@ def test_withdrawal_erases_the_state_and_the_references(phone):
         "unrelated.txt",
         "splittune-phone.db",
         "splittune-phone.db-journal",
-        "splittune-created",
+        "splittune-stamp",
         "splittune-withdrawn",
     }
     assert not phone.list_shard_references(phone_id)

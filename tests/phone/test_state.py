@@ -218,7 +218,7 @@ def test_directory_of_an_unrelated_run_is_refused_before_any_erasure(phone):
 
 def test_directory_of_a_later_release_is_refused(phone):
     phone.train(["hello there"], max_bytes=0)
-    (phone.directory / MARKER_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 4}))
+    (phone.directory / MARKER_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 5}))
     with pytest.raises(ConfigurationError, match="upgrade splittune"):
         phone.train([])
     assert phone.has_text_on_disk("hello there")

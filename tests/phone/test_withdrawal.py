@@ -144,6 +144,6 @@ def test_power_loss_after_a_withdrawal_cannot_restore_the_state(phone, phone_id,
     assert call_withdrawal(phone)
     assert [
         name.endswith(".pending")
-        for name in durable_entries[-1] - {"splittune-created"}
+        for name in durable_entries[-1] - {"splittune-stamp"}
         if DATABASE_FILE_NAME not in name
     ] == [True]

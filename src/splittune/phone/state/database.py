@@ -148,6 +148,7 @@ class Database:
             connection.execute("BEGIN IMMEDIATE")
             if self.is_empty:
                 connection.execute("CREATE TABLE records (name, key, checksum, content, UNIQUE (name, key))")
+            if self._version != STATE_FORMAT_VERSION:
                 connection.execute(f"PRAGMA user_version={STATE_FORMAT_VERSION}")
             # Deletions come first, because they free pages.
             for (name, key), record in sorted(self._staged.items(), key=lambda item: item[1] is not None):

@@ -14,12 +14,14 @@ from splittune.files import DECODE_ERRORS, replace_file
 from splittune.phone.history import FORMER_HISTORIES_DIRECTORY_NAME, HISTORY_FILE_NAME
 from splittune.phone.storage import build_foreign_path_error
 
-STATE_FORMAT_VERSION = 3
+STATE_FORMAT_VERSION = 4
+_MARKER_FORMAT_VERSIONS = (3, STATE_FORMAT_VERSION)
+"""A marker of format 3 has no `message_secret` or `deployment_id`."""
 DATABASE_FILE_NAME = "splittune-phone.db"
 LOST_DATABASE_FILE_NAME = "splittune-phone.lost"
 MARKER_FILE_NAME = "snapshot.msgpack"
 """Has a copy of the identity. Its name and format version make earlier releases refuse the directory."""
-CREATED_FILE_NAME = "splittune-created"
+CREATED_FILE_NAME = "splittune-stamp"
 """An empty file that shows, after a withdrawal, that the directory must have a database."""
 REFERENCES_DIRECTORY_NAME = "references"
 RUNS_DIRECTORY_NAME = "splittune-runs"
@@ -49,9 +51,9 @@ class Marker(msgspec.Struct, kw_only=True):
     message_secret: bytes = b""
     deployment_id: bytes = b""
 
-    def compute_checksum(self) -> int:
+    def compute_checksum(self, format_version: int = STATE_FORMAT_VERSION) -> int:
         content = self.run_id + self.secret + self.message_secret + self.deployment_id
-        return zlib.crc32(content, STATE_FORMAT_VERSION)
+        return zlib.crc32(content, format_version)
 
 
 def write_marker(directory: Path, marker: Marker) -> None:
@@ -61,17 +63,19 @@ def write_marker(directory: Path, marker: Marker) -> None:
 
 
 def read_marker(directory: Path) -> Marker | None:
-    """Return None if the file is missing or corrupt. Of an earlier format, only the version is valid."""
+    """Return None if the file is missing or corrupt. Of an earlier snapshot, only the version is valid."""
     path = directory / MARKER_FILE_NAME
     try:
         marker = msgspec.msgpack.decode(path.read_bytes(), type=Marker)
     except (FileNotFoundError, *DECODE_ERRORS):
         return None
-    if marker.checksum == marker.compute_checksum():
-        return marker if marker.format_version == STATE_FORMAT_VERSION else None
+    for version in _MARKER_FORMAT_VERSIONS:
+        if marker.checksum == marker.compute_checksum(version):
+            is_intact, marker.format_version = marker.format_version == version, STATE_FORMAT_VERSION
+            return marker if is_intact else None
     if marker.format_version > STATE_FORMAT_VERSION:
         raise ConfigurationError(f"{path} has format version {marker.format_version}; upgrade splittune")
-    return marker if marker.format_version < STATE_FORMAT_VERSION else None
+    return marker if marker.format_version < min(_MARKER_FORMAT_VERSIONS) else None
 
 
 def matches_signature(path: Path, signature: bytes) -> bool:

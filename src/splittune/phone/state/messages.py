@@ -73,6 +73,7 @@ class MessageIndex:
         A plain string that gets an ID, or loses it, is recognized by its text.
         """
         digests = {message.key: message.text_digest for message in messages if message.text}
+        self._replace_range_lengths(messages)
         unlisted = {
             key: record
             for key, record in self._list_records()
@@ -165,6 +166,16 @@ class MessageIndex:
         return record.is_trained or bool(
             record.text_digest and pending_batch_ids.isdisjoint(record.batch_ids)
         )
+
+    def _replace_range_lengths(self, messages: Sequence[ListedMessage]) -> None:
+        imported = {key: record for key, record in self._list_records() if record.range_length}
+        listed = {message.key: message for message in messages if message.key in imported}
+        for key, record in imported.items():
+            if key in listed and len(listed[key].text) == record.range_length:
+                record.range_length, record.range_digest = 0, listed[key].text_digest[:RANGE_DIGEST_BYTES]
+                self.set_record(key, record)
+            else:
+                self.set_record(key, MessageRecord(True, is_trained=True))
 
     def _list_records(self) -> list[tuple[bytes, MessageRecord]]:
         return [item for bucket in self._buckets for item in bucket.items()]

@@ -23,6 +23,7 @@ from splittune.phone.state.run import PhoneRun
 from splittune.phone.state.withdrawals import has_withdrawals, read_withdrawals
 from splittune.protocol.manifest import PhoneBundle
 from splittune.references.pages import list_page_ids
+from splittune.upgrade.phone_database import convert_old_records
 
 
 class PhoneState:
@@ -35,11 +36,16 @@ class PhoneState:
         """The app's messages, if this call has them."""
         self.deleted_message_count = 0
         self._marker = files.read_marker(directory)
+        is_converted = convert_old_records(database)
         self.identity = identity = self._read_identity(self._marker)
         self.messages = MessageIndex(database, identity.message_secret)
         self.runs = {run_id: PhoneRun(database, run_id) for run_id in identity.run_ids}
         if any(item.enrolment_key == identity.enrolment_key for item in read_withdrawals(directory).values()):
             self.erase_identity()
+        if is_converted and self.runs:
+            # Earlier releases refuse the new marker. On full storage, a later session writes it.
+            with contextlib.suppress(OSError):
+                self.write_marker()
 
     @property
     def run(self) -> PhoneRun | None:
@@ -73,6 +79,8 @@ class PhoneState:
                 files.archive_history(directory)
             if is_known_run := bundle.run_id in self.runs:
                 run = self.runs[bundle.run_id] = self.runs.pop(bundle.run_id)
+                # Format 3 stored the run's ID, which not every manifest of the deployment lists.
+                identity.deployment_id = bytes.fromhex(bundle.manifest.get_deployment_id())
             else:
                 if not self.runs and self._marker and self._marker.run_id != bundle.run_id:
                     files.delete_run_files(directory)
@@ -292,8 +300,8 @@ class PhoneState:
             # With the same secrets, `join` lists the phone's saved steps and its checkpoint.
             identity = Identity(
                 secret=marker.secret,
-                message_secret=marker.message_secret,
-                deployment_id=marker.deployment_id,
+                message_secret=marker.message_secret or identity.message_secret,
+                deployment_id=marker.deployment_id or marker.run_id,
                 former_role="train",
             )
             is_lost = True

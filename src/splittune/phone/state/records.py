@@ -57,7 +57,7 @@ class Identity(msgspec.Struct, kw_only=True):
         return hmac.digest(self.secret, purpose, "sha256")
 
 
-class MessageRecord(msgspec.Struct, array_like=True, gc=False):
+class MessageRecord(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     has_id: bool
     """Otherwise the record's key is derived from the text, and the record ends with the run."""
     text_digest: bytes = b""
@@ -72,6 +72,8 @@ class MessageRecord(msgspec.Struct, array_like=True, gc=False):
     """The start of the digest of the text to which the ranges refer. An edit or a deletion erases it."""
     sort_key: bytes = b""
     """Of the ID, while a run holds the message."""
+    range_length: int = 0
+    """Format 3 stored that text's length. The first list replaces it with `range_digest`."""
 
 
 class BatchText(msgspec.Struct, kw_only=True):
