@@ -180,7 +180,7 @@ def test_reads_write_nothing_and_do_not_disturb_the_leader(objects, open_client)
 
 @pytest.mark.parametrize(
     "record",
-    [encode_value([[99]]), encode_value([events.DeploymentCreated(6)])],
+    [encode_value([[99]]), encode_value([events.DeploymentCreated(7)])],
 )
 def test_record_of_a_newer_release_is_refused(open_client, record):
     writer = open_client()

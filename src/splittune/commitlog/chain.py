@@ -5,6 +5,7 @@ import bisect
 import collections
 import contextlib
 import copy
+import itertools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -30,6 +31,8 @@ from splittune.futures import suppress_exception_log
 
 ENTRY_PREFETCH_COUNT = 32
 PACK_PREFETCH_COUNT = 3
+MAX_UNPACKED_BYTES = 2**26
+"""Only a log that precedes packs has more, until its first leader has packed it."""
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -55,6 +58,12 @@ class Chain(msgspec.Struct):
     @property
     def packed_count(self) -> int:
         return self.next_index - len(self.unpacked_entries)
+
+    @property
+    def has_packing_backlog(self) -> bool:
+        """Whether the unpacked entries are too large for one partial pack or manifest."""
+        sizes = itertools.accumulate(map(len, self.unpacked_entries))
+        return any(size_bytes > MAX_UNPACKED_BYTES for size_bytes in sizes)
 
     def copy(self) -> "Chain":
         return Chain(*map(copy.copy, msgspec.structs.astuple(self)))
@@ -83,7 +92,7 @@ class Chain(msgspec.Struct):
         update_names(self.live_blobs, entry.blob_changes)
         update_names(self.lost_names, entry.loss_changes)
         self.lost_names &= self.live_blobs
-        del self.unpacked_entries[: entry.packed_count - self.packed_count]
+        del self.unpacked_entries[: max(entry.packed_count - self.packed_count, 0)]
         self.unpacked_entries.append(encoded.content)
         self.position = encoded.position
 

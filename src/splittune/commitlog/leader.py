@@ -83,7 +83,8 @@ class LogLeader(ChainReader):
 
     @property
     def is_snapshot_due(self) -> bool:
-        return self._replay_size_bytes > self._max_replay_size_bytes and not self._snapshot_lock.locked()
+        is_due = self._replay_size_bytes > self._max_replay_size_bytes
+        return is_due and not (self._snapshot_lock.locked() or self.chain.has_packing_backlog)
 
     @property
     def blob_floor_index(self) -> int:

@@ -70,7 +70,7 @@ class Scrubber:
     async def _write_partial_pack(self) -> None:
         """Copy all unpacked entries in one request, so that a loss need not wait for a pass over them."""
         chain = self._chain
-        if self._copied_count == chain.next_index:
+        if self._copied_count == chain.next_index or chain.has_packing_backlog:
             return
         if not self._has_marker:
             await self._stores.write_object(format_marker_name(self._leader.position.epoch), b"")

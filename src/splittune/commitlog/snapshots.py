@@ -65,7 +65,11 @@ async def use_newest_snapshot(
     # The listing is repeated, because a leader may have replaced the snapshots meanwhile.
     while name := await find_newest_manifest(stores, failed_names):
         try:
-            return await use_snapshot(decode_object(name, await stores.read_object(name), Manifest))
+            manifest = decode_object(name, await stores.read_object(name), Manifest)
+            if manifest.chain.unpacked_entries:
+                return await use_snapshot(manifest)
+            # It precedes packs, so all its entries still have their own objects, and are yet to be packed.
+            failed_names.add(name)
         except StoreUnavailableError as error:
             failed_names.add(name)
             outage = outage if isinstance(error, ObjectLostError) else error

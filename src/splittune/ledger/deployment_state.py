@@ -22,6 +22,8 @@ class DeploymentSummary(msgspec.Struct):
     revoked_count: int = 0
     """Without the withdrawn phones."""
     withdrawn_count: int = 0
+    format_5_run_id: bytes = b""
+    """The only run, while the log's last record has format 5."""
 
 
 class DeploymentState:

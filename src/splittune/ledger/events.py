@@ -19,8 +19,8 @@ from splittune.ledger.records import (
 )
 from splittune.ledger.rotations import Rotation
 
-FORMAT_VERSION = 5
-"""Versions 1 to 4 were SQL schemas."""
+FORMAT_VERSION = 6
+"""Versions 1 to 4 were SQL schemas. `format_5.py` reads version 5."""
 
 
 class Row(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -258,6 +258,8 @@ class FilePartSaved(Event, tag=38, frozen=True):
 
 
 class DeploymentCreated(Event, tag=39, frozen=True):
+    """It also ends the records of format 5, and stops the release that wrote them."""
+
     format_version: int
 
 

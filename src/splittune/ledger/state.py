@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from splittune.errors import ConfigurationError, RunNotFoundError
-from splittune.ledger import events
+from splittune.ledger import events, format_5
 from splittune.ledger.deployment_state import DeploymentState, DeploymentSummary
 from splittune.ledger.encoding import create_decoder, decode_value, encode_value
 from splittune.ledger.events import FORMAT_VERSION, AnyEvent
@@ -75,12 +75,18 @@ class LedgerState:
         self.changes.added_blobs += filter(None, names)
 
     def record_event(self, event: AnyEvent, run_id: bytes = b"") -> None:
+        self.end_format_5()
         changes = self.changes
         if run_id and run_id != changes.run_id:
             changes.run_id = run_id
             changes.events.append(events.RunSelected(run_id))
         changes.events.append(event)
         changes.removed_blobs += self._apply_event(event, run_id)
+
+    def end_format_5(self) -> None:
+        if self.deployment.summary.format_5_run_id:
+            self.deployment.summary.format_5_run_id = b""
+            self.record_event(events.DeploymentCreated(FORMAT_VERSION))
 
     def change_status(self, **fields: Any) -> None:
         status = msgspec.structs.replace(self.deployment.status, **fields)
@@ -91,7 +97,7 @@ class LedgerState:
         self.changes = Changes()
 
     def apply_record(self, record: bytes) -> None:
-        for run_id, event in iterate_events(record):
+        for run_id, event in iterate_events(record, self.deployment):
             self._apply_event(event, run_id)
 
     def cut_snapshot(self) -> Iterator[bytes]:
@@ -152,13 +158,21 @@ class LedgerState:
         return [names.pop(digest) for digest in sorted(set(names).difference(*files))]
 
 
-def iterate_events(record: bytes) -> Iterator[tuple[bytes, AnyEvent]]:
-    """Yield each event with the ID of the selected run."""
+def iterate_events(record: bytes, deployment: DeploymentState) -> Iterator[tuple[bytes, AnyEvent]]:
+    """Yield each event with the ID of the selected run. It maintains `format_5_run_id` of `deployment`."""
+    run_id = deployment.summary.format_5_run_id
+    if run_id and (converted := format_5.convert_record(record, deployment)):
+        yield from ((run_id, event) for event in converted)
+        return
     try:
         decoded = decode_record(record)
     except msgspec.ValidationError as error:
-        raise _build_format_error(error) from None
-    run_id = b""
+        if run_id or not (run_id := format_5.find_created_run(record)):
+            raise _build_format_error(error) from None
+        deployment.summary.format_5_run_id = run_id
+        yield from iterate_events(record, deployment)
+        return
+    run_id = deployment.summary.format_5_run_id = b""
     for event in decoded:
         if isinstance(event, events.RunSelected):
             run_id = event.run_id

@@ -9,6 +9,7 @@ from typing import IO
 
 import msgspec
 
+from splittune.ledger.deployment_state import DeploymentState, DeploymentSummary
 from splittune.ledger.encoding import decode_value, encode_value
 from splittune.ledger.events import UpdateRow, UpdatesSaved
 from splittune.ledger.records import ShardUpdateRecord, Stream, UpdateRecord
@@ -64,8 +65,10 @@ def sort_update_rows(records: Iterable[bytes], run_id: bytes) -> Iterator[PhoneR
 
 
 def _iterate_saved_updates(records: Iterable[bytes], run_id: bytes) -> Iterator[UpdatesSaved]:
+    deployment = DeploymentState(DeploymentSummary())
     for record in records:
-        for event_run_id, event in iterate_events(record) if run_id in record else ():
+        may_concern_run = run_id in record or deployment.summary.format_5_run_id
+        for event_run_id, event in iterate_events(record, deployment) if may_concern_run else ():
             if isinstance(event, UpdatesSaved) and event_run_id == run_id:
                 yield event
 

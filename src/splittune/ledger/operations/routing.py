@@ -10,13 +10,15 @@ from splittune.ledger.state import LedgerState
 
 Result = TypeVar("Result")
 
+_CLOSED_STORE_FUNCTIONS = (deployment.set_moved_to, deployment.read_moved_to, LedgerState.end_format_5)
+
 
 def call_on_state(
     state: LedgerState, function: Callable[..., Result], run_id: bytes, args: Sequence[Any]
 ) -> Result:
     """A function that is no operation takes the run if there is a `run_id`, and else the whole state."""
     moved_to = state.deployment.status.moved_to
-    if moved_to and function not in (deployment.set_moved_to, deployment.read_moved_to):
+    if moved_to and function not in _CLOSED_STORE_FUNCTIONS:
         raise StoreUnavailableError(
             f"the run has moved to {moved_to}; use the server/ directory that `admin set-store` wrote"
         )

@@ -1,0 +1,22 @@
+# No store or backup of 72c04c1f opened
+
+Found by two models as testers. Every command and the aggregator exited with "this release reads ledger format 5, but not this store".
+
+## Cause
+
+The change to many runs altered the events and the snapshots, and kept the format's number. Some rows would have decoded wrongly instead of failing: `owns_token` as `is_revoked`, and `moved_to` as `is_archived`.
+The log's own manifests changed too. One of 72c04c1f lists no unpacked entries, so all entries before it would have passed for packed, and the collector would have deleted their only copies.
+
+## Fix
+
+The format is now 6. `ledger/format_5.py` converts the earlier records as they are read. The first leader of this release appends `DeploymentCreated`, which ends them, and stops any aggregator of 72c04c1f.
+
+| Option | Why not, or why |
+| --- | --- |
+| Import into a new log, as from SQL | Watermarks name positions of the old log, so each would halt the run, and ignoring them would let an old copy pass. Each backup would need its own import. |
+| Convert the snapshots too | The entries before a snapshot would be a third kind, neither packed nor in memory, which the collector, the scrubber and every copy would have to know. |
+| **Ignore the snapshots, and replay the log** | Chosen. 72c04c1f deleted no entry. The first leader packs them all, and then writes a snapshot. |
+
+The cost is that each process reads the whole log into memory until then. A log that had already lost an entry before its newest snapshot does not open until `restore` puts that back.
+
+Tests: `tests/upgrade/test_format_5.py`, on stores, a backup and a watermark that 72c04c1f wrote.
