@@ -12,9 +12,10 @@ from splittune.ledger.rotations import Rotation, SecretKind
 from splittune.objects.cache import CACHE_DIRECTORY_NAME
 from splittune.phone.history import ReceiptEvent, RefusalEvent
 from splittune.rpc.watermark import WATERMARK_FILE_NAME, read_watermark
+from splittune.shard.deployment_tracker import DeploymentTracker
 from tests.cluster_harness import run_command
 from tests.faults.cluster import FaultCluster
-from tests.faults.processes import ROLLBACK_EXIT_CODE
+from tests.faults.processes import ROLLBACK_EXIT_CODE, serve_shard
 from tests.ledger.fixtures import delete_partial_packs
 
 EXIT_CODES = (None, 0, ROLLBACK_EXIT_CODE)
@@ -179,6 +180,35 @@ def test_run_continues_once_its_store_returns_intact(tmp_path, old_copy_is_mount
         replace_store(cluster, intact_path)
         if old_copy_is_mounted:
             cluster.start_servers()
+        cluster.wait_for_leader()
+        cluster.start_phone(0)
+        cluster.finish_and_check()
+
+
+def serve_shard_with_stale_halt(*arguments):
+    """While halted, the shard renews its lease only on demand."""
+    wait_for_next_renewal = DeploymentTracker._wait_for_next_renewal
+
+    async def wait_for_demand(tracker, start_time):
+        if tracker.halt_reason:
+            await tracker._refresh_requested.wait()
+        await wait_for_next_renewal(tracker, start_time)
+
+    DeploymentTracker._wait_for_next_renewal = wait_for_demand
+    serve_shard(*arguments)
+
+
+def test_phone_that_precedes_the_first_renewal_on_a_returned_store_is_served(tmp_path):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1) as cluster:
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_for_phones()
+        (tmp_path / "empty").mkdir()
+        stop_servers(cluster, ["shard", "aggregator"])
+        intact_path = replace_store(cluster, tmp_path / "empty").rename(tmp_path / "intact")
+        cluster.start_shard(0, serve_shard_with_stale_halt)
+        cluster.wait_until(lambda: "ledger_rollback" in (tmp_path / "logs" / "shard-0.log").read_text())
+        replace_store(cluster, intact_path)
+        cluster.start_aggregator(0)
         cluster.wait_for_leader()
         cluster.start_phone(0)
         cluster.finish_and_check()

@@ -80,6 +80,20 @@ def test_rebalanced_phone_keeps_its_shard_if_the_target_is_silent(silent_names, 
     assert list_joins(refusal, silent_names) == expected_joins
 
 
+def test_shard_that_has_just_refused_is_reported_also_after_a_refusal_of_another():
+    reported_urls = []
+
+    async def answer_join(url, preferred_shard_id, unusable_urls):
+        reported_urls.extend(unusable_urls)
+        return JoinReply([ShardAddress("b1", url)], None)
+
+    selector = ShardSelector((), None)
+    for name in ("a2", "a1"):
+        selector.record_failure(URLS[name], RefusalError(RefusalCode.STORE_UNAVAILABLE))
+    asyncio.run(selector.ask_shards([ShardAddress(*item) for item in URLS.items()], answer_join))
+    assert reported_urls == [URLS["a1"]]
+
+
 def test_shard_of_an_earlier_release_is_named_as_the_cause():
     with pytest.raises(SplittuneError, match="without wire protocol 4 must be upgraded") as caught:
         decode_reply(404, b"404: Not Found", JoinReply)

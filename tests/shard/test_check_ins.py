@@ -1,6 +1,7 @@
 """A check-in gets its answer while the leader is slow, unless the phone would act on an outdated one."""
 
 import asyncio
+import contextlib
 import dataclasses
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -88,7 +89,9 @@ def create_membership(resume_phone, has_vacancy, is_run_closed):
         "manifest_digest": bytes(32),
         "keyring": SimpleNamespace(derive_phrase_key=bytes, derive_filter_key=bytes),
         "records": SimpleNamespace(resume_phone=resume_phone),
-        "gate": SimpleNamespace(tracker=tracker, is_run_closed=is_run_closed),
+        "gate": SimpleNamespace(
+            tracker=tracker, is_run_closed=is_run_closed, require_store_contact=contextlib.nullcontext
+        ),
         "router": SimpleNamespace(choose_shards=lambda *_: [ShardAddress("a", "https://a.test")]),
         "admission": SimpleNamespace(has_vacancy=lambda _: has_vacancy, defer_phone=lambda _: DEFERRAL),
     }

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import dataclasses
 import random
 from collections import Counter
@@ -149,6 +150,7 @@ def test_saturated_shard_refuses_the_next_step_of_a_phone_with_a_step_in_flight(
     leases = build_leases([1000, 0])
     fields = {field.name: AsyncMock() for field in dataclasses.fields(GrantService)}
     fields["gate"].tracker.shards = leases
+    fields["gate"].require_store_contact = contextlib.nullcontext
     fields |= {
         "admission": Mock(is_saturated=True),
         "attempts": Mock(has_phone=lambda _: True),

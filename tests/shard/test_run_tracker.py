@@ -10,9 +10,9 @@ from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations.lifecycle import read_run_constants
 from splittune.ledger.records import RunState, Stream
-from splittune.protocol.aggregation import RunReport
+from splittune.protocol.aggregation import RENEW_SHARD, RunReport
 from splittune.rpc.commands import open_command_ledger
-from splittune.shard import deployment_tracker
+from splittune.shard import deployment_tracker, store_client
 from splittune.shard.deployment_tracker import DeploymentTracker
 from splittune.shard.drain import DrainState
 from splittune.shard.lease import LeaseHolder
@@ -129,6 +129,35 @@ def test_shard_reads_all_revocations_in_pages_before_it_serves(access, monkeypat
 
     run_scenario(access, scenario, phone_ids.extend)
     assert phone_ids == list(PHONE_IDS[:5])
+
+
+def test_revocation_is_read_while_phones_fill_the_queue_of_calls(access):
+    async def scenario(servers, tracker):
+        servers.store._queue.pending_count = store_client.MAX_PENDING_CALLS
+        await servers.leader.call_operation(Ledger.withdraw_phone, b"", PHONE_IDS[0])
+        await wait_for_condition(lambda: PHONE_IDS[0] in tracker.deployment.revoked_phone_ids)
+
+    run_scenario(access, scenario)
+
+
+def test_renewal_whose_connection_is_lost_is_repeated_before_its_timeout(access):
+    async def scenario(servers, tracker):
+        send_request = servers.leader.transport.send_request
+        request_lost = asyncio.Event()
+
+        async def lose_one_renewal(contact, path, *arguments, **options):
+            follows_fast_renewal = tracker.deployment._was_renewal_fast
+            if path == RENEW_SHARD.path and follows_fast_renewal and not request_lost.is_set():
+                request_lost.set()
+                await asyncio.Future()
+            return await send_request(contact, path, *arguments, **options)
+
+        servers.leader.transport.send_request = lose_one_renewal
+        async with asyncio.timeout(60):
+            await request_lost.wait()
+            await tracker.refresh_view()
+
+    run_scenario(access, scenario)
 
 
 def test_halt_whose_write_fails_is_repeated(access):

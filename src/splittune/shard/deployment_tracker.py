@@ -10,7 +10,14 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from splittune.errors import LedgerRollbackError, RefusalCode, RefusalError, StoreUnavailableError
+from splittune.errors import (
+    LedgerRollbackError,
+    RefusalCode,
+    RefusalError,
+    SplittuneError,
+    StoreUnavailableError,
+)
+from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import DeploymentView, RunState, RunView
 from splittune.ledger.rotations import Rotation
@@ -29,6 +36,8 @@ MAX_FLEET_REFRESHES_PER_SECOND = 200
 MIN_REFRESH_SECONDS = 0.02
 """Between two renewals that `refresh_view` requests."""
 MAX_VIEW_AGE_SECONDS = 4.0
+SLOW_RENEWAL_SECONDS = 1.5
+"""After this time without a reply, a renewal is sent again, since its connection may be lost."""
 REVOCATION_PAGE_SIZE = 10_000
 
 logger = logging.getLogger(__name__)
@@ -49,6 +58,8 @@ class DeploymentTracker:
     ) -> None:
         self.shard_id = shard_id
         self.store = store
+        self._renewal_store = StoreClient(store.leader)
+        """Phones' requests cannot fill its queue."""
         self.aggregators = aggregators
         self._watermark = store.leader.transport.watermark
         self.revoked_phone_ids = self._watermark.revoked_phone_ids
@@ -62,6 +73,7 @@ class DeploymentTracker:
         self._revocation_count = 0
         self._view_time = -math.inf
         """When the last successful renewal began."""
+        self._was_renewal_fast = False
         self._halt_reason: str | None = None
         self._lost_log_reason: str | None = None
         """Why no aggregator can load the log. Unlike a halt, this ends if the store returns intact."""
@@ -116,6 +128,15 @@ class DeploymentTracker:
                 async with asyncio.timeout(self._view_time + MAX_VIEW_AGE_SECONDS - time.monotonic()):
                     await self.wait_for_renewal()
 
+    async def recheck_halt(self) -> None:
+        """Wait for a renewal before a halt refuses a request. That refusal is fatal, and a halt can end."""
+        call_time = time.monotonic()
+        self._refresh_requested.set()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_VIEW_AGE_SECONDS):
+                while self._view_time <= call_time:
+                    await self.wait_for_renewal()
+
     async def halt_deployment(self, reason: str) -> NoReturn:
         if self._halt_reason is None:
             logger.error("ledger_rollback: %s", reason)
@@ -141,10 +162,14 @@ class DeploymentTracker:
                 if not has_failed:
                     logger.warning("no contact with the ledger: %s", error)
                 has_failed = True
+                if isinstance(error, StoreUnavailableError):
+                    # The leader's client raises LedgerRollbackError until it has found a leader.
+                    self._lost_log_reason = None
             except LedgerRollbackError as error:
                 if self._lost_log_reason is None:
                     logger.error("ledger_rollback: %s", error)
                 self._lost_log_reason = str(error)
+            self._was_renewal_fast = not has_failed and time.monotonic() < start_time + SLOW_RENEWAL_SECONDS
             self.outage.update_outage()
             self._renewed.set()
             self._renewed.clear()
@@ -164,7 +189,7 @@ class DeploymentTracker:
         leader = self.store.leader
         if report is not None:
             report = replace(report, membership_number=self.shard_list.membership_number)
-        renewal = await leader.call_method(aggregation.RENEW_SHARD, report, MAX_VIEW_AGE_SECONDS)
+        renewal = await self._send_renewal(report)
         view, membership = renewal.view, renewal.membership
         self.shard_list.apply_membership(membership, renewal.run_shards)
         # A halted log's leader advances no watermark, so followers may refuse to relay this shard's calls.
@@ -179,7 +204,7 @@ class DeploymentTracker:
             self._reset_revocations()
         if self._halt_reason is not None and not view.halt_reason:
             # The write in `halt_deployment` has failed, and the other shards still serve.
-            await self.store.call_ledger(Ledger.halt_deployment, self._halt_reason)
+            await self._renewal_store.call_ledger(Ledger.halt_deployment, self._halt_reason)
         # A halted deployment's store may lack rotations, whose retired secrets must stay retired.
         if len(view.rotations) > len(self._rotations):
             self._rotations = view.rotations
@@ -187,10 +212,33 @@ class DeploymentTracker:
         while view.revocation_count > self._revocation_count:
             await self._apply_revocations()
         if self._unlisted_phone_ids:
-            await self.store.call_ledger(Ledger.restore_withdrawals, sorted(self._unlisted_phone_ids))
+            await self._renewal_store.call_ledger(
+                Ledger.restore_withdrawals, sorted(self._unlisted_phone_ids)
+            )
             self._unlisted_phone_ids = set()
         self.view, self._view_time = view, start_time
         return renewal
+
+    async def _send_renewal(self, report: ShardReport | None) -> Renewal:
+        """A leader that is new, or was already slow, gets no second copy, which may cost it a handshake."""
+        leader, contact = self.store.leader, self.store.leader.leader
+        renewals: list[Renewal] = []
+
+        async def send_first_copy() -> None:
+            renewals.append(await leader.call_method(aggregation.RENEW_SHARD, report, MAX_VIEW_AGE_SECONDS))
+
+        async def send_second_copy() -> None:
+            await asyncio.sleep(SLOW_RENEWAL_SECONDS)
+            if self._was_renewal_fast and contact is not None and contact == leader.leader:
+                with contextlib.suppress(SplittuneError):
+                    renewals.append(
+                        await leader.transport.call_method(contact, aggregation.RENEW_SHARD, report)
+                    )
+                    return
+            await asyncio.Future()
+
+        await run_until_first_ends(send_first_copy(), send_second_copy())
+        return renewals[0]
 
     def _adopt_generation(self, view: DeploymentView) -> None:
         """The operator has accepted the log as it is, after a loss."""
@@ -204,7 +252,9 @@ class DeploymentTracker:
 
     async def _apply_revocations(self) -> None:
         start_index = self._revocation_count
-        entries = await self.store.call_ledger(Ledger.list_revocations, start_index, REVOCATION_PAGE_SIZE)
+        entries = await self._renewal_store.call_ledger(
+            Ledger.list_revocations, start_index, REVOCATION_PAGE_SIZE
+        )
         if not entries:
             raise StoreUnavailableError(f"the ledger has no revocation {start_index}")
         revoked_ids = {entry.phone_id for entry in entries if entry.is_revoked}

@@ -22,6 +22,8 @@ from splittune.training.round_plan import RoundPlan, plan_rounds
 from splittune.training.traffic_plan import TrafficPlanner
 
 CONTACT_CHECK_INTERVAL_SECONDS = 0.1
+MIN_STORE_WAIT_SECONDS = 2.0
+"""A request has this long also without a recent view, which a shard lacks for a moment after a pause."""
 
 logger = logging.getLogger(__name__)
 
@@ -114,7 +116,7 @@ class RunGate:
     async def require_store_contact(self, min_seconds: float = 0.0) -> AsyncIterator[None]:
         """Cancel the body with `store_unavailable` once the view expires, so that its phone can fail over.
 
-        The body has at least `min_seconds`. Without them, it is also cancelled if the shard is excluded.
+        The body has at least `min_seconds`. Without them, a halt or the shard's exclusion also cancels it.
         """
         if not min_seconds:
             self.tracker.require_current()
@@ -141,9 +143,9 @@ class RunGate:
                     )
                 self._is_excluded = self.tracker.is_excluded
                 self.outage.update_outage()
-                if not self.tracker.is_current:
+                if not self.tracker.deployment.has_recent_view:
                     self._cancel_waits(time.monotonic())
-                elif self._is_excluded:
+                elif self._is_excluded or not self.tracker.is_current:
                     self._cancel_waits(0.0)
         finally:
             self._cancel_waits(math.inf)

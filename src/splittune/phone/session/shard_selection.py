@@ -63,9 +63,9 @@ class ShardSelector:
             urls.remove(url)
             if len(refusals) > MAX_IGNORED_HINT_COUNT:
                 await asyncio.sleep(min(refusals[-1].retry_after_seconds, MIN_BACKOFF_SECONDS))
-            # If several shards lost the store, it was down for all, which is no reason to change shards.
-            cut_off_urls = _list_recent_urls(self._cut_off_times)
-            unusable_urls = {*failed_urls, *(cut_off_urls if len(cut_off_urls) == 1 else ())} - {url}
+            # An earlier refusal may stem from an outage of all shards, which is no reason to change shards.
+            cut_off_urls = sorted(_list_recent_urls(self._cut_off_times), key=self._cut_off_times.__getitem__)
+            unusable_urls = {*failed_urls, *cut_off_urls[-1:]} - {url}
             preferred = target if target and url == target.url else next(iter(shards), None)
             try:
                 return await send_join(url, preferred.shard_id if preferred else None, tuple(unusable_urls))

@@ -20,7 +20,12 @@ from splittune.errors import (
 from splittune.locales import LOCALE_PATTERN, normalize_locale
 from splittune.model.batch import build_token_batch
 from splittune.phone.client.byte_budget import MIN_REPLY_BYTES
-from splittune.phone.client.retry_policy import REQUEST_ERRORS, is_fatal_for_join, requires_join
+from splittune.phone.client.retry_policy import (
+    REQUEST_ERRORS,
+    is_fatal_for_join,
+    is_shard_failure,
+    requires_join,
+)
 from splittune.phone.client.stopping import StopEvent, wait_for_future
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import Sample
@@ -225,7 +230,8 @@ class TrainingSession:
                 while self._outbox.unsent_update_count:
                     await self._outbox.send_update()
             except REQUEST_ERRORS as error:
-                if isinstance(error, ShardUnreachableError) and error.is_timeout:
+                is_silent = isinstance(error, ShardUnreachableError) and error.is_timeout
+                if is_silent or (isinstance(error, RefusalError) and is_shard_failure(error)):
                     self._membership.record_failure(error)
                     return
         while self._membership.is_joined and not self._progress.is_run_closed:

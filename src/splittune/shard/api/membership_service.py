@@ -28,7 +28,7 @@ from splittune.shard.admission.service import Admission
 from splittune.shard.api.held_records import RecordChecker
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.routing import FALLBACK_SHARD_COUNT, Router
-from splittune.shard.run_gate import RunGate
+from splittune.shard.run_gate import MIN_STORE_WAIT_SECONDS, RunGate
 from splittune.shard.step.references import StepReferences
 from splittune.shard.step.updates import UpdateService
 from splittune.shard.store_client import StoreClient
@@ -58,11 +58,15 @@ class MembershipService:
 
         With `request.enrolment_key`, enrol it in the run. `enrolment_secret` is None if it has a credential.
         """
-        joining = self._join_run(phone_id, request, enrolment_secret)
+
+        async def join_with_store_contact() -> JoinReply:
+            async with self.gate.require_store_contact(MIN_STORE_WAIT_SECONDS):
+                return await self._join_run(phone_id, request, enrolment_secret)
+
         if not request.is_deferrable or self.admission.has_vacancy(phone_id):
-            return await joining
+            return await join_with_store_contact()
         # The task outlasts a deferral, because the run's schedule must count the phone's plan.
-        task = suppress_exception_log(asyncio.create_task(joining))
+        task = suppress_exception_log(asyncio.create_task(join_with_store_contact()))
         await asyncio.wait([task], timeout=MAX_DEFERRABLE_JOIN_SECONDS)
         if not (task.done() or self.gate.is_run_closed):
             raise self.admission.defer_phone(request.planned_token_count)

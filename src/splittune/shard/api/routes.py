@@ -68,6 +68,7 @@ class HttpApi:
         key = (request.headers.get("Authorization", ""), request.path.rpartition(f"{run_id}/")[2])
         self._pending_counts[key] += 1
         try:
+            await self._recheck_halt()
             if run := self.find_run(bytes.fromhex(run_id)):
                 return await run.answer_request(request)
             return await self.writer.build_response(self._refuse_unserved_run, request)
@@ -75,6 +76,10 @@ class HttpApi:
             self._pending_counts[key] -= 1
             if not self._pending_counts[key]:
                 del self._pending_counts[key]
+
+    async def _recheck_halt(self) -> None:
+        if self.deployment.tracker.halt_reason:
+            await self.deployment.tracker.recheck_halt()
 
     async def _refuse_unserved_run(self, request: web.Request) -> Message:
         await self.authenticator.identify_phone(request)
@@ -95,6 +100,7 @@ class HttpApi:
         )
 
     async def _handle_runs(self, request: web.Request) -> Message:
+        await self._recheck_halt()
         phone_id = await self.authenticator.identify_phone(request)
         async with (
             self.reader.receive_anonymous_message(request, RunsRequest)
@@ -105,6 +111,7 @@ class HttpApi:
             return await self.deployment.list_runs(proven_id, message.held_runs, get_token(request))
 
     async def _handle_withdraw(self, request: web.Request) -> Message:
+        await self._recheck_halt()
         if await self.authenticator.identify_phone(request) is not None:
             raise RefusalError(RefusalCode.UNAUTHORIZED, "the token of `withdraw` is the enrolment secret")
         async with self.reader.receive_anonymous_message(request, WithdrawRequest) as message:

@@ -30,6 +30,7 @@ from splittune.shard.api.membership_service import MembershipService
 from splittune.shard.api.request_reader import RequestReader, get_body_size, read_body, watch_connection
 from splittune.shard.api.response_writer import Handler, ResponseWriter
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY, TrafficMeter
+from splittune.shard.run_gate import MIN_STORE_WAIT_SECONDS
 from splittune.shard.step.attempts import RequestName
 from splittune.shard.step.service import StepService
 
@@ -63,6 +64,10 @@ class RunApi:
         if (handler := self._handlers.get(request.match_info["name"])) is None:
             raise web.HTTPNotFound()
         request[TRAFFIC_METER_KEY] = self.traffic
+        tracker = self.membership.gate.tracker
+        if tracker.halt_reason and not tracker.deployment.halt_reason:
+            # `HttpApi` has rechecked a halt of the deployment.
+            await tracker.deployment.recheck_halt()
         return await self.writer.build_response(handler, request)
 
     @functools.cached_property
@@ -120,6 +125,7 @@ class RunApi:
     async def _handle_check(self, request: web.Request) -> Message:
         self.authenticator.authenticate_phone(request)
         self.membership.gate.require_future_steps()
+        self.membership.gate.tracker.require_current()
         return Message()
 
     async def _handle_admit(self, request: web.Request) -> Message:
@@ -154,7 +160,10 @@ class RunApi:
 
     async def _handle_phone_route(self, route: PhoneRoute, request: web.Request) -> Message:
         phone_id = self.authenticator.authenticate_phone(request)
-        async with self.reader.receive_message(
-            request, phone_id, route.request_type, route.payload_bytes
-        ) as message:
+        async with (
+            self.reader.receive_message(
+                request, phone_id, route.request_type, route.payload_bytes
+            ) as message,
+            self.membership.gate.require_store_contact(MIN_STORE_WAIT_SECONDS),
+        ):
             return await route.handler(phone_id, message)

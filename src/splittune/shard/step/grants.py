@@ -26,7 +26,7 @@ from splittune.shard.admission.service import Admission
 from splittune.shard.participation import require_participation
 from splittune.shard.refusals import build_refusal_message
 from splittune.shard.routing import Router
-from splittune.shard.run_gate import RunGate
+from splittune.shard.run_gate import MIN_STORE_WAIT_SECONDS, RunGate
 from splittune.shard.step.adapter_sync import SyncEncoder
 from splittune.shard.step.attempts import Attempt, AttemptTable
 from splittune.shard.step.references import StepReferences
@@ -84,43 +84,16 @@ class GrantService:
         admitted: list[Attempt] = []
         refusal = None
         try:
-            await self.references.delete_batches(phone_id, request.dropped_batch_ids)
-            if not (request.is_displaced or self.admission.has_vacancy(phone_id)):
-                self.gate.require_open_run()
-                raise self.admission.defer_phone(request.remaining_token_count)
-            if request.last_receipt is not None:
-                self.signer.verify_receipt(Stream.SHARD, phone_id, request.last_receipt)
-            await self.gate.confirm_versions(request)
-            if may_wait:
-                self._rebalance_phone(phone_id, request)
-            remaining_token_count = request.remaining_token_count
-            planned_step_count = request.offers[0].step_index + request.remaining_step_count
-            mean_token_count = remaining_token_count / (request.remaining_step_count or math.inf)
-            for offer in request.offers:
-                await self.references.delete_replaced_pages(phone_id, offer)
-                context = await self._build_context(phone_id, offer, planned_step_count)
-                remaining_token_count = max(remaining_token_count - context.layout.token_count, 0)
-                slot = Slot(
-                    phone_id=phone_id,
-                    token_count=context.layout.token_count,
-                    remaining_token_count=remaining_token_count,
-                    remaining_step_count=max(request.remaining_step_count - len(admitted) - 1, 0),
-                    sends_keyframes=context.reference.version == 0,
-                    fallback_keyframe_bytes=self._estimate_fallback_bytes(context),
-                    is_displaced=request.is_displaced,
-                    precedes_retry=request.interrupted_step_count > len(admitted) + 1,
-                )
-                attempt = Attempt(
-                    phone_id=phone_id,
-                    offer=offer,
-                    context=context,
-                    slot=slot,
-                    planned_token_count=planned_step_count * mean_token_count,
-                    held_receipt=request.last_receipt,
-                    is_connected=is_connected,
-                )
-                await self._admit_attempt(attempt, may_wait=may_wait and not admitted)
-                admitted.append(attempt)
+            async with self.gate.require_store_contact(MIN_STORE_WAIT_SECONDS):
+                await self.references.delete_batches(phone_id, request.dropped_batch_ids)
+                if not (request.is_displaced or self.admission.has_vacancy(phone_id)):
+                    self.gate.require_open_run()
+                    raise self.admission.defer_phone(request.remaining_token_count)
+                if request.last_receipt is not None:
+                    self.signer.verify_receipt(Stream.SHARD, phone_id, request.last_receipt)
+                await self.gate.confirm_versions(request)
+            async with self.gate.require_store_contact():
+                await self._admit_offers(phone_id, request, is_connected, admitted, may_wait=may_wait)
         except (RefusalError, FrameError) as error:
             refusal = build_refusal_message(error)
         if not admitted:
@@ -156,6 +129,47 @@ class GrantService:
             *self.admission.sample_phone_counts(),
             self.gate.tracker.view.progress,
         )
+
+    async def _admit_offers(
+        self,
+        phone_id: bytes,
+        request: AdmitRequest,
+        is_connected: Callable[[], bool],
+        admitted: list[Attempt],
+        *,
+        may_wait: bool,
+    ) -> None:
+        """Append each attempt to `admitted`, so that a refusal or a cancellation leaves the earlier ones."""
+        if may_wait:
+            self._rebalance_phone(phone_id, request)
+        remaining_token_count = request.remaining_token_count
+        planned_step_count = request.offers[0].step_index + request.remaining_step_count
+        mean_token_count = remaining_token_count / (request.remaining_step_count or math.inf)
+        for offer in request.offers:
+            await self.references.delete_replaced_pages(phone_id, offer)
+            context = await self._build_context(phone_id, offer, planned_step_count)
+            remaining_token_count = max(remaining_token_count - context.layout.token_count, 0)
+            slot = Slot(
+                phone_id=phone_id,
+                token_count=context.layout.token_count,
+                remaining_token_count=remaining_token_count,
+                remaining_step_count=max(request.remaining_step_count - len(admitted) - 1, 0),
+                sends_keyframes=context.reference.version == 0,
+                fallback_keyframe_bytes=self._estimate_fallback_bytes(context),
+                is_displaced=request.is_displaced,
+                precedes_retry=request.interrupted_step_count > len(admitted) + 1,
+            )
+            attempt = Attempt(
+                phone_id=phone_id,
+                offer=offer,
+                context=context,
+                slot=slot,
+                planned_token_count=planned_step_count * mean_token_count,
+                held_receipt=request.last_receipt,
+                is_connected=is_connected,
+            )
+            await self._admit_attempt(attempt, may_wait=may_wait and not admitted)
+            admitted.append(attempt)
 
     def _estimate_fallback_bytes(self, context: StepContext) -> int:
         """The first link of a reference is about as large as the activation's keyframe, or larger."""
@@ -198,16 +212,15 @@ class GrantService:
 
     async def _admit_attempt(self, attempt: Attempt, *, may_wait: bool) -> None:
         with self.attempts.remove_on_error(attempt):
-            async with self.gate.require_store_contact():
-                await require_participation(
-                    self.settings.training.differential_privacy,
-                    self.gate.tracker,
-                    attempt.phone_id,
-                    attempt.offer.step_index,
-                    attempt.slot.token_count,
-                    self.attempts.has_other_step(attempt),
-                )
-                await self.attempts.add_attempt(attempt, may_wait=may_wait)
+            await require_participation(
+                self.settings.training.differential_privacy,
+                self.gate.tracker,
+                attempt.phone_id,
+                attempt.offer.step_index,
+                attempt.slot.token_count,
+                self.attempts.has_other_step(attempt),
+            )
+            await self.attempts.add_attempt(attempt, may_wait=may_wait)
             # Pages are far larger than a reference, so a waiting or refused offer must not load them.
             if not attempt.context.reference.version:
                 dictionary, attempt.page_mask = await self.references.select_dictionary(

@@ -16,14 +16,12 @@ from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
 from splittune.run.credentials import Signer
 from splittune.shard.refusals import build_refusal_message
-from splittune.shard.run_gate import RunGate
+from splittune.shard.run_gate import MIN_STORE_WAIT_SECONDS, RunGate
 from splittune.shard.step.attempts import Attempt
 from splittune.shard.step.group_commit import GroupCommitter
 from splittune.training.update_weight import WeightedUpdate, weigh_update
 
 MAX_LOSS_PER_TOKEN = 100.0
-MIN_COMMIT_SECONDS = 2.0
-"""A commit has this long also without a recent view, which a shard lacks for a moment after a pause."""
 COUNTER_NAMES = (
     "clipped_updates_total",
     "duplicate_commits_total",
@@ -96,7 +94,7 @@ class UpdateService:
             checkpoint=attempt.checkpoint,
         )
         self.observe_stage(StepStage.BEFORE_COMMIT)
-        async with self.gate.require_store_contact(MIN_COMMIT_SECONDS):
+        async with self.gate.require_store_contact(MIN_STORE_WAIT_SECONDS):
             saved = await self.committer.commit_shard_update(update)
         self._commit_durations.record_duration(time.monotonic() - start_time)
         self.observe_stage(StepStage.COMMITTED)
@@ -132,7 +130,7 @@ class UpdateService:
             weight=weight,
         )
         self.observe_stage(StepStage.BEFORE_PHONE_UPDATE)
-        async with self.gate.require_store_contact(MIN_COMMIT_SECONDS):
+        async with self.gate.require_store_contact(MIN_STORE_WAIT_SECONDS):
             saved = await self.committer.commit_phone_update(update)
         self.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         if saved.attempt_id == request.update_id:
