@@ -19,7 +19,7 @@ from splittune.evaluation.results import read_federated_results
 from splittune.model.export import export_adapter
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.monitoring import METRICS_FILE_NAME
-from splittune.phone.data.batches import Sample, tokenize_messages, unpack_samples
+from splittune.phone.data.batches import Sample, join_messages, tokenize_messages
 from splittune.phone.data.reader import read_messages
 from splittune.phone.history import HISTORY_FILE_NAME, JoinEvent, read_history
 from splittune.phone.session.evaluation import select_evaluated_samples
@@ -45,7 +45,7 @@ def read_evaluated_samples(run: RunDirectory, spec: ModelSpec) -> dict[bytes, li
         )
         samples = tokenize_messages(texts, tokenizer, spec, settings.samples)
         batches[bytes.fromhex(join.phone_id)] = select_evaluated_samples(
-            unpack_samples(samples, spec, settings.samples), settings.evaluation_token_count
+            join_messages(samples, spec), settings.evaluation_token_count
         )
     return batches
 

@@ -17,17 +17,17 @@ import splittune
 from splittune.aggregator.process import create_run_optimizers
 from splittune.cli.main import main
 from splittune.cli.progress import describe_summary
-from splittune.config.data import SampleSettings
 from splittune.config.model import ModelSettings
 from splittune.ledger.records import Stream
 from splittune.model.adapters import initialize_adapters
 from splittune.model.export import export_adapter, load_adapter
-from splittune.model.spec import inspect_model
-from splittune.report.held_out import HeldOutText, build_evaluation_batches
+from splittune.model.spec import inspect_model, load_tokenizer
+from splittune.report.held_out import write_messages
 from splittune.report.records import find_record_files
 from splittune.run.directory import RunDirectory
 from splittune.training.progress import RunProgress
 from tests.cluster_harness import SMALL_SETTINGS, create_messages, write_data_file
+from tests.model.reference import compute_stock_logits, list_labels, load_stock_model
 from tests.tiny_models import create_tiny_model
 
 MARKUP = "<img src=x> {{7*7}} hello"
@@ -366,12 +366,18 @@ def test_phone_that_never_enrolled_is_not_reported(simulation, operator_director
     assert summary["bytes_per_phone_mean"] == simulation.summary.bytes_per_phone_mean
 
 
-def test_held_out_messages_are_not_packed(simulation):
-    messages = {"a": create_messages(30)}
-    batches = build_evaluation_batches(
-        HeldOutText(messages, None), simulation.spec, SampleSettings(pack=True)
-    ).batches
-    assert sum(len(batch.layout.sample_row_counts) for batch in batches) == 30
+def test_long_messages_have_the_perplexity_of_stock_peft(simulation, run_cli, tmp_path):
+    texts = [" ".join(create_messages(20, seed))[:length] for seed, length in enumerate((20, 129, 200, 255))]
+    path = tmp_path / "long.jsonl"
+    write_messages(path, {"a": texts})
+    adapter_directory = simulation.path / "adapter"
+    samples = [[0, *load_tokenizer(simulation.spec).encode(text).ids, 0] for text in texts]
+    logits = compute_stock_logits(load_stock_model(simulation.spec.directory, adapter_directory), samples)
+    expected = torch.nn.functional.cross_entropy(logits, list_labels(samples)).exp().item()
+
+    output = json.loads(run_cli("evaluate", adapter_directory, "--eval-data", path, "--json"))
+
+    assert output["tuned"]["perplexity"] == pytest.approx(expected, rel=1e-4)
 
 
 def test_errors_name_their_cause(simulation, run_cli, tmp_path):

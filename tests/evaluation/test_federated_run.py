@@ -157,6 +157,24 @@ def test_evaluating_phone_keeps_its_role_and_finishes_after_the_run(harness):
     assert (latest.candidate.is_final, latest.phone_count) == (True, 2)
 
 
+def test_evaluating_phone_sends_long_messages_whole(harness, monkeypatch):
+    row_counts = set()
+
+    def record_request(batch_id, sample_row_counts):
+        row_counts.add(sample_row_counts)
+        return EvaluationRequest(batch_id, sample_row_counts)
+
+    monkeypatch.setattr(evaluation, "EvaluationRequest", record_request)
+    messages = ["a" * 199, "b" * 400]
+    splittune.train_phone(harness.runtime, messages, harness.phones_directory / "1", EVALUATING_PHONE)
+    assert row_counts == {(199,)} and harness.ledger.count_evaluation_reports()
+
+
+def test_message_that_exceeds_an_evaluation_fills_its_remainder():
+    samples = [[0] * 6, [0] * 100, [0] * 3]
+    assert list(map(len, evaluation.select_evaluated_samples(samples, 20))) == [6, 16]
+
+
 def test_start_that_release_0_3_0_scored_with_other_words_is_scored_again(harness, monkeypatch):
     derive_key, score_batch = Identity.derive_key, evaluation.score_batch
 

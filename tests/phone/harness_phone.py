@@ -10,8 +10,7 @@ import msgspec
 import numpy as np
 
 from splittune.config.run import RunSettings
-from splittune.phone.data.batches import build_samples
-from splittune.phone.data.dataset import join_copy_counts
+from splittune.phone.data.dataset import join_copy_counts, list_samples
 from splittune.phone.data.repetition import build_marked_batch
 from splittune.phone.history import JoinEvent
 from splittune.phone.hooks import PhoneHooks
@@ -65,7 +64,7 @@ def read_marked_batches(directory, runtime):
     settings = runtime.settings.samples
     return [
         build_marked_batch(
-            build_samples((segment.token_ids for segment in text.segments), runtime.spec, settings),
+            [[runtime.spec.bos_token_id, *sample] for sample in list_samples(text.segments, settings)],
             np.frombuffer(join_copy_counts(text.segments), np.uint8),
             settings.max_phrase_repetitions,
         )

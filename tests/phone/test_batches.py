@@ -12,8 +12,8 @@ from splittune.errors import ConfigurationError
 from splittune.phone.data.batches import (
     MAX_CHUNK_CHARACTERS,
     group_samples,
+    join_messages,
     tokenize_messages,
-    unpack_samples,
 )
 from splittune.phone.data.repetition import RepetitionCounter
 
@@ -45,7 +45,9 @@ def test_packing_loses_no_token(texts, max_sample_tokens):
     expected = [token for text in texts if text for token in [*map({"a": A, "b": B}.get, text), EOS]]
     assert [token for sample in samples for token in sample[1:]] == expected
     assert all(sample[0] == BOS and 2 <= len(sample) - 1 <= max_sample_tokens for sample in samples)
-    assert all(len(sample) - 1 == max_sample_tokens for sample in samples[:-2])
+    for sample, following in itertools.pairwise(samples):
+        first_length = [*following[:-1], EOS].index(EOS)
+        assert len(sample) - 1 + first_length > max_sample_tokens, "the next message would have fitted"
 
 
 def test_sample_longer_than_the_context_is_refused():
@@ -94,26 +96,17 @@ def test_long_message_without_spaces_loses_no_token():
     assert [token for sample in samples for token in sample[1:]] == [A, B] * 20_000 + [EOS]
 
 
+@pytest.mark.parametrize("is_packed", [False, True])
 @pytest.mark.parametrize("max_sample_tokens", [4, 7, 128])
-def test_unpacked_samples_equal_those_without_pack(max_sample_tokens):
-    texts = ["a" * length for length in range(1, 30)]
-    plain, packed = (SampleSettings(pack=pack, max_sample_tokens=max_sample_tokens) for pack in (False, True))
-    samples = unpack_samples(tokenize_messages(texts, TOKENIZER, SPEC, packed), SPEC, packed)
-    assert list(samples) == tokenize_messages(texts, TOKENIZER, SPEC, plain)
+def test_joined_samples_are_whole_messages_up_to_the_context_length(max_sample_tokens, is_packed):
+    texts = ["a" * length for length in (*range(1, 30), 127, 200)]
+    sample_settings = SampleSettings(pack=is_packed, max_sample_tokens=max_sample_tokens)
+    samples = list(join_messages(tokenize_messages(texts, TOKENIZER, SPEC, sample_settings), SPEC))
+    assert samples[:-2] == [[BOS, *[A] * len(text), EOS] for text in texts[:-1]]
+    assert samples[-2:] == [[BOS, *[A] * 128], [BOS, *[A] * 72, EOS]]
 
 
-@pytest.mark.parametrize(
-    "is_packed",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a packed sample starts inside a message"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_packed", [False, True])
 def test_bos_row_is_trained_only_on_first_tokens_of_messages(is_packed):
     """A keyboard predicts the first word of a message from that row."""
     samples = tokenize_messages(["abbbbb"] * 200, TOKENIZER, SPEC, SampleSettings(pack=is_packed))

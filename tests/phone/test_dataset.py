@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -13,7 +14,8 @@ from hypothesis import strategies as st
 from splittune import Message
 from splittune.config.data import SampleSettings
 from splittune.errors import DataError
-from splittune.phone.data.batches import build_samples, group_samples, tokenize_messages
+from splittune.phone.data import dataset
+from splittune.phone.data.batches import group_samples, tokenize_messages
 from splittune.phone.data.dataset import create_batches, parse_messages
 from splittune.phone.state.phone_state import open_database_state
 from tests.phone.harness_phone import start_offline_run
@@ -52,7 +54,7 @@ def count_tokens(*texts):
 
 
 def list_samples(text, settings):
-    return build_samples([segment.token_ids for segment in text.segments], SPEC, settings)
+    return [[BOS, *sample] for sample in dataset.list_samples(text.segments, settings)]
 
 
 @given(message_lists, sample_settings)
@@ -111,6 +113,21 @@ def test_batches_have_every_token_outside_the_omitted_ranges_once(length, omitte
     token_ids = [token_id for segment in segments for token_id in segment.token_ids]
     assert required <= set(token_ids) <= expected and len(token_ids) == len(set(token_ids))
     assert all(segment.token_ids[0] == segment.start for segment in segments)
+
+
+def test_packed_batch_that_release_0_5_0_stored_keeps_its_samples():
+    stored = [[b"key", token_ids, 0, [], [], b"", b""] for token_ids in ([EOS], [5] * 9 + [EOS], [6, 6, EOS])]
+    segments = msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=list[dataset.Segment])
+    samples = dataset.list_samples(segments, SampleSettings(pack=True, max_sample_tokens=8))
+    assert samples == [[EOS, *[5] * 7], [5, 5, EOS, 6, 6, EOS]]
+
+
+def test_packed_samples_start_at_a_message_after_a_deletion():
+    settings = SampleSettings(pack=True, max_sample_tokens=8)
+    with open_new_state(settings) as state:
+        apply_messages(state, ["ax", "bxxx", "cxx", "dxxxx"])
+        (text,) = apply_messages(state, ["bxxx", "cxx", "dxxxx"])[-1].values()
+    assert bytes(sample[1] for sample in list_samples(text, settings)) == b"bcd"
 
 
 def test_edited_long_message_is_counted_once():

@@ -34,3 +34,12 @@ def test_comparison_warns_about_other_text_with_an_equal_token_count():
     assert not list_warnings({"a": ["hi", "yes"]}, {"b": ["yes"], "c": ["hi"]})
     assert "different tokens" in list_warnings({"a": ["hi", "yes"]}, {"a": ["hi", "no"]})[0]
     assert "may differ" in list_warnings({"a": ["hi", "yes"]}, None)[0]
+
+
+def test_comparison_warns_of_a_report_that_divided_long_messages():
+    result = {"run": "run", "evaluation_source": "held_out", "evaluation_text_digest": "a"}
+    short, long = (result | {"settings": {"samples.max_sample_tokens": count}} for count in (32, 128))
+    current = {"scores_whole_messages": True}
+    assert "divided long messages" in list_comparison_warnings([short, long])[0]
+    assert "divided long messages" in list_comparison_warnings([long, long | current])[0]
+    assert not list_comparison_warnings([short | current, long | current])

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Any
 
 from splittune.cli import options
 from splittune.cli.output import REGRESSION_STATUS, print_json, print_table, print_warnings
-from splittune.config.data import SampleSettings
 from splittune.config.loading import Settings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
@@ -105,8 +104,8 @@ def _evaluate_run(arguments: argparse.Namespace, settings: Settings, baselines: 
         raise ConfigurationError(
             f"{run.path} has no held-out text; pass --eval-data, or see the federated evaluation in `status`"
         )
-    samples, selection = run.bundle.manifest.settings.samples, subjects.selection
-    rows = _score_subjects([*subjects.starts, *baselines, subjects.selected], held_out, samples, settings)
+    selection = subjects.selection
+    rows = _score_subjects([*subjects.starts, *baselines, subjects.selected], held_out, settings)
     quality, verdict = subjects.record_quality([sums for _, sums in rows], held_out)
     verdicts = [verdict, *list_verdicts(run, selection)]
     regressions = [verdict for verdict in verdicts if verdict.is_worse_than_start]
@@ -133,16 +132,16 @@ def _evaluate_files(arguments: argparse.Namespace, settings: Settings, baselines
     held_out = read_held_out_file(arguments.eval_data, settings.data)
     if not baselines and subject.weights is not None:
         baselines = [Subject(BASE_LABEL, subject.spec)]
-    return _Result(rows=_score_subjects([*baselines, subject], held_out, settings.samples, settings))
+    return _Result(rows=_score_subjects([*baselines, subject], held_out, settings))
 
 
 def _score_subjects(
-    subjects: "list[Subject]", held_out: "HeldOutText", samples: SampleSettings, settings: Settings
+    subjects: "list[Subject]", held_out: "HeldOutText", settings: Settings
 ) -> "list[tuple[str, UserSums]]":
     from splittune.report.evaluation import Evaluator
     from splittune.report.subjects import build_common_batches, evaluate_subjects
 
-    text = build_common_batches(subjects, held_out, samples)
+    text = build_common_batches(subjects, held_out)
     compute = ComputeSettings(device=settings.compute.device)
     sums = evaluate_subjects(subjects, text, lambda spec: Evaluator(spec, compute))
     return [(subject.label, item) for subject, item in zip(subjects, sums, strict=True)]

@@ -26,7 +26,7 @@ SETTING_OPTIONS: dict[str, tuple[str, dict[str, Any]]] = {
         "codec.error_bound",
         {"type": float, "help": "largest relative error of an activation"},
     ),
-    "--pack": ("samples.pack", {"action": "store_true", "help": "join messages into full-length samples"}),
+    "--pack": ("samples.pack", {"action": "store_true", "help": "join several messages into each sample"}),
     "--languages": (
         "package.languages",
         {

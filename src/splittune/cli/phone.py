@@ -95,7 +95,7 @@ def _erase_deleted_rows(
     arguments: argparse.Namespace, user: str, messages_by_user: "Corpus", directory: Path
 ) -> None:
     """Erase, unless the state is another user's, or unrelated to the run of the package in `directory`."""
-    from splittune.phone.data.batches import encode_messages
+    from splittune.phone.data.batches import encode_message, encode_messages
     from splittune.phone.runtime import TextRuntime
     from splittune.phone.session.erasure import erase_unlisted_messages, has_stored_state
     from splittune.phone.session.opening import open_state
@@ -120,7 +120,12 @@ def _erase_deleted_rows(
         stored = {tuple(segment.token_ids) for text in texts for segment in text.segments}
         for owner, messages in messages_by_user.items() if stored else ():
             runtime = load_runtime()
-            encoded = encode_messages(messages, runtime.tokenizer, runtime.spec, runtime.settings.samples)
+            encoding = (runtime.tokenizer, runtime.spec, runtime.settings.samples)
+            # A packed batch of an earlier release holds a long message undivided.
+            encoded = [
+                *encode_messages(messages, *encoding),
+                *(encode_message(text, *encoding) for text in messages),
+            ]
             if 2 * sum(map(len, stored.intersection(map(tuple, encoded)))) > sum(map(len, stored)):
                 raise _build_owner_error(arguments, owner)
     erase_unlisted_messages(load_runtime, list(messages_by_user.get(user, ())), state_directory, bundle)

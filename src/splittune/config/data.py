@@ -6,6 +6,7 @@ from splittune.config.validation import require_range
 from splittune.errors import ConfigurationError
 
 DEFAULT_LOCALE_COLUMN = "locale"
+MAX_SAMPLE_TOKENS = 8192
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -13,7 +14,7 @@ class SampleSettings:
     """How messages become samples and batches. Part of the run's identity."""
 
     pack: bool = False
-    """Join a user's messages into full-length samples, instead of one sample for each message."""
+    """Join a user's messages into samples while they fit, instead of one sample for each message."""
     max_sample_tokens: int = 128
     """Tokens of a sample after its BOS. A longer message is divided into several samples."""
     batch_token_count: int = 1024
@@ -29,7 +30,7 @@ class SampleSettings:
     """
 
     def __post_init__(self) -> None:
-        require_range(self, "max_sample_tokens", minimum=4, maximum=8192)
+        require_range(self, "max_sample_tokens", minimum=4, maximum=MAX_SAMPLE_TOKENS)
         require_range(self, "batch_token_count", minimum=4, maximum=32768)
         require_range(self, "max_phrase_repetitions", minimum=0, maximum=255)
 

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from splittune.config.phone import PhoneSettings
 from splittune.phone.client.retry_policy import RetryPolicy
 from splittune.phone.client.shard_client import ShardClient
-from splittune.phone.data.batches import Sample, build_samples
+from splittune.phone.data.batches import Sample
+from splittune.phone.data.dataset import list_samples
 from splittune.phone.history import HistoryWriter
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
@@ -48,8 +49,8 @@ class SessionContext:
         return self.state.identity.derive_key(b"attempts" + self.run.run_id)
 
     def build_samples(self, text: BatchText) -> list[Sample]:
-        token_ids = (segment.token_ids for segment in text.segments)
-        return build_samples(token_ids, self.runtime.spec, self.run.record.samples)
+        samples = list_samples(text.segments, self.run.record.samples)
+        return [[self.runtime.spec.bos_token_id, *token_ids] for token_ids in samples]
 
     async def call_shard(
         self,

@@ -88,6 +88,17 @@ def list_comparison_warnings(results: Sequence[dict[str, Any]]) -> list[str]:
         )
     elif None in digests and len(results) > 1 and results[0].get("evaluation_source"):
         warnings.append(f"The summaries do not identify their evaluation text, which may differ. {advice}")
+    sample_lengths = {
+        None
+        if result.get("scores_whole_messages")
+        else result.get("settings", {}).get("samples.max_sample_tokens", 0)
+        for result in results
+        if result.get("evaluation_source")
+    }
+    if len(sample_lengths) > 1:
+        warnings.append(
+            f"An earlier release's report divided long messages, so accuracy is not comparable. {advice}"
+        )
     return warnings
 
 

@@ -13,14 +13,14 @@ import msgspec
 import numpy as np
 import torch
 
-from splittune.config.data import DataFileSettings, SampleSettings
+from splittune.config.data import DataFileSettings
 from splittune.evaluation.sums import Evaluation, EvaluationSums
 from splittune.files import replace_file
 from splittune.ledger.client import Ledger
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.model.task_pool import open_task_pool
-from splittune.phone.data.batches import Sample, group_samples, tokenize_messages
+from splittune.phone.data.batches import Sample, group_samples, select_evaluation_settings, tokenize_messages
 from splittune.phone.data.reader import iterate_rows
 from splittune.report.evaluation import Evaluator
 from splittune.report.overlap import measure_overlap
@@ -123,11 +123,11 @@ def read_held_out(run: RunDirectory, path: Path | None, settings: DataFileSettin
 
 
 def build_evaluation_batches(
-    held_out: HeldOutText, spec: ModelSpec, settings: SampleSettings
+    held_out: HeldOutText, spec: ModelSpec, max_position_count: int | None = None
 ) -> EvaluationBatches:
-    """Each message is evaluated alone, so that the figures do not depend on the run's `pack`."""
+    """Each message is evaluated whole and alone, so that no setting of a run changes the figures."""
     tokenizer = load_tokenizer(spec)
-    settings = replace(settings, pack=False)
+    settings = select_evaluation_settings(max_position_count or spec.max_position_count)
     samples: list[tuple[UserKey, Sample]] = []
     for user_index, user in enumerate(sorted(held_out.messages)):
         user_samples = [

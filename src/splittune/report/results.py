@@ -48,7 +48,6 @@ def write_report(
     on_progress: Callable[[str, float], None],
 ) -> Summary:
     """Evaluate the adapters that `export` writes, and summarize the records under `record_directories`."""
-    settings = run.bundle.manifest.settings
     with run.open_ledger() as ledger:
         record_copies = group_record_copies(record_directories, ledger)
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -65,7 +64,7 @@ def write_report(
             quality = get_federated_quality(selection, run.has_initial_adapter())
         else:
             evaluator = Evaluator(spec, ComputeSettings(device=device))
-            text = build_evaluation_batches(held_out, spec, settings.samples)
+            text = build_evaluation_batches(held_out, spec)
             compared_weights = (subjects.starts[-1].weights, subjects.selected.weights)
             with open_task_pool(2) as pool:
                 pending_suggestions = pool.submit(

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import torch
 
-from splittune.config.data import SampleSettings
 from splittune.config.model import ModelSettings
 from splittune.errors import ConfigurationError
 from splittune.ledger.client import Ledger
@@ -81,17 +80,16 @@ def open_subject(name: str, base_model: str | None) -> Subject:
     return Subject(name, inspect_model(ModelSettings(name=name, cut_block=1)))
 
 
-def build_common_batches(
-    subjects: Sequence[Subject], held_out: HeldOutText, samples: SampleSettings
-) -> EvaluationBatches:
+def build_common_batches(subjects: Sequence[Subject], held_out: HeldOutText) -> EvaluationBatches:
     """Raises ConfigurationError unless all `subjects` tokenize the text alike."""
     first, *others = subjects
-    text = build_evaluation_batches(held_out, first.spec, samples)
+    position_count = min(subject.spec.max_position_count for subject in subjects)
+    text = build_evaluation_batches(held_out, first.spec, position_count)
     for subject in others:
         is_other_model = subject.spec != first.spec
         if (
             is_other_model
-            and build_evaluation_batches(held_out, subject.spec, samples).samples != text.samples
+            and build_evaluation_batches(held_out, subject.spec, position_count).samples != text.samples
         ):
             raise ConfigurationError(
                 f"{first.label} and {subject.label} divide the text into different tokens, so their "

@@ -83,6 +83,8 @@ class Summary:
     evaluation_token_count: int
     evaluation_text_digest: str | None = None
     """Of the operator's evaluation text. The evaluating phones' text has none."""
+    scores_whole_messages: bool = True
+    """Absent from the summaries of release 0.5.0 and earlier, which divided them at `max_sample_tokens`."""
     base_perplexity: float | None
     """Of the base model. `initial_` figures are of the run's start, which differs with an initial adapter."""
     initial_perplexity: float | None

@@ -12,8 +12,7 @@ import msgspec
 import numpy as np
 
 from splittune.errors import ConfigurationError, DataError, PhoneStorageError, RefusalCode
-from splittune.phone.data.batches import split_samples
-from splittune.phone.data.dataset import Segment
+from splittune.phone.data.dataset import Segment, list_samples
 from splittune.phone.history import HISTORY_FILE_NAME, CommitEvent, JoinEvent, RefusalEvent, read_history
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state import files
@@ -201,7 +200,8 @@ def _fill_record(
 def _stage_batch(run: PhoneRun, batch: formats.OldBatch, *, keeps_marks: bool) -> None:
     """The segments name no message until `match_imported_text`."""
     keeps_marks &= batch.repetitions is not None
-    lengths = [len(sample) for sample in split_samples(batch.segments, run.record.samples)]
+    samples = list_samples([Segment(b"", token_ids) for token_ids in batch.segments], run.record.samples)
+    lengths = list(map(len, samples))
     counts = np.zeros(sum(map(len, batch.segments)), np.uint8)
     if keeps_marks and lengths:
         first_indices = np.cumsum([0, *lengths[:-1]])

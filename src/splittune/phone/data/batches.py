@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
-from splittune.config.data import SampleSettings
+from splittune.config.data import MAX_SAMPLE_TOKENS, SampleSettings
 from splittune.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -41,9 +41,9 @@ def tokenize_messages(
 def encode_messages(
     texts: Iterable[str], tokenizer: "Tokenizer", spec: SequenceSpec, settings: SampleSettings
 ) -> list[list[int]]:
-    """Return the token IDs of each message that has any. Without `pack`, long ones are split."""
+    """Return the token IDs of each message that has any. Long ones are split."""
     messages = filter(None, (encode_message(text, tokenizer, spec, settings) for text in texts))
-    return [part for item in messages for part in ([item] if settings.pack else split_stream(item, settings))]
+    return [part for item in messages for part in split_stream(item, settings)]
 
 
 def encode_message(
@@ -62,34 +62,39 @@ def encode_message(
     return [*token_ids, spec.eos_token_id] if token_ids else []
 
 
-def split_samples(messages: Iterable[list[int]], settings: SampleSettings) -> list[list[int]]:
-    """Return the samples of encoded messages, without their BOS."""
-    return (
-        split_stream(list(itertools.chain.from_iterable(messages)), settings)
-        if settings.pack
-        else list(messages)
-    )
+def pack_messages(messages: Iterable[list[int]], settings: SampleSettings) -> list[list[int]]:
+    """Return the samples of results of `encode_messages`, without their BOS.
+
+    No message is divided to fill a sample, since the BOS row would learn the token after the cut.
+    """
+    samples: list[list[int]] = []
+    for token_ids in messages:
+        if settings.pack and samples and len(samples[-1]) + len(token_ids) <= settings.max_sample_tokens:
+            samples[-1] += token_ids
+        else:
+            samples.append(list(token_ids))
+    return samples
 
 
 def build_samples(
     messages: Iterable[list[int]], spec: SequenceSpec, settings: SampleSettings
 ) -> list[Sample]:
-    return [[spec.bos_token_id, *token_ids] for token_ids in split_samples(messages, settings)]
+    return [[spec.bos_token_id, *token_ids] for token_ids in pack_messages(messages, settings)]
 
 
-def unpack_samples(
-    samples: Iterable[Sample], spec: SequenceSpec, settings: SampleSettings
-) -> Iterator[Sample]:
-    """Yield the samples that the same messages have without `pack`."""
-    if not settings.pack:
-        yield from samples
-        return
+def select_evaluation_settings(max_position_count: int) -> SampleSettings:
+    """Return the settings under which each message that fits the model's context is one sample."""
+    return SampleSettings(max_sample_tokens=min(max_position_count, MAX_SAMPLE_TOKENS))
+
+
+def join_messages(samples: Iterable[Sample], spec: SequenceSpec) -> Iterator[Sample]:
+    """Yield the samples that the messages in `samples` have under `select_evaluation_settings`."""
+    settings = select_evaluation_settings(spec.max_position_count)
     message: list[int] = []
     for token_id in itertools.chain.from_iterable(sample[1:] for sample in samples):
         message.append(token_id)
-        if token_id == spec.eos_token_id and len(message) > 1:
-            for part in split_stream(message, settings):
-                yield [spec.bos_token_id, *part]
+        if token_id == spec.eos_token_id:
+            yield from build_samples(split_stream(message, settings), spec, settings)
             message = []
 
 

@@ -1,15 +1,16 @@
 """An app's messages, and their division into the segments of batches. No I/O."""
 
+import itertools
 import struct
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from splittune.config.data import SampleSettings
 from splittune.errors import DataError
-from splittune.phone.data.batches import group_samples, split_samples, split_stream
+from splittune.phone.data.batches import group_samples, pack_messages, split_stream
 from splittune.phone.data.reader import clean_message
 
 CONTEXT_TOKEN_COUNT = 32
@@ -49,6 +50,8 @@ class Segment(msgspec.Struct, array_like=True):
     """For each token, the earlier copies of its phrase. Empty until the batch is marked."""
     filter_hashes: bytes = b""
     """One for each token. If the batch is sent, they enter the phrase filter when the text is erased."""
+    is_indivisible: bool = False
+    """False in a batch of release 0.5.0 or earlier, whose packed samples may end inside a segment."""
 
 
 def parse_messages(messages: Iterable[str | Message]) -> list[ParsedMessage]:
@@ -103,34 +106,38 @@ def compute_sort_key(encoded_id: bytes) -> bytes:
 def cut_segment(message_key: bytes, token_ids: list[int], start: int, end: int) -> Segment:
     preceding_ids = token_ids[max(start - CONTEXT_TOKEN_COUNT, 0) : start]
     following_ids = token_ids[end : end + CONTEXT_TOKEN_COUNT]
-    return Segment(message_key, token_ids[start:end], start, preceding_ids, following_ids)
+    return Segment(
+        message_key, token_ids[start:end], start, preceding_ids, following_ids, is_indivisible=True
+    )
 
 
 def create_batches(
     messages: Iterable[tuple[bytes, list[int], Sequence[tuple[int, int]]]], settings: SampleSettings
 ) -> list[list[Segment]]:
     """Each message has a key, token IDs and ranges to omit. A single token between those is lost."""
-    parts: deque[tuple[bytes, list[int], int, int]] = deque()
+    segments: deque[Segment] = deque()
     for key, token_ids, omitted_ranges in messages:
         start = 0
         for end, next_start in [*sorted(omitted_ranges), (len(token_ids), 0)]:
-            kept_ids = token_ids[start:end]
-            for part in [kept_ids] if settings.pack and kept_ids else split_stream(kept_ids, settings):
-                parts.append((key, token_ids, start, start := start + len(part)))
+            for part in split_stream(token_ids[start:end], settings):
+                segments.append(cut_segment(key, token_ids, start, start := start + len(part)))
             start = max(start, next_start)
-    samples = split_samples((token_ids[start:end] for _, token_ids, start, end in parts), settings)
     batches = []
-    for group in group_samples([[0, *sample] for sample in samples], settings):
-        batches.append(segments := list[Segment]())
+    for group in group_samples([[0, *sample] for sample in list_samples(segments, settings)], settings):
+        batches.append(batch := list[Segment]())
         token_count = sum(len(sample) - 1 for sample in group)
         while token_count:
-            key, token_ids, start, end = parts.popleft()
-            if end - start > token_count:
-                parts.appendleft((key, token_ids, start + token_count, end))
-                end = start + token_count
-            segments.append(cut_segment(key, token_ids, start, end))
-            token_count -= end - start
+            batch.append(segments.popleft())
+            token_count -= len(batch[-1].token_ids)
     return batches
+
+
+def list_samples(segments: Collection[Segment], settings: SampleSettings) -> list[list[int]]:
+    """Return a batch's samples without their BOS. They never change, since a shard holds their references."""
+    parts = [segment.token_ids for segment in segments]
+    if settings.pack and not all(segment.is_indivisible for segment in segments):
+        return split_stream(list(itertools.chain.from_iterable(parts)), settings)
+    return pack_messages(parts, settings)
 
 
 def join_copy_counts(segments: Iterable[Segment]) -> bytes:

@@ -13,7 +13,7 @@ from splittune.evaluation.scoring import score_batch
 from splittune.evaluation.sums import EvaluationSums, PhoneReport
 from splittune.model.batch import TokenBatch, build_token_batch
 from splittune.phone.context import SessionContext
-from splittune.phone.data.batches import Sample, unpack_samples
+from splittune.phone.data.batches import Sample, join_messages
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.byte_limit import require_step_budget
 from splittune.protocol.evaluation import (
@@ -34,13 +34,15 @@ _build_keyboard = functools.lru_cache(maxsize=1)(Keyboard)
 def select_evaluated_samples(samples: Iterable[Sample], max_token_count: int) -> list[Sample]:
     """Return the first samples, so that new messages do not change the batch.
 
-    A first sample of more than `max_token_count` tokens is truncated.
+    A sample that alone has more than `max_token_count` tokens is truncated to the remaining count.
     """
     selected: list[Sample] = []
+    remaining_count = max_token_count
     for sample in samples:
-        if len(sample) - 1 > max_token_count:
-            return selected or [sample[: max_token_count + 1]]
-        max_token_count -= len(sample) - 1
+        if len(sample) - 1 > remaining_count:
+            is_truncated = len(sample) - 1 > max_token_count and remaining_count >= 2
+            return selected + [sample[: remaining_count + 1]] * is_truncated
+        remaining_count -= len(sample) - 1
         selected.append(sample)
     return selected
 
@@ -50,7 +52,7 @@ async def evaluate_candidates(
 ) -> float | None:
     """Return the seconds until the next candidate is expected, or None if nothing is left to evaluate."""
     runtime = context.runtime
-    all_samples = list(unpack_samples(all_samples, runtime.spec, runtime.settings.samples))
+    all_samples = list(join_messages(all_samples, runtime.spec))
     size_class = sum(len(sample) - 1 for sample in all_samples).bit_length()
     samples = select_evaluated_samples(all_samples, runtime.settings.evaluation_token_count)
     if not samples:

@@ -5,8 +5,7 @@ import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 
-from splittune.phone.data.batches import split_samples
-from splittune.phone.data.dataset import Segment, join_copy_counts
+from splittune.phone.data.dataset import Segment, join_copy_counts, list_samples
 from splittune.phone.state.database import Database
 from splittune.phone.state.records import (
     BatchRecord,
@@ -144,7 +143,7 @@ class PhoneRun:
 
     def stage_text(self, batch_id: bytes, text: BatchText) -> None:
         batch = self.batches[batch_id]
-        samples = split_samples((segment.token_ids for segment in text.segments), self.record.samples)
+        samples = list_samples(text.segments, self.record.samples)
         batch.has_text = bool(text.segments)
         batch.sample_count, batch.token_count = len(samples), sum(map(len, samples))
         batch.repeated_token_count = sum(map(bool, join_copy_counts(text.segments)))

@@ -144,7 +144,7 @@ class EvaluationService:
 
     def _parse_layout(self, request: EvaluationRequest) -> BatchLayout:
         layout = BatchLayout(request.sample_row_counts)
-        valid_counts = range(1, self.settings.samples.max_sample_tokens)
+        valid_counts = range(1, self.model.spec.max_position_count)
         max_token_count = self.settings.max_evaluation_token_count
         if not 0 < layout.token_count <= max_token_count or any(
             count not in valid_counts for count in layout.sample_row_counts

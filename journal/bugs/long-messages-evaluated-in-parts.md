@@ -1,0 +1,11 @@
+# Evaluations divided long messages
+
+- **Found by** a model's review of 72c04c1f. With default settings, `evaluate` read 13% above stock PEFT on forum messages. Against a run with
+  `max_sample_tokens = 32`, `compare` showed +47.7% for a true +1.1%, without a warning.
+- **Cause:** Evaluations built their samples with the run's settings. Each part of a long message was scored after a new BOS, without its context.
+- **Fix:** No setting of a run shapes an evaluation. A message is one sample, up to the model's context or 8,192 tokens. Evaluating phones
+  join their stored parts, and the shard accepts such samples. `compare` warns of an earlier release's report, which lacks `scores_whole_messages`.
+- **Rejected, by reasoning:** a sliding window beyond the context. Stock PEFT has no figure there to agree with.
+- **Tests:** `test_long_messages_have_the_perplexity_of_stock_peft`, `test_evaluating_phone_sends_long_messages_whole`,
+  `test_comparison_warns_of_a_report_that_divided_long_messages`.
+- **Cost:** Attention is quadratic in a message's length. A shard of 0.5.0 refuses a newer evaluating phone that has a long message, so shards are upgraded first.
