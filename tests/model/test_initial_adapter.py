@@ -46,6 +46,19 @@ def test_adapter_of_other_weights_is_refused(tmp_path, spec, has_fingerprint, na
     assert initialize_run(*arguments, **keywords).is_initialized
 
 
+@pytest.mark.parametrize("has_fingerprint", [True, False])
+@pytest.mark.parametrize("module", ["embed_tokens", "norm", "layers.2.input_layernorm"])
+def test_base_with_one_other_embedding_row_or_norm_is_refused(tmp_path, spec, has_fingerprint, module):
+    path = shutil.copytree(spec.directory, tmp_path / "other") / "model.safetensors"
+    tensors = {name: tensor.clone() for name, tensor in load_file(path).items()}
+    tensors[f"model.{module}.weight"][-1] += 0.1
+    save_file(tensors, path)
+    if not has_fingerprint:
+        delete_fingerprint(tmp_path / "adapter")
+    with pytest.raises(ModelError, match="their weights differ"):
+        load_initial_adapter(inspect_directory(path.parent), tmp_path / "adapter")
+
+
 def test_replaced_weights_in_the_same_directory_are_refused(tmp_path, spec):
     replaced = inspect_directory(create_tiny_model("llama", spec.directory, seed=1))
     with pytest.raises(ModelError, match="their weights differ"):

@@ -81,10 +81,10 @@ def _audit_memorization(messages: "Messages", settings: Settings, *, prints_json
     from splittune.audit.memorization import SecretExtractor
     from splittune.cli.progress import open_progress_display
     from splittune.model.backend import use_threads
-    from splittune.model.spec import inspect_model
     from splittune.phone.data.reader import hold_out_users
     from splittune.processes import select_thread_count
     from splittune.report.held_out import write_messages
+    from splittune.run.directory import RunDirectory
     from splittune.simulation.output_directory import ADAPTER_DIRECTORY_NAME
     from splittune.simulation.simulate import simulate
 
@@ -101,7 +101,7 @@ def _audit_memorization(messages: "Messages", settings: Settings, *, prints_json
         summary = simulate(
             training_path, run_directory, settings, evaluation_data=held_out_path, observer=progress
         )
-        spec = inspect_model(settings.model)
+        spec = RunDirectory(run_directory).bundle.inspect_model()
         with use_threads(select_thread_count(spec.hidden_size)):
             extractor = SecretExtractor(spec, run_directory / ADAPTER_DIRECTORY_NAME)
             results = extractor.measure_canaries(canaries, progress.report_task)

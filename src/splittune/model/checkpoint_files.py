@@ -1,6 +1,7 @@
 """Finds and identifies a checkpoint's files."""
 
 import functools
+import glob
 import hashlib
 import json
 import logging
@@ -21,14 +22,9 @@ TOKENIZER_FILE_PATTERNS = (
     "tokenizer.model",
     "tokenizer_config.json",
 )
-_DOWNLOAD_PATTERNS = [
-    "config.json",
-    "generation_config.json",
-    *TOKENIZER_FILE_PATTERNS,
-    _WEIGHT_FILE,
-    _WEIGHT_INDEX_FILE,
-    "model-*.safetensors",
-]
+ADAPTER_CONFIG_FILE = "adapter_config.json"
+_METADATA_PATTERNS = ["config.json", "generation_config.json", ADAPTER_CONFIG_FILE, *TOKENIZER_FILE_PATTERNS]
+"""All that transformers reads beside the weights."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +46,14 @@ def locate_checkpoint(name: str, revision: str | None = None) -> Path:
     try:
         if directory := find_local_checkpoint(name, revision):
             return directory
-        return Path(snapshot_download(name, revision=revision, allow_patterns=_DOWNLOAD_PATTERNS))
+        patterns = [*_METADATA_PATTERNS, _WEIGHT_FILE, _WEIGHT_INDEX_FILE]
+        directory = Path(snapshot_download(name, revision=revision, allow_patterns=patterns))
+        if (directory / _WEIGHT_INDEX_FILE).is_file():
+            shard_names = [
+                glob.escape(path.relative_to(directory).as_posix()) for path in list_weight_files(directory)
+            ]
+            snapshot_download(name, revision=directory.name, allow_patterns=shard_names)
+        return directory
     except Exception as error:  # The Hub client also lets the errors of its HTTP library through.
         cause = _describe_error(error)
         raise ModelError(
@@ -75,15 +78,15 @@ def find_local_checkpoint(name: str, revision: str | None) -> Path | None:
     return directory if _is_complete(directory) else None
 
 
-def download_missing_tokenizer_files(name: str, commit: str) -> None:
-    """Complete a cached snapshot, which `locate_checkpoint` accepts without its chat templates.
+def download_missing_metadata(name: str, commit: str) -> None:
+    """Complete a cached snapshot, which `locate_checkpoint` accepts without its optional files.
 
     The Hub is contacted only if the cache has no listing of the commit, or if that names a missing file.
     """
     import huggingface_hub
 
     download = functools.partial(
-        huggingface_hub.snapshot_download, name, revision=commit, allow_patterns=list(TOKENIZER_FILE_PATTERNS)
+        huggingface_hub.snapshot_download, name, revision=commit, allow_patterns=_METADATA_PATTERNS
     )
     try:
         download(local_files_only=True)
@@ -94,8 +97,8 @@ def download_missing_tokenizer_files(name: str, commit: str) -> None:
             download()
         except Exception as error:
             logger.warning(
-                "the export may lack the chat template: the cached copy of %s may lack tokenizer files, "
-                "and their download failed (%s); export again with access to the Hugging Face Hub",
+                "the cached copy of %s may lack the chat template or other files that transformers reads, "
+                "and their download failed (%s); repeat the command with access to the Hugging Face Hub",
                 name,
                 _describe_error(error),
             )

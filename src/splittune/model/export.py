@@ -12,11 +12,12 @@ from safetensors.torch import load_file, save_file
 
 from splittune.config.model import ModelSettings
 from splittune.errors import ConfigurationError, ModelError
-from splittune.model.base_identity import compute_weight_fingerprint, find_base_mismatch
+from splittune.model.base_identity import compute_fingerprints, find_base_mismatch, has_other_fingerprints
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.checkpoint_files import (
+    ADAPTER_CONFIG_FILE,
     TOKENIZER_FILE_PATTERNS,
-    download_missing_tokenizer_files,
+    download_missing_metadata,
     read_json_object,
     write_json_object,
 )
@@ -33,12 +34,12 @@ from splittune.model.export_tokenizer import (
     write_tokenizer,
 )
 from splittune.model.spec import ModelSpec, inspect_model
+from splittune.model.validation import check_redirections
 
-_CONFIG_FILE = "adapter_config.json"
+_CONFIG_FILE = ADAPTER_CONFIG_FILE
 _WEIGHT_FILE = "adapter_model.safetensors"
 _MERGED_WEIGHT_FILE = "model.safetensors"
 _WEIGHT_METADATA = {"format": "pt", "producer": "splittune"}
-_FINGERPRINT_KEY = "base_weight_fingerprint"
 _GENERATION_CONFIG_FILE = "generation_config.json"
 _UNSUPPORTED_PEFT_OPTIONS = (
     "use_rslora",
@@ -84,6 +85,13 @@ def export_adapter(
     `origin` is the Hub model of which `spec` is a local copy. The export does not load before
     `write_other_files` has returned.
     """
+    _complete_base_model(spec)
+    try:
+        check_redirections(spec.directory)
+    except ModelError as error:
+        raise ModelError(
+            f"the adapter would load on another model, so export with --merged: {error}"
+        ) from error
     check_exported_tokenizer(spec, tokenizer_target)
     origin = _get_hub_model(spec) or origin
     matrices = spec.full_layout.split_matrices(weights)
@@ -122,6 +130,7 @@ def export_merged_model(
     """Write a float32 transformers checkpoint. A 16-bit type would round away much of a small update."""
     if directory.resolve() == spec.directory.resolve():
         raise ModelError(f"the output directory {directory} is the base model's; choose another")
+    _complete_base_model(spec)
     config = _read_config_with_eos(spec, "config.json") | {"dtype": "float32", "torch_dtype": "float32"}
     check_exported_tokenizer(spec, tokenizer_target, config)
     matrices = spec.full_layout.split_matrices(weights)
@@ -180,8 +189,7 @@ def inspect_adapter(directory: Path, base_model: str | None = None) -> ModelSpec
         lora_targets=targets if isinstance(targets, str) else tuple(map(str, targets)),
     )
     spec = inspect_model(settings)
-    fingerprint = _read_export_metadata(directory / _WEIGHT_FILE).get(_FINGERPRINT_KEY)
-    if fingerprint not in (None, compute_weight_fingerprint(spec, spec.directory)):
+    if has_other_fingerprints(spec, _read_export_metadata(directory / _WEIGHT_FILE)):
         raise ModelError(f"{directory} was trained on other weights than {name!r}; pass its base as --model")
     return spec
 
@@ -231,8 +239,8 @@ def load_initial_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
     weights = load_adapter(spec, directory)
     config = read_json_object(directory / _CONFIG_FILE)
     name, revision = config.get("base_model_name_or_path"), config.get("revision")
-    fingerprint = _read_export_metadata(directory / _WEIGHT_FILE).get(_FINGERPRINT_KEY)
-    if name and (cause := find_base_mismatch(spec, str(name), revision and str(revision), fingerprint)):
+    metadata = _read_export_metadata(directory / _WEIGHT_FILE)
+    if name and (cause := find_base_mismatch(spec, str(name), revision and str(revision), metadata)):
         is_merged = bool(_read_export_metadata(spec.directory / _MERGED_WEIGHT_FILE))
         advice = (
             "The model is a merged export, which already holds an adapter: omit --initial-adapter"
@@ -245,6 +253,11 @@ def load_initial_adapter(spec: ModelSpec, directory: Path) -> torch.Tensor:
             f"base_model_name_or_path in its {_CONFIG_FILE} to null"
         )
     return weights
+
+
+def _complete_base_model(spec: ModelSpec) -> None:
+    if spec.revision is not None:
+        download_missing_metadata(spec.settings.name, spec.revision)
 
 
 def _get_hub_model(spec: ModelSpec) -> HubModel | None:
@@ -310,11 +323,9 @@ def _replace_export(
 
     The caller writes `config_name` last, so that an interrupted export does not load.
     """
-    if spec.revision is not None:
-        download_missing_tokenizer_files(spec.settings.name, spec.revision)
     metadata = _WEIGHT_METADATA | {
         "files": "\n".join(_list_copied_files(spec.directory, path, target)),
-        _FINGERPRINT_KEY: compute_weight_fingerprint(spec, spec.directory),
+        **compute_fingerprints(spec, spec.directory),
     }
     # safetensors writes a temporary file with a random name. After a crash, the next export deletes it here.
     staging_directory = path.with_name(".splittune-export")

@@ -11,7 +11,12 @@ from tokenizers import Tokenizer
 from splittune.config.model import ModelSettings
 from splittune.errors import ModelError
 from splittune.model.architecture import Architecture
-from splittune.model.checkpoint_files import compute_checkpoint_digest, locate_checkpoint, read_json_object
+from splittune.model.checkpoint_files import (
+    compute_checkpoint_digest,
+    download_missing_metadata,
+    locate_checkpoint,
+    read_json_object,
+)
 from splittune.model.families.registry import parse_architecture
 from splittune.model.operations import Array, list_slices
 
@@ -96,12 +101,16 @@ def inspect_model(settings: ModelSettings) -> ModelSpec:
     from splittune.model.backend import use_single_thread
     from splittune.model.boundary_tokens import is_text_token, select_eos_token
     from splittune.model.checkpoint import Checkpoint
-    from splittune.model.validation import check_unused_tensors
+    from splittune.model.validation import check_redirections, check_tokenizer_files, check_unused_tensors
 
     spec = inspect_checkpoint(settings)
     checkpoint = Checkpoint(spec.directory, spec.architecture)
     tokenizer = load_tokenizer(spec)
     try:
+        if spec.revision is not None:
+            download_missing_metadata(settings.name, spec.revision)
+            check_tokenizer_files(spec.directory, tokenizer, spec.bos_token_id, spec.vocabulary_size)
+        check_redirections(spec.directory)
         check_unused_tensors(checkpoint)
         if is_text_token(tokenizer, spec.bos_token_id):
             raise ModelError(
@@ -122,7 +131,7 @@ def inspect_checkpoint(settings: ModelSettings) -> ModelSpec:
 
     try:
         spec = _read_checkpoint_spec(settings, locate_checkpoint(settings.name, settings.revision))
-        check_weight_files(spec.directory, Checkpoint(spec.directory, spec.architecture))
+        check_weight_files(Checkpoint(spec.directory, spec.architecture))
         check_tokenizer_files(spec.directory, load_tokenizer(spec), spec.bos_token_id, spec.vocabulary_size)
         return spec
     except ModelError as error:

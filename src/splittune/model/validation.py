@@ -6,19 +6,33 @@ from tokenizers import Tokenizer
 
 from splittune.errors import ModelError
 from splittune.model.checkpoint import Checkpoint
-from splittune.model.checkpoint_files import read_json_object
+from splittune.model.checkpoint_files import ADAPTER_CONFIG_FILE, read_json_object
 
 _SPACE_MARKERS = ("Ġ", "▁")
 """A leading space in the tokens of a byte-level and of a SentencePiece vocabulary."""
+_VERSIONED_FILE_FIELDS = {
+    "config.json": "configuration_files",
+    "tokenizer_config.json": "fast_tokenizer_files",
+}
 _LEGACY_BUFFER_SUFFIXES = (".attn.bias", ".attention.bias", ".masked_bias", ".inv_freq")
 
 
-def check_weight_files(directory: Path, checkpoint: Checkpoint) -> None:
-    if (directory / "adapter_config.json").exists():
+def check_redirections(directory: Path) -> None:
+    """Raise if transformers would read other files than splittune does."""
+    for file_name, field in _VERSIONED_FILE_FIELDS.items():
+        if _read_optional_object(directory / file_name).get(field):
+            raise ModelError(
+                f"{field} in {file_name} makes transformers read another file; "
+                "load the model and its tokenizer, and save them with save_pretrained"
+            )
+    if (directory / ADAPTER_CONFIG_FILE).exists():
         raise ModelError(
-            f"{directory} also holds adapter_config.json, which transformers would apply to the model; "
-            "move the adapter to its own directory, and pass that as --initial-adapter"
+            f"{directory} also holds {ADAPTER_CONFIG_FILE}, which transformers would apply to the model; "
+            "use a copy of the model without it, and pass an unmerged adapter as --initial-adapter"
         )
+
+
+def check_weight_files(checkpoint: Checkpoint) -> None:
     architecture = checkpoint.architecture
     names = checkpoint.architecture.names
     block_biases = (

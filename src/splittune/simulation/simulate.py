@@ -14,7 +14,7 @@ from splittune.ledger.client import Ledger
 from splittune.ledger.records import RunState
 from splittune.model.backend import select_backend
 from splittune.model.spec import ModelSpec, inspect_checkpoint
-from splittune.phone.data.reader import hold_out_users
+from splittune.phone.data.reader import split_users
 from splittune.phone.observer import ProgressObserver
 from splittune.processes import count_usable_cores
 from splittune.report.held_out import (
@@ -42,6 +42,7 @@ from splittune.simulation.corpus import (
     split_by_locale,
 )
 from splittune.simulation.fleet_status import FleetStatus, write_fleet_status
+from splittune.simulation.held_out_users import select_held_out_users
 from splittune.simulation.kernel_compilation import compile_during_calibration
 from splittune.simulation.local_cluster import (
     LOG_DIRECTORY_NAME,
@@ -75,8 +76,6 @@ from splittune.simulation.supervision import RunSupervisor, wait_for_runs
 EVALUATING_TEXT_PATH = TRAINING_TEXT_PATH.with_name("evaluating.jsonl")
 FLEET_PROCESS_NAME = "fleet"
 MAX_LOCALE_COUNT = 64
-HOLD_OUT_SEED = 0
-"""Fixed, so that runs with different seeds are evaluated on the same users."""
 
 
 @dataclass(kw_only=True)
@@ -109,7 +108,7 @@ def simulate(
 ) -> Summary:
     """Run a federated training on this machine, or resume the one in `output_directory`.
 
-    Without `evaluation_data`, a tenth of the users is held out of training.
+    Without `evaluation_data`, about a tenth of the users is held out of training.
     """
     directory = Path(output_directory)
     with LocalCluster(directory / LOG_DIRECTORY_NAME) as cluster:
@@ -150,12 +149,14 @@ def run_simulation(
         # Reading large data takes minutes, so a directory that is in use is refused first.
         with lock_directory(directory):
             pass
-    jobs = _read_jobs(Path(data), evaluation_path, directory, requested, observer, has_run_per_locale)
+    jobs = _read_jobs(
+        Path(data), evaluation_path, adapter_path, directory, requested, observer, has_run_per_locale
+    )
     for job in jobs:
         check_output_directory(job.directory, input_paths)
     phone_counts = [Population(job.corpus, job.settings.fleet).phone_count for job in jobs]
     require_file_descriptors(min(sum(phone_counts), requested.fleet.active_phones))
-    spec = inspect_checkpoint(requested.model)
+    spec = _inspect_run_model(jobs, requested)
     epochs = [_plan_job(job, spec) for job in jobs]
     settings = jobs[0].settings
     assert settings.cluster.shards is not None
@@ -180,7 +181,7 @@ def run_simulation(
                     audience=job.audience,
                     first_run=runs[0].run if runs else None,
                 )
-            spec = run.bundle.apply_eos_token(spec)
+            spec = run.bundle.inspect_model()
             runs.append(_prepare_run(run, job, epoch, spec, directory / SHARDS_DIRECTORY_NAME, observer))
             del job
         try:
@@ -195,9 +196,17 @@ def _has_run(job: _Job) -> bool:
     return RunDirectory(job.directory).is_initialized
 
 
+def _inspect_run_model(jobs: Sequence[_Job], requested: Settings) -> ModelSpec:
+    """A stored run has its own commit of a Hub model, which the name may no longer mean."""
+    for job in filter(_has_run, jobs):
+        return RunDirectory(job.directory).bundle.inspect_model()
+    return inspect_checkpoint(requested.model)
+
+
 def _read_jobs(
     data_path: Path,
     evaluation_path: Path | None,
+    adapter_path: Path | None,
     directory: Path,
     settings: Settings,
     observer: ProgressObserver,
@@ -206,7 +215,8 @@ def _read_jobs(
     corpus = read_corpus(data_path, settings.data, observer.report_task)
     held_out = read_corpus(evaluation_path, settings.data, observer.report_task) if evaluation_path else None
     if not has_run_per_locale:
-        corpus, held_out = hold_out_users(corpus, HOLD_OUT_SEED) if held_out is None else (corpus, held_out)
+        if held_out is None:
+            corpus, held_out = split_users(corpus, select_held_out_users(corpus, directory, adapter_path))
         return [
             _Job(
                 directory=directory, audience=Audience(), corpus=corpus, held_out=held_out, settings=settings
@@ -222,7 +232,8 @@ def _read_jobs(
     jobs, user_count = [], sum(map(len, parts.values()))
     for locale, users in parts.items():
         if held_out is None and len(users) > 1:
-            users, held_out_parts[locale] = hold_out_users(users, HOLD_OUT_SEED)
+            selected = select_held_out_users(users, directory / locale, adapter_path)
+            users, held_out_parts[locale] = split_users(users, selected)
         if locale not in held_out_parts:
             raise DataError(
                 f"locale {locale} has no held-out text; it needs rows in --eval-data, or two users"

@@ -7,7 +7,7 @@ import json
 import random
 import re
 import unicodedata
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -124,15 +124,24 @@ def clean_message(text: object) -> str:
     return text if text.isascii() else text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def hold_out_users(messages: Mapping[str, Texts], seed: int) -> tuple[dict[str, Texts], dict[str, Texts]]:
-    """Split users into (train, held_out). A tenth of them, and at least one, is held out."""
-    if len(messages) < 2:
+def require_two_users(users: Sized) -> None:
+    if len(users) < 2:
         raise DataError(
-            f"the data has {len(messages)} user, so none can be held out for evaluation; "
+            f"the data has {len(users)} user, so none can be held out for evaluation; "
             "pass --eval-data, or use data with at least 2 users"
         )
+
+
+def hold_out_users(messages: Mapping[str, Texts], seed: int) -> tuple[dict[str, Texts], dict[str, Texts]]:
+    """Split users into (train, held_out). A random tenth of them, and at least one, is held out."""
+    require_two_users(messages)
     held_out_count = max(1, round(len(messages) * HELD_OUT_SHARE))
-    held_out_users = set(random.Random(seed).sample(sorted(messages), held_out_count))
+    return split_users(messages, set(random.Random(seed).sample(sorted(messages), held_out_count)))
+
+
+def split_users(
+    messages: Mapping[str, Texts], held_out_users: set[str]
+) -> tuple[dict[str, Texts], dict[str, Texts]]:
     return (
         {user: texts for user, texts in messages.items() if user not in held_out_users},
         {user: texts for user, texts in messages.items() if user in held_out_users},
