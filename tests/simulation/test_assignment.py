@@ -24,19 +24,21 @@ RELEASED_CASES = json.loads(Path(__file__).with_name("assignments-0.4.0.json").r
 PART_COUNT = 2
 
 
-def create_bundle(run_number=0):
+def create_bundle(run_number=0, format_version=3):
     run_ids = [bytes([number + 1]) * 16 for number in range(run_number + 1)]
     previous_runs = [run_id.hex() for run_id in run_ids[:-1]]
     manifest = SimpleNamespace(
-        previous_runs=previous_runs, run_id=run_ids[-1].hex(), get_deployment_id=run_ids[0].hex
+        format_version=format_version,
+        previous_runs=previous_runs,
+        run_id=run_ids[-1].hex(),
+        get_deployment_id=run_ids[0].hex,
     )
     return SimpleNamespace(run_id=run_ids[-1], manifest=manifest)
 
 
-def read_phone_messages(directory, corpus, night_index=0, run_number=0, **settings):
-    population = assign_phones(directory, create_bundle(run_number), FleetSettings(**settings), corpus)[
-        0
-    ].population
+def read_phone_messages(directory, corpus, night_index=0, run_number=0, format_version=3, **settings):
+    bundle = create_bundle(run_number, format_version)
+    population = assign_phones(directory, bundle, FleetSettings(**settings), corpus)[0].population
     return {index: population.get_current_messages(index, night_index) for index in population.phone_indexes}
 
 
@@ -216,10 +218,10 @@ def test_released_fleet_keeps_its_phones_and_parts(tmp_path, case, has_file):
         write_old_assignment(tmp_path, case["assignment"])
         corpus = CORPUS if settings.mean_messages_per_phone else dict(reversed(CORPUS.items()))
     for _ in range(2):
-        assert read_phone_messages(tmp_path, corpus, 1, **case["settings"]) == dict(
+        assert read_phone_messages(tmp_path, corpus, 1, format_version=2, **case["settings"]) == dict(
             enumerate(case["messages"])
         )
-    assignment = assign_phones(tmp_path, create_bundle(), settings, corpus)[0]
+    assignment = assign_phones(tmp_path, create_bundle(format_version=2), settings, corpus)[0]
     assert assignment.list_phone_indexes((1, 2)) == list(range(1, len(case["messages"]), 2))
     assert list(read_files(tmp_path)) == ["training-assignment.json"]
 
@@ -234,6 +236,25 @@ def test_released_division_with_changed_text_is_refused_only_in_its_run(tmp_path
         0
     ].population
     assert sum(map(population.count_messages, population.phone_indexes)) == sum(map(len, corpus.values()))
+
+
+def test_part_in_a_new_directory_agrees_with_a_converted_one_in_every_run(tmp_path):
+    corpus = {f"user{index}": [f"user{index} text"] for index in range(12)}
+    for index in range(0, len(corpus), 2):
+        PhoneKey(index).get_directory(tmp_path / "converted").mkdir(parents=True)
+    moved_keys = []
+
+    def list_part(name, bundle, part_index):
+        assignment, _ = assign_phones(
+            tmp_path / name, bundle, FleetSettings(), corpus, erase_moved_phone=moved_keys.append
+        )
+        return assignment.list_phone_indexes((part_index, 2))
+
+    for run_number, bundle in enumerate([create_bundle(0, format_version=2), create_bundle(1)]):
+        indexes = list_part("converted", bundle, 0)
+        assert sorted(indexes + list_part(f"new-{run_number}", bundle, 1)) == list(range(len(corpus)))
+        assert set(range(0, len(corpus), 2)) - set(indexes) <= {key.index for key in moved_keys}
+        assert bool(moved_keys) == bool(run_number)
 
 
 def test_user_whose_phone_a_release_gave_away_gets_a_new_one(tmp_path):

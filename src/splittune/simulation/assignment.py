@@ -9,7 +9,7 @@ import hashlib
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,6 +28,8 @@ from splittune.upgrade.fleet_assignment import Division, list_old_files, read_ol
 
 ASSIGNMENT_FORMAT_VERSION = 2
 _DIGEST_BYTES = 8
+_LAST_POSITIONAL_MANIFEST_VERSION = 2
+"""Of the releases that selected a part's users by position. Some parts of such a run may have done so."""
 
 logger = logging.getLogger(__name__)
 
@@ -87,10 +89,12 @@ def assign_phones(
     evaluating_corpus: Corpus | None = None,
     *,
     may_replace_users: bool = False,
+    erase_moved_phone: Callable[[PhoneKey], None] = lambda key: None,
 ) -> tuple[Assignment, Assignment]:
     """Return the training and the evaluating phones. An error leaves `directory` unchanged.
 
-    Without `evaluating_corpus`, no evaluating phone runs or counts as removed.
+    Without `evaluating_corpus`, no evaluating phone runs or counts as removed. `erase_moved_phone` gets each
+    phone whose part changes with the run, since that part may have another directory.
     """
     with lock_assignment(directory):
         training = _AssignmentFile(directory, bundle, settings, corpus, is_evaluating=False)
@@ -100,7 +104,7 @@ def assign_phones(
         if not may_replace_users:
             for file in files:
                 file.require_known_user()
-        assignments = [file.apply_corpus() for file in files]
+        assignments = [file.apply_corpus(erase_moved_phone) for file in files]
         for old_path in list_old_files(directory):
             old_path.unlink()
     no_phones = Assignment(Population({}, FleetSettings()), {}, [])
@@ -123,6 +127,7 @@ class _AssignmentFile:
         self._run_id = bundle.run_id.hex()
         self._settings = settings
         self._is_evaluating = is_evaluating
+        self._is_run_positional = bundle.manifest.format_version <= _LAST_POSITIONAL_MANIFEST_VERSION
         self._corpus = {_hash_user(user): messages for user, messages in corpus.items()}
         keys = list_phone_keys(directory)
         self._existing_keys = {key.index: key for key in keys if key.is_evaluating == is_evaluating}
@@ -151,9 +156,11 @@ class _AssignmentFile:
                 "or pass --replace-users to erase their text"
             )
 
-    def apply_corpus(self) -> Assignment:
+    def apply_corpus(self, erase_moved_phone: Callable[[PhoneKey], None]) -> Assignment:
         stored, settings = self._stored, self._settings
         if settings.mean_messages_per_phone is None:
+            if not self._is_run_positional and (stored.run_id != self._run_id or not self._path.exists()):
+                self._select_parts_by_digest(erase_moved_phone)
             self._add_new_users()
             segments = self._select_messages()
         else:
@@ -207,15 +214,10 @@ class _AssignmentFile:
             ).items():
                 for segment in segments:
                     division.setdefault(segment.user, {})[index] = segment.indexes
-        owners = {index: user for user, ranges in division.items() for index in ranges}
-        existing_indexes = self._existing_keys.keys()
-        if settings.phones or list_old_files(self._directory) or existing_indexes & owners.keys():
-            part_keys = {index: index for index in owners}
-        else:
-            part_keys = {index: _compute_part_key(user) for index, user in owners.items()}
+        part_keys = {index: index for ranges in division.values() for index in ranges}
         if self._is_evaluating:
             # Unlike a number alone, such a directory's name shows that it is the fleet's.
-            part_keys |= {index: index for index in existing_indexes}
+            part_keys |= {index: index for index in self._existing_keys}
         return _StoredAssignment(
             run_id=self._run_id,
             night_count=settings.nights,
@@ -229,6 +231,18 @@ class _AssignmentFile:
             return list(map(_Share, ranges))
         digests = _hash_messages(user, self._corpus.get(user, ()))
         return [_Share(index, _join_digests(digests, indexes)) for index, indexes in ranges.items()]
+
+    def _select_parts_by_digest(self, erase_moved_phone: Callable[[PhoneKey], None]) -> None:
+        """Only the run decides on this, so a new directory agrees with the converted ones of other parts."""
+        stored = self._stored
+        owners = {share.phone_index: user for user, shares in stored.shares.items() for share in shares}
+        if self._settings.phones or not len(owners) == len(set(owners.values())) == len(stored.shares):
+            return
+        for index, user in owners.items():
+            if stored.part_keys[index] != (part_key := _compute_part_key(user)):
+                if index in self._existing_keys:
+                    erase_moved_phone(self._existing_keys[index])
+                stored.part_keys[index] = part_key
 
     def _add_new_users(self) -> None:
         stored = self._stored
