@@ -6,6 +6,8 @@ import os
 import resource
 import shutil
 import signal
+import sqlite3
+import unittest.mock
 
 import pytest
 
@@ -13,6 +15,7 @@ from splittune import Message, download_phone_package, withdraw_phone
 from splittune.errors import ConfigurationError, DataError, PhoneStorageError
 from splittune.phone.data.dataset import parse_messages
 from splittune.phone.hooks import PhoneHooks
+from splittune.phone.state.database import RESERVED_PAGE_COUNT
 from splittune.phone.state.files import DATABASE_FILE_NAME
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages, start_harness
@@ -44,6 +47,25 @@ def check_deletion_of_sent_messages(phone, fill):
         with fill():
             assert phone.train(messages[index + 1 :], max_bytes=0).deleted_message_count == 1
     assert not phone.has_text_on_disk(DELETED)
+
+
+def check_deletion_with_mobile_defaults(phone, fill):
+    """Those of Apple's and Android's libraries."""
+    connect = sqlite3.connect
+
+    def connect_with_defaults(path, **options):
+        is_new = not path.stat().st_size
+        connection = connect(path, **options)
+        connection.execute("PRAGMA journal_size_limit=32768")
+        if is_new:
+            connection.execute("PRAGMA auto_vacuum=FULL")
+        return connection
+
+    with unittest.mock.patch("sqlite3.connect", connect_with_defaults):
+        check_deletion(phone, fill)
+        phone.train([KEPT, "a new one"], max_bytes=0)
+    with contextlib.closing(connect(phone.directory / DATABASE_FILE_NAME)) as connection:
+        assert connection.execute("PRAGMA freelist_count").fetchone()[0] >= RESERVED_PAGE_COUNT
 
 
 def check_new_directory(phone, fill):
@@ -127,6 +149,7 @@ def run_checks(directory, uses_all_inodes):
         for check in (
             check_deletion,
             check_deletion_of_sent_messages,
+            check_deletion_with_mobile_defaults,
             check_new_directory,
             check_deletion_beside_an_addition,
             check_unrecorded_step_is_not_sent,

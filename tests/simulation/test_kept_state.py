@@ -1,6 +1,7 @@
 """A fleet's state directory after a change of the data, and in the next run."""
 
 import contextlib
+import json
 import time
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ from splittune.config.simulation import FleetSettings
 from splittune.phone.history import JoinEvent
 from splittune.phone.runtime import load_phone_runtime
 from splittune.phone.session.trainer import train_phone
+from splittune.phone.state.phone_state import open_database_state
 from splittune.simulation.population import Population
 from splittune.simulation.simulated_phone import PhoneKey, SessionEnd, SimulatedPhone
 from tests.cluster_harness import create_messages, read_events, run_command, start_harness
@@ -134,6 +136,21 @@ def test_user_removed_between_runs_is_erased(fleet_harness):
     with contextlib.closing(fleet_harness.ledger):
         run_training_fleet(fleet_harness, ["ann"]).check_returncode()
         assert read_stored_text(fleet_harness, "000001") == ""
+    with open_database_state(fleet_harness.phones_directory / "000001") as state:
+        assert state.run.record.is_text_erased and not state.run.read_count_tables()
+
+
+def test_removed_users_and_rows_are_erased_although_the_download_fails(fleet_harness, tmp_path):
+    path = tmp_path / "data.csv"
+    options = ["--state-dir", fleet_harness.phones_directory, "--data", path]
+    path.write_text("user,text\nann,deleted\nbob,bob\nann,ann\n")
+    run_command("fleet", fleet_harness.run.phone_path, *options).check_returncode()
+    write_users(path, ["ann"])
+    enrolment = json.loads(fleet_harness.run.enrolment_path.read_text()) | {"enrolment_secret": "retired"}
+    (tmp_path / "retired.json").write_text(json.dumps(enrolment))
+
+    assert "cannot download" in run_command("fleet", tmp_path / "retired.json", *options).stderr
+    assert [read_stored_text(fleet_harness, name) for name in ("000000", "000001")] == ["ann", ""]
 
 
 def test_user_is_erased_from_a_shared_phone(fleet_harness):

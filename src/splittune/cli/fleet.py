@@ -1,13 +1,15 @@
 """Run many simulated phones."""
 
 import argparse
+import contextlib
 import dataclasses
 import functools
+from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.cli import options
 from splittune.cli.phone import PACKAGE_DIRECTORY_NAME
-from splittune.errors import NoMessagesError
+from splittune.errors import NoMessagesError, SplittuneError
 from splittune.processes import configure_allocator, raise_open_file_limit
 
 
@@ -50,13 +52,14 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     from splittune.cli.progress import LogObserver
     from splittune.phone.download import download_phone_package
-    from splittune.phone.runtime import load_phone_runtime, read_bundle
+    from splittune.phone.runtime import PhoneRuntime, load_phone_runtime, read_bundle
     from splittune.simulation.assignment import assign_phones, lock_assignment
     from splittune.simulation.corpus import Corpus, read_corpus
     from splittune.simulation.fleet import Fleet
-    from splittune.simulation.simulated_phone import SessionEnd
+    from splittune.simulation.simulated_phone import PhoneKey, SessionEnd, erase_phone_text
 
-    accepts_locale = functools.cache(read_bundle(arguments.bundle_directory).manifest.audience.accepts_locale)
+    bundle = read_bundle(arguments.bundle_directory)
+    accepts_locale = functools.cache(bundle.manifest.audience.accepts_locale)
 
     def read_users(path: Path) -> Corpus:
         try:
@@ -68,40 +71,57 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     corpus = read_users(arguments.data)
     evaluating_corpus = read_users(arguments.eval_data) if arguments.eval_data else None
-    # Phones are forked, and a forked process cannot use its parent's CUDA context.
-    compute = dataclasses.replace(settings.compute, device="cpu")
-    bundle_directory = arguments.bundle_directory
-    enrolment_path = bundle_directory if bundle_directory.is_file() else None
-    if enrolment_path:
-        bundle_directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
-        with lock_assignment(arguments.state_dir):
-            download_phone_package(
-                enrolment_path, bundle_directory, timeout_seconds=settings.phone.offline_timeout_seconds
-            )
-    runtime = load_phone_runtime(bundle_directory, compute, arguments.model, expands_weights=True)
+    enrolment_path = arguments.bundle_directory if arguments.bundle_directory.is_file() else None
+
+    @functools.cache
+    def load_runtime() -> PhoneRuntime:
+        directory = arguments.bundle_directory
+        if enrolment_path:
+            directory = arguments.state_dir / PACKAGE_DIRECTORY_NAME
+            with lock_assignment(directory):
+                download_phone_package(
+                    enrolment_path, directory, timeout_seconds=settings.phone.offline_timeout_seconds
+                )
+        # Phones are forked, and a forked process cannot use its parent's CUDA context.
+        compute = dataclasses.replace(settings.compute, device="cpu")
+        return load_phone_runtime(directory, compute, arguments.model, expands_weights=True)
+
+    def erase_text(key: PhoneKey, kept_messages: Sequence[str] = ()) -> None:
+        erase_phone_text(key.get_directory(arguments.state_dir), kept_messages, bundle, load_runtime)
+
     training, evaluating = assign_phones(
         arguments.state_dir,
-        runtime.bundle,
+        bundle,
         settings.fleet,
         corpus,
         evaluating_corpus,
         may_replace_users=arguments.replace_users,
-    )
-    fleet = Fleet(
-        runtime,
-        training.population,
-        arguments.state_dir,
-        settings.fleet,
-        settings.phone,
-        evaluating.population,
-        enrolment_path,
+        erase_moved_phone=erase_text,
     )
     part = arguments.part
-    outcomes = fleet.run_phones(
-        training.list_phone_indexes(part),
-        evaluating.list_phone_indexes(part),
-        training.list_removed_keys(part) + evaluating.list_removed_keys(part),
-    )
+    removed_keys = training.list_removed_keys(part) + evaluating.list_removed_keys(part)
+    try:
+        for key in removed_keys:
+            erase_text(key)
+        fleet = Fleet(
+            load_runtime(),
+            training.population,
+            arguments.state_dir,
+            settings.fleet,
+            settings.phone,
+            evaluating.population,
+            enrolment_path,
+        )
+        outcomes = fleet.run_phones(
+            training.list_phone_indexes(part), evaluating.list_phone_indexes(part), removed_keys
+        )
+    except SplittuneError:
+        # A phone erases its deleted rows in its session, which it may not have had.
+        for is_evaluating, assignment in ((False, training), (True, evaluating)):
+            for index in assignment.list_phone_indexes(part):
+                with contextlib.suppress(SplittuneError):
+                    erase_text(PhoneKey(index, is_evaluating), assignment.population.get_messages(index))
+        raise
     print(
         f"{outcomes[SessionEnd.FINISHED]} phones finished, {outcomes[SessionEnd.ABANDONED]} abandoned the run"
     )

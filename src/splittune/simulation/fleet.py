@@ -31,7 +31,6 @@ from splittune.simulation.simulated_phone import (
     SessionEnd,
     SessionOutcome,
     SimulatedPhone,
-    erase_phone_text,
 )
 from splittune.simulation.worker_pool import ProcessPool, WorkerExit
 
@@ -81,10 +80,8 @@ class Fleet:
     ) -> Counter[SessionEnd]:
         """Run each phone until it finishes or abandons the run. Raises SplittuneError if one fails.
 
-        The phones of `removed_keys` have no user. Their text is erased first.
+        The phones of `removed_keys` have no user. The evaluating ones withdraw.
         """
-        for key in removed_keys:
-            erase_phone_text(key.get_directory(self._directory), self._runtime)
         # A phone that never reports again would otherwise count towards the quorum of `export`.
         evaluating_indexes = [*(key.index for key in removed_keys if key.is_evaluating), *evaluating_indexes]
         self._prepare_fork()

@@ -22,10 +22,13 @@ from splittune.phone.client.transport import Link
 from splittune.phone.download import download_phone_package
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
-from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.runtime import PhoneRuntime, TextRuntime
 from splittune.phone.session.erasure import erase_unlisted_messages, read_phone_run_id
+from splittune.phone.session.opening import open_state
 from splittune.phone.session.trainer import train_phone
+from splittune.phone.storage import report_storage_errors
 from splittune.processes import release_free_memory
+from splittune.protocol.manifest import PhoneBundle
 from splittune.protocol.messages import StepStage
 from splittune.simulation.compute_slots import ComputeSlots
 from splittune.simulation.link import create_link
@@ -57,9 +60,19 @@ def list_phone_keys(fleet_directory: Path) -> list[PhoneKey]:
     return [PhoneKey(int(match[2]), bool(match[1])) for match in matches if match]
 
 
-def erase_phone_text(directory: Path, runtime: PhoneRuntime) -> None:
-    _delete_previous_run_state(directory, runtime)
-    erase_unlisted_messages(lambda: runtime, [], directory, runtime.bundle)
+def erase_phone_text(
+    directory: Path,
+    kept_messages: Sequence[str],
+    bundle: PhoneBundle,
+    load_runtime: Callable[[], TextRuntime],
+) -> None:
+    """Also close the previous runs of `bundle`, since the phone may have no session that does."""
+    erase_unlisted_messages(load_runtime, kept_messages, directory, bundle)
+    if read_phone_run_id(directory) in bundle.manifest.previous_runs:
+        with report_storage_errors(directory), open_state(directory, None, load_runtime, bundle) as state:
+            for run in state.runs.values():
+                if run.run_id.hex() in bundle.manifest.previous_runs:
+                    state.close_run(run)
 
 
 def _delete_previous_run_state(directory: Path, runtime: PhoneRuntime) -> None:

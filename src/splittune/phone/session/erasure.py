@@ -10,11 +10,11 @@ from splittune.phone.client.transport import Link
 from splittune.phone.data.dataset import Message, parse_messages
 from splittune.phone.runtime import TextRuntime, read_bundle
 from splittune.phone.session.opening import build_dataset_event, open_history, open_state
-from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME, read_marker
+from splittune.phone.state.files import DATABASE_FILE_NAME, JOURNAL_FILE_NAME, MARKER_FILE_NAME, read_marker
 from splittune.phone.state.phone_state import require_same_deployment
 from splittune.phone.storage import report_storage_errors
 from splittune.protocol.manifest import PhoneBundle
-from splittune.upgrade.phone_state import read_old_identity
+from splittune.upgrade.phone_state import has_old_files, read_old_identity
 
 
 def read_phone_run_id(directory: str | Path) -> str | None:
@@ -54,16 +54,26 @@ def erase_deleted_messages(
                 f"{directory} is a directory of run_phone_session; to erase, call that with max_bytes=0"
             )
     elif messages is not None:
-        with report_storage_errors(directory):
-            bundle = read_bundle(path)
         erase_unlisted_messages(
-            lambda: TextRuntime(bundle), messages, directory, bundle, record_sent_messages
+            lambda: TextRuntime(read_bundle(path)),
+            messages,
+            directory,
+            find_bundle(path),
+            record_sent_messages,
         )
+
+
+def find_bundle(path: Path) -> PhoneBundle | None:
+    """Return None if `path` is missing or damaged. An erasure uses it only to refuse another deployment."""
+    with contextlib.suppress(ConfigurationError, OSError):
+        return read_bundle(path)
+    return None
 
 
 def has_stored_state(directory: Path) -> bool:
     with report_storage_errors(directory):
-        return any((directory / name).exists() for name in (DATABASE_FILE_NAME, MARKER_FILE_NAME))
+        names = (DATABASE_FILE_NAME, JOURNAL_FILE_NAME, MARKER_FILE_NAME)
+        return any((directory / name).exists() for name in names) or has_old_files(directory)
 
 
 def erase_unlisted_messages(

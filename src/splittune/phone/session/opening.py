@@ -15,7 +15,7 @@ from splittune.phone.state.files import (
     has_phone_files,
     require_no_foreign_paths,
 )
-from splittune.phone.state.phone_state import PhoneState, open_database_state
+from splittune.phone.state.phone_state import PhoneState, open_database_state, require_same_deployment
 from splittune.phone.state.run import PhoneRun
 from splittune.phone.state.withdrawals import has_withdrawals
 from splittune.phone.storage import lock_phone_directory, report_storage_errors
@@ -72,7 +72,7 @@ def open_state(
             import_phone_state(directory, load_runtime, bundle)
             state = stack.enter_context(open_database_state(directory))
             if bundle is not None:
-                state.require_related_run(bundle)
+                require_same_deployment(state.identity.deployment_id, bundle, directory)
             if messages is not None:
                 listed = state.messages.list_messages(messages)
                 match_imported_text(state, listed, load_runtime)

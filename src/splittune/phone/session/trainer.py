@@ -138,6 +138,7 @@ def train_phone(
     with contextlib.ExitStack() as stack:
         with options.hooks.enter_compute(), report_storage_errors(directory):
             state = stack.enter_context(open_state(directory, parsed_messages, lambda: runtime, bundle))
+            state.require_unreplaced_run(bundle)
             # Without the list of runs, only its audience shows which run a new one replaces.
             for run in state.runs.values() if bundle.run_id not in state.runs else ():
                 if run.record.audience == audience:

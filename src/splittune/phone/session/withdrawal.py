@@ -128,6 +128,8 @@ def _erase_phone(directory: Path) -> None:
                 state.database.interrupt_other_calls()
         except (ConfigurationError, PhoneStorageError, OSError):
             discard_database(directory)
+    else:
+        (directory / files.JOURNAL_FILE_NAME).unlink(missing_ok=True)
     sync_directory(directory)
 
 

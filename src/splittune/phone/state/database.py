@@ -13,6 +13,7 @@ import msgspec
 from splittune.errors import ConcurrentCallError, ConfigurationError, PhoneStorageError
 from splittune.phone.state.files import (
     DATABASE_FILE_NAME,
+    JOURNAL_FILE_NAME,
     LOST_DATABASE_FILE_NAME,
     STATE_FORMAT_VERSION,
     read_marker,
@@ -26,7 +27,19 @@ _PADDING = bytes(PAGE_BYTES)
 """Moves a record onto overflow pages. SQLite leaves copies of whatever it moves between b-tree pages."""
 _ZEROS = bytes(1 << 16)
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-_PRAGMAS = ("journal_mode=PERSIST", "secure_delete=ON", "synchronous=FULL", "cache_spill=OFF", "fullfsync=ON")
+_PRAGMAS = (
+    f"page_size={PAGE_BYTES}",
+    "journal_size_limit=-1",
+    "temp_store=MEMORY",
+    "journal_mode=PERSIST",
+    "secure_delete=ON",
+    "synchronous=FULL",
+    "cache_spill=OFF",
+    "fullfsync=ON",
+)
+"""The libraries of iOS and Android have other defaults."""
+_FULL_AUTO_VACUUM = 1
+_WRITE_VERSION_OFFSET = 18
 
 Record = TypeVar("Record")
 
@@ -40,12 +53,12 @@ class Database:
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / DATABASE_FILE_NAME
-        self._journal_path = directory / f"{DATABASE_FILE_NAME}-journal"
+        self._journal_path = directory / JOURNAL_FILE_NAME
         self._staged: dict[tuple[str, bytes], Any] = {}
         with lock_phone_directory(directory), self._convert_errors():
             os.close(os.open(self._path, os.O_RDONLY | os.O_CREAT, 0o600))
             self._connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
-            for pragma in (f"page_size={PAGE_BYTES}", "temp_store=MEMORY", *_PRAGMAS):
+            for pragma in _PRAGMAS:
                 self._read_pragma(pragma)
             self._version = self._read_pragma("user_version")
             if self._version > STATE_FORMAT_VERSION and not read_marker(directory):
@@ -145,6 +158,9 @@ class Database:
 
     def _write_staged_records(self, is_erasure: bool) -> None:
         with self._convert_errors(), self._connection as connection:
+            if not is_erasure and self._read_pragma("auto_vacuum") == _FULL_AUTO_VACUUM:
+                # Each commit would release the reserved pages. An existing file cannot change to NONE.
+                self._read_pragma("auto_vacuum=INCREMENTAL")
             connection.execute("BEGIN IMMEDIATE")
             if self.is_empty:
                 connection.execute("CREATE TABLE records (name, key, checksum, content, UNIQUE (name, key))")
@@ -214,11 +230,17 @@ class Database:
             yield
         except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            has_damaged_header = code == sqlite3.SQLITE_READONLY and os.access(self._path, os.W_OK)
+            has_damaged_header = code == sqlite3.SQLITE_READONLY and self._read_write_version() > 2
             # The message for a damaged schema quotes its bytes.
             if code in _CORRUPTION_CODES or has_damaged_header or isinstance(error, UnicodeDecodeError):
                 self._raise_corruption(str(error))
             raise PhoneStorageError(f"cannot use {self._path}: {error}") from error
+
+    def _read_write_version(self) -> int:
+        """SQLite treats a file as read-only if this byte of its header is above 2."""
+        with contextlib.suppress(OSError), self._path.open("rb") as file:
+            return int.from_bytes(os.pread(file.fileno(), 1, _WRITE_VERSION_OFFSET))
+        return 0
 
     def _raise_corruption(self, cause: str) -> NoReturn:
         self.close()
@@ -229,7 +251,7 @@ class Database:
 
 def discard_database(directory: Path) -> None:
     """Erase all records, and leave an empty file that shows the loss. It needs no free block or inode."""
-    (directory / f"{DATABASE_FILE_NAME}-journal").unlink(missing_ok=True)
+    (directory / JOURNAL_FILE_NAME).unlink(missing_ok=True)
     if (path := directory / DATABASE_FILE_NAME).exists():
         os.truncate(path, 0)
         path.replace(directory / LOST_DATABASE_FILE_NAME)

@@ -18,6 +18,8 @@ STATE_FORMAT_VERSION = 4
 _MARKER_FORMAT_VERSIONS = (3, STATE_FORMAT_VERSION)
 """A marker of format 3 has no `message_secret` or `deployment_id`."""
 DATABASE_FILE_NAME = "splittune-phone.db"
+JOURNAL_FILE_NAME = f"{DATABASE_FILE_NAME}-journal"
+"""Holds earlier pages of the database, and so text, also if the database is missing."""
 LOST_DATABASE_FILE_NAME = "splittune-phone.lost"
 MARKER_FILE_NAME = "snapshot.msgpack"
 """Has a copy of the identity. Its name and format version make earlier releases refuse the directory."""

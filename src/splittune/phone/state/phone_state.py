@@ -63,8 +63,7 @@ class PhoneState:
                 f"another call has failed to erase text in {self.directory}; call again"
             )
 
-    def require_related_run(self, bundle: PhoneBundle) -> None:
-        require_same_deployment(self.identity.deployment_id, bundle, self.directory)
+    def require_unreplaced_run(self, bundle: PhoneBundle) -> None:
         if bundle.run_id in set(self.identity.ended_run_ids) - self.runs.keys():
             raise ConfigurationError(f"{self.directory} belongs to another run, which has replaced this one")
 
