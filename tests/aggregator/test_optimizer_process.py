@@ -1,8 +1,10 @@
 import subprocess
 import sys
 
+import pytest
+
 COMPARE_ROUNDS = """
-import sys
+import mmap, os, sys
 import numpy as np
 import psutil
 from splittune.aggregator.optimizer_process import OptimizerProcesses
@@ -21,6 +23,15 @@ def apply_rounds(optimizer):
 
 optimizer = StreamOptimizer(TrainingSettings(learning_rate=0.01), [(8, 2048), (6144, 8)] * 4)
 expected = apply_rounds(optimizer)
+if "--kill-before-reply" in sys.argv:
+    serve_round, has_exited = OptimizerProcesses._serve_round, mmap.mmap(-1, 1)
+    def exit_after_first_round(*arguments):
+        result = serve_round(*arguments)
+        if not has_exited[0]:
+            has_exited[0] = 1
+            os._exit(1)
+        return result
+    OptimizerProcesses._serve_round = exit_after_first_round
 OptimizerProcesses().attach_optimizer(optimizer)
 map_matrices, optimizer.map_matrices = optimizer.map_matrices, None
 assert expected.any() and np.array_equal(apply_rounds(optimizer), expected)
@@ -38,8 +49,7 @@ def test_child_process_computes_the_same_weights_and_exits_with_its_parent():
     assert result.returncode == 0, result.stderr
 
 
-def test_parent_computes_the_same_weights_after_its_children_are_killed():
-    result = subprocess.run(
-        [sys.executable, "-c", COMPARE_ROUNDS, "--kill"], capture_output=True, timeout=120
-    )
+@pytest.mark.parametrize("option", ["--kill", "--kill-before-reply"])
+def test_parent_computes_the_same_weights_after_its_children_are_killed(option):
+    result = subprocess.run([sys.executable, "-c", COMPARE_ROUNDS, option], capture_output=True, timeout=120)
     assert result.returncode == 0, result.stderr

@@ -52,7 +52,7 @@ class OptimizerProcesses:
 
     def attach_optimizer(self, optimizer: StreamOptimizer) -> None:
         """Make `optimizer` compute in a child, if it is large and its rounds fit the shared memory."""
-        byte_count = 4 * (optimizer.covariance_value_count + MAX_VECTOR_COUNT * optimizer.value_count)
+        byte_count = 4 * (2 * optimizer.covariance_value_count + MAX_VECTOR_COUNT * optimizer.value_count)
         if optimizer.value_count >= MIN_VALUE_COUNT and byte_count <= SHARED_MEMORY_BYTES:
             pickled = pickle.dumps(optimizer)
             optimizer.apply_round = functools.partial(self._request_round, optimizer, pickled)  # type: ignore[method-assign]
@@ -71,13 +71,14 @@ class OptimizerProcesses:
     def _serve_round(self, pickled: bytes, index: int, arguments: _SharedValue) -> _SharedValue:
         optimizer, memory = pickle.loads(pickled), self._memories[index]
         optimizer.map_matrices = self._executor.map
-        return _share_value(optimizer.apply_round(*_copy_value(arguments, memory)), memory)
+        # The result follows the arguments, which another child reads again if this one is killed.
+        return _share_value(optimizer.apply_round(*_copy_value(arguments, memory)), memory, arguments[1][-1])
 
 
-def _share_value(value: object, memory: np.ndarray) -> _SharedValue:
+def _share_value(value: object, memory: np.ndarray, start_offset: int = 0) -> _SharedValue:
     buffers: list[pickle.PickleBuffer] = []
     header = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
-    offsets = [0]
+    offsets = [start_offset]
     for buffer in buffers:
         offsets.append(offsets[-1] + buffer.raw().nbytes)
         memory[offsets[-2] : offsets[-1]] = buffer.raw()
