@@ -393,11 +393,12 @@ def test_set_store_accepts_only_a_store_that_holds_the_run(operator_directory, r
     configuration = (operator_directory / "server" / "server.json").read_text()
     url = f"file://{tmp_path}/store"
     (operator_directory / "store").rename(tmp_path / "renamed")
-    run_cli("admin", operator_directory, "set-store", url, expected_status=2)
+    run_cli("admin", operator_directory, "set-store", url, "--old-store-lost", expected_status=2)
     assert (operator_directory / "server" / "server.json").read_text() == configuration
 
     (tmp_path / "renamed").rename(tmp_path / "store")
-    run_cli("admin", operator_directory, "set-store", url)
+    run_cli("admin", operator_directory, "set-store", url, expected_status=2)
+    run_cli("admin", operator_directory, "set-store", url, "--old-store-lost")
 
     assert json.loads(run_cli("status", operator_directory, "--json"))["state"] == "sealed"
 

@@ -133,7 +133,7 @@ MUTATIONS = {
     ),
     "unpacked entry deleted": (Collector._collect_entries, "(packed_count - 1)", "(packed_count + 1)"),
     "highest entry unlisted by its deletion": (_LogTail.remove_names, " or name == highest_name", ""),
-    "backup omits deleted blobs": (copying._copy_live_blobs, "if not errors:", "if True:"),
+    "backup omits deleted blobs": (copying._visit_live_blobs, "if not errors:", "if True:"),
     "foreign tail followed": (foreign_epochs.remove_foreign_tail, "view = view.remove_epoch(epoch)", "pass"),
     "empty store scrubbed": (foreign_epochs.require_own_epoch, "is_foreign is None", "False"),
     "foreign snapshot restored": (snapshots.find_newest_manifest, "if not await", "if True or await"),

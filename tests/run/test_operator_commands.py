@@ -1,6 +1,7 @@
 """Moving a store, changing the authority, and starting the next run."""
 
 import asyncio
+import re
 import shutil
 import subprocess
 
@@ -40,6 +41,24 @@ def initialize_next_run(run, **options):
     return initialize_run(*arguments, shard_urls=run.bundle.shard_urls, **options)
 
 
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["backup", "file:~/backup"],
+        ["backup", "file://{}/Backup%20Disk/backup"],
+        ["backup", "s3:/bucket/prefix"],
+        ["backup", "host:/srv/backup"],
+        ["set-store", "file:~/store"],
+    ],
+)
+def test_location_that_would_become_another_directory_is_refused(run, tmp_path, monkeypatch, arguments):
+    monkeypatch.chdir(tmp_path)
+    paths = set(tmp_path.rglob("*"))
+    result = run_command("admin", run.path, arguments[0], arguments[1].format(tmp_path))
+    assert result.returncode == 2 and re.search("taken literally|no store's URL", result.stderr)
+    assert set(tmp_path.rglob("*")) == paths
+
+
 def test_backup_is_restored_and_the_run_moves_with_the_operators_commands(run, monkeypatch):
     monkeypatch.chdir(run.path.parent)
     with run.open_ledger() as ledger:
@@ -53,6 +72,7 @@ def test_backup_is_restored_and_the_run_moves_with_the_operators_commands(run, m
     ):
         result = run_command("admin", run.path, *arguments)
         assert result.returncode == 0, result.stderr
+        assert str(run.path / ("copy" if "file:copy" in arguments else "store")) in result.stdout
     with run.open_ledger() as ledger, pytest.raises(StoreUnavailableError, match="has moved"):
         ledger.set_run_state(RunState.OPEN)
     with RunDirectory(run.path).open_ledger() as ledger:

@@ -1,5 +1,6 @@
 """Backups are consistent, and `set-store` loses nothing and leaves the run open in one store."""
 
+import errno
 import itertools
 import shutil
 import threading
@@ -10,11 +11,12 @@ import pytest
 
 from splittune.commitlog.format import Claim, create_epoch, format_claim_name, parse_epoch
 from splittune.config.store import StoreSettings
-from splittune.errors import ConfigurationError, SplittuneError, StoreUnavailableError
+from splittune.errors import ConfigurationError, ObjectLostError, SplittuneError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.creation import restart_deployment
 from splittune.ledger.opening import open_ledger
-from splittune.ledger.records import RunState
+from splittune.ledger.operations import rounds
+from splittune.ledger.records import RunState, Stream
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.interface import seal_object
 from splittune.rpc.access import RunAccess
@@ -139,6 +141,93 @@ def test_unreadable_old_store_needs_the_operators_statement(stores):
         stores.move("first", "copy")
     assert "damaged" in stores.move("first", "copy", is_source_lost=True)
     assert stores.count_steps("copy") == [1]
+
+
+def test_old_store_that_is_not_mounted_is_not_taken_for_a_lost_one(stores):
+    stores.back_up("first", "copy")
+    stores.add_step("first")
+    (stores.directory / "first").rename(stores.directory / "unmounted")
+    with pytest.raises(ConfigurationError, match="add --old-store-lost"):
+        stores.move("first", "copy")
+
+
+def test_repeated_move_does_not_open_the_run_again_while_the_new_store_is_not_mounted(stores):
+    stores.move("first", "second")
+    stores.add_step("second")
+    (stores.directory / "second").rename(stores.directory / "unmounted")
+    with pytest.raises(ConfigurationError, match="has no log now"):
+        stores.move("first", "second")
+    assert not (stores.directory / "second").exists()
+
+
+def close_after_a_late_step(stores, monkeypatch):
+    """Interrupt a move to "second" between its two copies, the first of which lacks a step."""
+
+    def close_and_crash(ledger, description):
+        monkeypatch.undo()
+        stores.add_step("first")
+        ledger.set_moved_to(description)
+        raise RuntimeError("crash")
+
+    monkeypatch.setattr(Ledger, "set_moved_to", close_and_crash)
+    with pytest.raises(RuntimeError):
+        stores.move("first", "second")
+
+
+def test_move_is_not_completed_in_a_store_that_was_used_without_the_last_copy(stores, monkeypatch):
+    close_after_a_late_step(stores, monkeypatch)
+    with stores.open_ledger("second") as ledger:
+        ledger.set_run_state(RunState.PAUSED)
+    with pytest.raises(ConfigurationError, match="destination lacks entry"):
+        stores.move("first", "second")
+
+
+@pytest.mark.parametrize("name", ["copy", "empty"])
+def test_closed_store_is_copied_if_the_store_that_it_names_is_lost(stores, monkeypatch, name):
+    stores.back_up("first", "copy")
+    close_after_a_late_step(stores, monkeypatch)
+    assert stores.move("first", name, is_source_lost=True) is None
+    assert stores.count_steps("first", name) == [None, 2]
+
+
+def test_read_only_store_is_copied_and_left_only_on_the_operators_statement(stores, monkeypatch):
+    def write_elsewhere(directory, name, content):
+        if directory.path.name == "first":
+            raise OSError(errno.EROFS, "Read-only file system")
+        write_object(directory, name, content)
+
+    stores.back_up("first", "copy")
+    stores.add_step("first")
+    write_object = ObjectDirectory.write_object
+    monkeypatch.setattr(ObjectDirectory, "write_object", write_elsewhere)
+    with pytest.raises(ConfigurationError, match=r"Read-only.*add --old-store-lost"):
+        stores.move("first", "copy")
+    assert "Read-only" in stores.move("first", "copy", is_source_lost=True)
+    assert stores.count_steps("copy") == [2]
+
+
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_only_a_lost_version_that_training_needs_prevents_copies(stores, caplog, is_needed):
+    with stores.open_ledger("first") as ledger:
+        ledger.commit_round(propose_round(ledger))
+        name = ledger.call(rounds.locate_version, Stream.SHARD, int(is_needed)).blob_name
+    (stores.directory / "first" / RUN_ID.hex() / name).write_bytes(b"damaged")
+    if is_needed:
+        with pytest.raises(ObjectLostError, match=name):
+            stores.back_up("first", "backup")
+        with pytest.raises(ConfigurationError, match="no complete backup"):
+            restore_run(stores.get_access("restored"), stores.get_settings("backup"))
+        with pytest.raises(ConfigurationError, match=name):
+            stores.move("first", "second")
+        assert stores.count_steps("first") == [1]
+        return
+    stores.back_up("first", "backup")
+    assert name in caplog.text
+    restore_run(stores.get_access("restored"), stores.get_settings("backup"))
+    stores.move("first", "second")
+    for store_name in ("restored", "second"):
+        stores.add_step(store_name)
+    assert stores.count_steps("first", "restored", "second") == [None, 2, 2]
 
 
 def test_run_returns_to_its_old_store_if_the_new_one_is_lost(stores):
@@ -337,6 +426,8 @@ def test_running_members_repair_a_restored_blob_that_the_lost_history_had_delete
         ("sqlite:////a@b", "sqlite:////a@b"),
         ("postgresql://u:se?cret@a,b/name?password=secret&port=1", "postgresql://a,b/name?port=1"),
         ("s3://b/p?secret_access_key=secret&endpoint=http://h:1", "s3://b/p?endpoint=http://h:1"),
+        ("az://c/p?account_name=a&account_key=secret", "az://c/p?account_name=a"),
+        ("s3://b/p?AWS_ENDPOINT_URL=https://h&aws_token=secret", "s3://b/p?AWS_ENDPOINT_URL=https://h"),
         (f"splittune://{'0' * 48}@a,b,c", "splittune://a,b,c"),
     ],
 )

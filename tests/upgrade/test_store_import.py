@@ -1,6 +1,8 @@
 """The ledgers of all releases enter the commit log whole, once, and only when a command writes."""
 
+import asyncio
 import contextlib
+import itertools
 import json
 import shutil
 import sqlite3
@@ -8,11 +10,13 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psycopg
 import pytest
 
+from splittune.commitlog import copy_log
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import get_store_directory
 from splittune.errors import (
@@ -22,13 +26,17 @@ from splittune.errors import (
     ObjectLostError,
     StoreUnavailableError,
 )
-from splittune.ledger.opening import open_ledger
+from splittune.ledger.opening import open_ledger, open_stores
 from splittune.ledger.records import Stream
 from splittune.ledger.vectors import decode_compact_vector
+from splittune.ledger.writer import StateWriter
 from splittune.objects.files import ObjectDirectory
+from splittune.rpc.access import RunAccess
+from splittune.run.store_copies import back_up_run
 from splittune.simulation.replicated_store import ReplicatedStore
-from splittune.upgrade.store.member_source import recover_exports
-from splittune.upgrade.store.migration import open_readable_store, upgrade_store
+from splittune.upgrade.store import importing
+from splittune.upgrade.store.member_source import MemberSource, recover_exports
+from splittune.upgrade.store.migration import DivergedStoreError, open_readable_store, upgrade_store
 from splittune.upgrade.store.two_streams import count_phone_values
 from tests.polling import wait_until
 from tests.store_servers import postgresql_server  # noqa: F401
@@ -212,6 +220,130 @@ def test_lost_log_is_not_imported_again(last_run):
     upgrade_store(settings, last_run.run_id)
     with open_readable_store(settings, last_run.run_id) as readable:
         assert_has_no_log(readable, last_run)
+
+
+def import_earlier_tables(run, directory):
+    """Leave the log of an upgrade that was rolled back, after which the old release saved a phone's steps."""
+    earlier = OldRun(run.release, directory / "earlier")
+    phone_id = earlier.steps[-1]["phone_id"].hex()
+    earlier.execute_script(
+        "".join(
+            f"DELETE FROM {name} WHERE phone_id = x'{phone_id}';"
+            for name in ("phones", "shard_updates", "phone_updates")
+        )
+    )
+    settings = build_settings(earlier.sqlite_url)
+    with (
+        mock.patch("splittune.upgrade.store.sql_source.find_inconsistency", return_value=""),
+        open_readable_store(settings, run.run_id) as readable,
+    ):
+        return shutil.copytree(get_store_directory(readable.url), directory / "earlier-log")
+
+
+def put_log(log_directory, settings, run):
+    async def copy_and_close():
+        source = open_stores(build_settings(f"file:{log_directory}"), run.run_id)
+        destination = open_stores(settings, run.run_id, create=True)
+        position = await copy_log(source, destination)
+        await asyncio.gather(source.close(), destination.close())
+        return position
+
+    return asyncio.run(copy_and_close())
+
+
+def assert_is_fenced(old_server):
+    with pytest.raises((sqlite3.OperationalError, psycopg.errors.UndefinedColumn), match="state"):
+        old_server.execute("SELECT state FROM runs")
+
+
+def test_log_of_an_earlier_upgrade_does_not_hide_later_commits(last_run, store_old_run, tmp_path):
+    settings, old_server = store_old_run(last_run)
+    watermark = put_log(import_earlier_tables(last_run, tmp_path), settings, last_run)
+    with open_readable_store(settings, last_run.run_id) as readable:
+        assert_ledger_is_whole(readable, last_run)
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(upgrade_store, [settings] * 2, [last_run.run_id] * 2))
+    assert_ledger_is_whole(settings, last_run)
+    assert_is_fenced(old_server)
+    with open_ledger(settings, last_run.run_id) as ledger:
+        assert len(list(ledger.iterate_updates())) == len(last_run.steps)
+        assert ledger.connection.node.contains_position(watermark)
+
+
+def test_interrupted_replacement_of_an_earlier_import_is_repeated(last_run, monkeypatch, tmp_path):
+    def apply_until_crash(*arguments, **options):
+        if next(remaining_records, None) is None:
+            raise RuntimeError("crash")
+        return apply(*arguments, **options)
+
+    settings, apply = build_settings(last_run.sqlite_url), StateWriter.apply
+    last_run.execute_script("DELETE FROM shard_leases; DELETE FROM aggregator_leases")
+    put_log(import_earlier_tables(last_run, tmp_path), settings, last_run)
+    replace_run = importing._replace_run
+
+    async def replace_until_crash(*arguments):
+        with mock.patch.object(StateWriter, "apply", apply_until_crash):
+            await replace_run(*arguments)
+
+    monkeypatch.setattr(importing, "_replace_run", replace_until_crash)
+    for record_count in itertools.chain(range(4), itertools.count(8, 8)):
+        remaining_records = iter(range(record_count))
+        with contextlib.suppress(RuntimeError):
+            upgrade_store(settings, last_run.run_id)
+            break
+        with open_readable_store(settings, last_run.run_id) as readable:
+            assert_ledger_is_whole(readable, last_run)
+    assert record_count > 8
+    assert_ledger_is_whole(settings, last_run)
+
+
+@pytest.mark.parametrize("are_tables_ahead", [False, True])
+def test_log_with_commits_of_its_own_is_never_replaced(last_run, store_old_run, tmp_path, are_tables_ahead):
+    settings, old_server = store_old_run(last_run)
+    if are_tables_ahead:
+        put_log(import_earlier_tables(last_run, tmp_path), settings, last_run)
+    else:
+        with open_readable_store(settings, last_run.run_id) as readable:
+            put_log(get_store_directory(readable.url), settings, last_run)
+    with open_ledger(settings, last_run.run_id) as ledger:
+        ledger.revoke_phone(b"phone", may_be_unknown=True)
+    if are_tables_ahead:
+        with pytest.raises(DivergedStoreError), open_readable_store(settings, last_run.run_id):
+            pass
+        with pytest.raises(DivergedStoreError, match="admin RUN recover"):
+            upgrade_store(settings, last_run.run_id)
+        upgrade_store(settings, last_run.run_id, keeps_log=True)
+    upgrade_store(settings, last_run.run_id)
+    assert_is_fenced(old_server)
+    with open_ledger(settings, last_run.run_id) as ledger:
+        assert ledger.is_phone_revoked(b"phone")
+
+
+def test_backup_of_an_old_store_that_crashes_at_any_write_is_complete_or_resumes(last_run, tmp_path):
+    def write_until_crash(directory, *arguments):
+        if directory.path == backup_path and next(remaining_writes, None) is None:
+            raise RuntimeError("crash")
+        write_object(directory, *arguments)
+
+    write_object = ObjectDirectory.write_object
+    manifest = last_run.tables["runs"][0]["manifest"]
+    access = RunAccess(build_settings(last_run.sqlite_url), last_run.run_id, manifest, bytes(32))
+    back_up_run(access, build_settings(f"file:{tmp_path}/whole"))
+    blob_count = len(list(tmp_path.glob("whole/*/blobs/*")))
+    for write_count in range(blob_count - 1, blob_count + 4):
+        remaining_writes, backup_path = iter(range(write_count)), tmp_path / f"backup{write_count}"
+        backup = build_settings(f"file:{backup_path}")
+        with (
+            mock.patch.object(ObjectDirectory, "write_object", write_until_crash),
+            pytest.raises(RuntimeError),
+        ):
+            back_up_run(access, backup)
+        if any(backup_path.rglob("packs/*.partial")):
+            with pytest.raises(ConfigurationError, match="already has a log"):
+                back_up_run(access, backup)
+        else:
+            back_up_run(access, backup)
+        assert_ledger_is_whole(backup, last_run)
 
 
 def test_store_that_old_servers_use_is_refused(last_run, store_old_run):
@@ -415,3 +547,51 @@ def test_member_with_a_zeroed_page_is_not_imported(last_run, members_directory, 
         upgrade_store(settings, last_run.run_id)
         assert_ledger_is_whole(settings, last_run)
         assert read_last_commit(settings, last_run) == "confirmed"
+
+
+def save_member_disks(run, directory):
+    with OldMember(run) as member:
+        path = member.save_disk(directory / "member0")
+    for index in (1, 2):
+        shutil.copytree(path.parent, directory / f"member{index}" / "postgres")
+
+
+@needs_postgresql
+def test_members_log_does_not_hide_the_commits_after_a_return_to_the_old_release(
+    last_run, members_directory, tmp_path
+):
+    with ReplicatedStore(members_directory) as store:
+        settings = build_settings(store.url)
+        put_log(import_earlier_tables(last_run, tmp_path), settings, last_run)
+        MemberSource(settings, last_run.run_id).mark_imported()
+    save_member_disks(last_run, members_directory)
+    with ReplicatedStore(members_directory) as store:
+        settings = build_settings(store.url)
+        upgrade_store(settings, last_run.run_id)
+        assert_ledger_is_whole(settings, last_run)
+        assert not MemberSource(settings, last_run.run_id).has_pending_run()
+
+
+def revoke_phone(member):
+    member.run_query(
+        "INSERT INTO revocations (run_id, entry_index, phone_id, is_revoked) "
+        "SELECT run_id, (SELECT count(*) FROM revocations), 'phone', true FROM runs",
+        member.ledger_url,
+    )
+
+
+@needs_postgresql
+def test_members_refuse_two_old_disks_beside_a_damaged_one_with_later_commits(last_run, members_directory):
+    with OldMember(last_run) as first, OldMember(primary=first) as lagging:
+        shutil.copytree(
+            lagging.save_disk(members_directory / "member1").parent,
+            members_directory / "member2" / "postgres",
+        )
+        revoke_phone(first)
+        first.run_query("DELETE FROM optimizer_states", first.ledger_url)
+        first.save_disk(members_directory / "member0")
+    with (
+        ReplicatedStore(members_directory) as store,
+        pytest.raises(LedgerRollbackError, match="1 more steps"),
+    ):
+        upgrade_store(build_settings(store.url), last_run.run_id)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from splittune.cli import options
 from splittune.cli.output import print_json, print_warnings
-from splittune.config.store_url import FILE_PREFIX, resolve_store_url
+from splittune.config.store_url import parse_location, require_literal_path
 from splittune.errors import ConfigurationError, RunNotFoundError, ShardUnreachableError
 
 if TYPE_CHECKING:
@@ -235,41 +235,51 @@ def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> Non
 
 
 def _build_backup_settings(run: "RunDirectory", location: str) -> "StoreSettings":
-    is_url = "://" in location or location.startswith(FILE_PREFIX)
-    url = resolve_store_url(location if is_url else FILE_PREFIX + location, Path.cwd())
-    return dataclasses.replace(run.server_configuration.store, url=url)
+    return dataclasses.replace(run.server_configuration.store, url=parse_location(location, Path.cwd()))
 
 
 def _back_up(run: "RunDirectory", arguments: argparse.Namespace) -> None:
-    from splittune.run.store_copies import back_up_run
+    from splittune.run.store_copies import back_up_run, describe_store
 
-    position = back_up_run(run.ledger_access, _build_backup_settings(run, arguments.location))
-    print(f"backup: done, up to entry {position.index}. It does not include {run.path}; copy that too")
+    backup = _build_backup_settings(run, arguments.location)
+    position = back_up_run(run.ledger_access, backup)
+    print(
+        f"backup: done, up to entry {position.index}, in {describe_store(backup.url)}. It does not include "
+        f"{run.path}; copy that too"
+    )
 
 
 def _restore_backup(run: "RunDirectory", arguments: argparse.Namespace) -> None:
-    from splittune.run.store_copies import restore_run
+    from splittune.run.store_copies import describe_store, restore_run
 
     access = run.ledger_access
     if arguments.store:
+        require_literal_path(arguments.store, run.path)
         store = run.resolve_store(dataclasses.replace(access.store, url=arguments.store))
         access = dataclasses.replace(access, store=store)
     position, repaired_count = restore_run(access, _build_backup_settings(run, arguments.location))
     next_step = ". `set-store` makes the run use that store" if arguments.store else ""
     extent = f"up to entry {position.index}" if position else "and the store keeps its later commits"
     repairs = f". {repaired_count} lost objects are back" if repaired_count else ""
-    print(f"restore: done, {extent}{repairs}{next_step}")
+    print(f"restore: done in {describe_store(access.store.url)}, {extent}{repairs}{next_step}")
 
 
 def _set_store(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.directory import RunDirectory
+    from splittune.run.store_copies import describe_store
+
+    require_literal_path(arguments.url, run.path)
     if source_error := run.replace_store_url(arguments.url, is_old_store_lost=arguments.old_store_lost):
         print_warnings(
             [
-                f"The old store was neither compared with the new one nor closed ({source_error}). "
+                f"The old store is not closed, or has commits that the new one lacks ({source_error}). "
                 "Make sure that no server can use it again."
             ]
         )
-    print(f"Copy {run.server_configuration_path.parent} to the shards and aggregators, and start them")
+    print(
+        f"set-store: done, in {describe_store(RunDirectory(run.path).ledger_access.store.url)}. "
+        f"Copy {run.server_configuration_path.parent} to the shards and aggregators, and start them"
+    )
 
 
 def _change_secret(run: "RunDirectory", arguments: argparse.Namespace) -> None:

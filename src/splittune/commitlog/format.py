@@ -5,6 +5,7 @@
     snapshots/EPOCH-INDEX-RANDOM.NUMBER     a part of the state after that entry
     snapshots/EPOCH-INDEX-RANDOM.manifest   written after all parts
     blobs/INDEX-RANDOM                      INDEX is the last log index that its writer knew
+    blobs/INDEX-pinnedRANDOM                retains the blobs and snapshots up to INDEX while it exists
     packs/LAST-FIRST-EPOCH                  the entries with these indices; EPOCH is that of the last
     packs/LAST-FIRST-EPOCH.partial          a second copy of the entries that do not fill a pack yet
     markers/EPOCH                           written before the commit that precedes the first partial pack
@@ -30,6 +31,7 @@ CLAIM_SUFFIX = ".claim"
 ENTRY_SUFFIX = ".entry"
 MANIFEST_SUFFIX = ".manifest"
 PARTIAL_SUFFIX = ".partial"
+PIN_MARKER = "-pinned"
 NAME_PATTERN = re.compile(
     r"log/\d{10}-\w{16}-\d{12}\.(claim|entry)"
     r"|snapshots/\d{10}-\w{16}-\d{12}-\w{16}\.(\d{6}|manifest)"
@@ -136,6 +138,10 @@ def create_snapshot_stem(position: LogPosition) -> str:
 
 def create_blob_name(position_index: int) -> str:
     return f"{BLOB_PREFIX}{position_index:012}-{secrets.token_hex(12)}"
+
+
+def create_pin_name(index: int) -> str:
+    return f"{BLOB_PREFIX}{index:012}{PIN_MARKER}{secrets.token_hex(9)}"
 
 
 def format_pack_name(indices: range, last_epoch: str) -> str:

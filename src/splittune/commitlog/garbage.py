@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from splittune.commitlog import packs, snapshots
+from splittune.commitlog import packs, pins, snapshots
 from splittune.commitlog.chain import find_epoch
 from splittune.commitlog.format import (
     BLOB_PREFIX,
@@ -19,6 +19,7 @@ from splittune.commitlog.format import (
     format_claim_name,
     format_pack_name,
     parse_blob_index,
+    parse_index,
     parse_last_entry_name,
     parse_position,
 )
@@ -42,6 +43,7 @@ class GarbageCollector:
         self._previous_index = 0
         self._previous_packed_count = 0
         self._previous_partial_packs: set[str] = set()
+        self._pin_names: set[str] = set()
 
     async def pack_periodically(self) -> None:
         chain, packed_count = self._chain, self._chain.packed_count
@@ -68,6 +70,8 @@ class GarbageCollector:
         is_complete &= await self._collect_partial_packs(immediately)
         inventory = await _list_inventory(self._stores, SNAPSHOT_PREFIX)
         obsolete_names = snapshots.select_obsolete_names(_merge_names(inventory))
+        pinned_index = pins.find_pinned_index(self._pin_names)
+        obsolete_names = {name for name in obsolete_names if parse_index(name) > pinned_index}
         return await self._delete_garbage(inventory, obsolete_names) and is_complete
 
     async def _collect_blobs(self, immediately: bool) -> bool:
@@ -77,14 +81,17 @@ class GarbageCollector:
         self._stores.suspect_names += sorted(expected_names - _merge_names(inventory))
         if immediately:
             await leader.commit()
-        unreferenced = _merge_names(inventory) - self._chain.live_blobs
+        previous_pin_names, self._pin_names = self._pin_names, pins.select_pins(_merge_names(inventory))
+        unreferenced = _merge_names(inventory) - self._chain.live_blobs - self._pin_names
         if any(parse_blob_index(name) >= leader.blob_floor_index for name in unreferenced):
             await leader.raise_blob_floor(self._chain.next_index if immediately else self._previous_index)
         # No leader adds a blob below the committed floor, so even a deposed one may delete these.
         unreferenced -= self._chain.live_blobs
-        deletable = {name for name in unreferenced if parse_blob_index(name) < leader.blob_floor_index}
+        indices = range(pins.find_pinned_index(self._pin_names) + 1, leader.blob_floor_index)
+        deletable = {name for name in unreferenced if parse_blob_index(name) in indices}
         if not immediately:
             deletable &= self._previous_unreferenced_blobs
+        deletable |= self._pin_names & previous_pin_names
         self._previous_unreferenced_blobs, self._previous_index = unreferenced, leader.position.index
         return await self._delete_garbage(inventory, deletable) and self._stores.is_all(inventory)
 

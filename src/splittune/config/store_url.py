@@ -5,6 +5,7 @@ import enum
 import os
 import re
 from pathlib import Path
+from urllib.parse import unquote
 
 from splittune.errors import ConfigurationError
 
@@ -51,6 +52,29 @@ def require_reference_url(url: str) -> None:
         "store.reference_url must be file:PATH with an absolute path, s3://BUCKET/PREFIX (or gs://, az://), "
         "or the content of the file `url` that `splittune store` writes"
     )
+
+
+def require_literal_path(url: str, base_directory: Path) -> None:
+    """Refuse a new store whose path is probably meant to be expanded or decoded, which it never is."""
+    path = _split_path(url)[1]
+    if (path.startswith("~") or unquote(path) != path) and not (base_directory / path).exists():
+        raise ConfigurationError(
+            f"the path {path} is taken literally, with its ~ and % characters; write the "
+            "directory's absolute path without escapes, or create it first if that is its name"
+        )
+
+
+def parse_location(location: str, base_directory: Path) -> str:
+    """Return the absolute URL of a directory or a store's URL."""
+    if "://" not in location and not location.startswith(FILE_PREFIX):
+        if re.match(r"[^/]+:(/|~|$)", location):
+            raise ConfigurationError(
+                f"the location begins with {location.partition(':')[0]}: and is no store's URL; write "
+                "s3://BUCKET/PREFIX for a bucket, or begin a directory's path with ./"
+            )
+        location = FILE_PREFIX + re.sub("^/+", "/", location)
+    require_literal_path(location, base_directory)
+    return resolve_store_url(location, base_directory)
 
 
 def resolve_store_url(url: str, base_directory: Path) -> str:

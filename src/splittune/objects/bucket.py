@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import os
+import re
 from collections.abc import AsyncIterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -20,21 +21,41 @@ _PAGE_NAME_COUNT = 1000
 """The most names that S3 lists or deletes in one request."""
 _MAX_CAUSE_LENGTH = 500
 _PROVIDER_HOSTS = {"s3": "s3.amazonaws.com", "gs": "storage.googleapis.com", "az": "management.azure.com"}
+_PROVIDER_PREFIXES = {"s3": "aws_", "gs": "google_", "az": "azure_"}
+_OVERRIDING_ENDPOINT_VARIABLE = "AWS_ENDPOINT_URL_S3"
+"""obstore prefers it even to the option `endpoint`, and has no option that replaces it."""
+_CLIENT_OPTION_PATTERN = re.compile(
+    "allow_http|allow_invalid_certificates|(connect_|read_|pool_idle_)?timeout|default_content_type|http[12]_only"
+    "|http2_keep_alive_(interval|timeout|while_idle)|http2_max_frame_size|pool_max_idle_per_host"
+    "|proxy_(url|ca_certificate|excludes)|randomize_addresses|user_agent"
+)
 
 
 class BucketStore:
-    """The URL's query holds obstore's options. Credentials otherwise come from the provider's variables."""
+    """The URL's query holds obstore's options. The provider's variables are their defaults."""
+
+    _runtime_process_id = 0
+    """The process in which obstore has started its threads."""
 
     def __init__(self, url: str, timeout_seconds: float) -> None:
-        self._location, _, query = url.partition("?")
+        self._location = url.partition("?")[0]
         self._timeout_seconds = timeout_seconds
-        # Keys are often pasted without escapes, and "+" is common in them.
-        options: Any = dict(parse_qsl(query.replace("+", "%2B")))
+        options: Any = _parse_options(url)
         client_options: Any = {
-            "timeout": timedelta(seconds=compute_transfer_timeout(timeout_seconds, MAX_OBJECT_BYTES))
+            "timeout": timedelta(seconds=compute_transfer_timeout(timeout_seconds, MAX_OBJECT_BYTES)),
+            "allow_http": options.get("endpoint", "").startswith("http://"),
         }
-        if options.get("endpoint", "").startswith("http://"):
-            client_options["allow_http"] = True
+        # obstore ignores the variables of its client once it gets any such option.
+        prefix = _PROVIDER_PREFIXES[urlsplit(url).scheme].upper()
+        variables = {
+            name.removeprefix(prefix).lower(): value
+            for name, value in os.environ.items()
+            if name.startswith(prefix)
+        }
+        for name, value in (variables | options).items():
+            if _CLIENT_OPTION_PATTERN.fullmatch(name):
+                client_options[name] = value
+                options.pop(name, None)
         try:
             self._store = obstore.store.from_url(
                 self._location, config=options, client_options=client_options, retry_config={"max_retries": 0}
@@ -96,6 +117,12 @@ class BucketStore:
 
     @contextlib.asynccontextmanager
     async def _limit_request(self, byte_count: int = 0, request_count: int = 1) -> AsyncIterator[None]:
+        BucketStore._runtime_process_id = BucketStore._runtime_process_id or os.getpid()
+        if BucketStore._runtime_process_id != os.getpid():
+            raise ConfigurationError(
+                f"cannot use the store {self._location} after a fork of a process that has used a bucket; "
+                'start this process with the multiprocessing method "spawn"'
+            )
         timeout_seconds = compute_transfer_timeout(request_count * self._timeout_seconds, byte_count)
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -108,11 +135,29 @@ class BucketStore:
 def get_bucket_host(url: str) -> str:
     """Return a host that this machine reaches through the same interface as the bucket."""
     parts = urlsplit(url)
-    variables = (
-        os.environ.get(name) for name in ("AWS_ENDPOINT_URL", "AWS_ENDPOINT") if parts.scheme == "s3"
+    names = (
+        (_OVERRIDING_ENDPOINT_VARIABLE, "AWS_ENDPOINT_URL", "AWS_ENDPOINT") if parts.scheme == "s3" else ()
     )
-    endpoint = dict(parse_qsl(parts.query)).get("endpoint") or next(filter(None, variables), "")
+    endpoint = _parse_options(url).get("endpoint") or next(filter(None, map(os.environ.get, names)), "")
     return urlsplit(endpoint).hostname or _PROVIDER_HOSTS[parts.scheme]
+
+
+def _parse_options(url: str) -> dict[str, str]:
+    """Return the options, of which the endpoint and those of the HTTP client get their shortest names."""
+    scheme, options = urlsplit(url).scheme, {}
+    # Keys are often pasted without escapes, and "+" is common in them.
+    for name, value in parse_qsl(url.partition("?")[2].replace("+", "%2B")):
+        short_name = name.lower().removeprefix(_PROVIDER_PREFIXES[scheme])
+        if short_name in ("endpoint", "endpoint_url"):
+            name = "endpoint"
+        options[short_name if _CLIENT_OPTION_PATTERN.fullmatch(short_name) else name] = value
+    endpoint, override = options.get("endpoint"), os.environ.get(_OVERRIDING_ENDPOINT_VARIABLE)
+    if scheme == "s3" and endpoint and override is not None and endpoint.rstrip("/") != override.rstrip("/"):
+        raise ConfigurationError(
+            f"the url of the store {url.partition('?')[0]} has another endpoint than the variable "
+            f"{_OVERRIDING_ENDPOINT_VARIABLE}, which would replace it; unset the variable, or make them equal"
+        )
+    return options
 
 
 def _get_cause(error: Exception) -> str:

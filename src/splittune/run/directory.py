@@ -218,9 +218,9 @@ class RunDirectory:
             bytes.fromhex(configuration.log_id),
         )
 
-    def upgrade_store(self) -> None:
+    def upgrade_store(self, *, keeps_log: bool = False) -> None:
         """Convert the store of an older release. Only a command that is meant to write calls this."""
-        upgrade_store(self.ledger_access.store, self.ledger_access.log_id)
+        upgrade_store(self.ledger_access.store, self.ledger_access.log_id, keeps_log=keeps_log)
 
     def open_ledger(self) -> Ledger:
         """The store of an older release is read through a temporary copy, which refuses writes."""

@@ -17,6 +17,7 @@ from splittune.codec.weights.package_files import PROFILE_FILE, write_package_fi
 from splittune.config.audience import Audience
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
+from splittune.config.store_url import require_literal_path
 from splittune.errors import LedgerRollbackError
 from splittune.files import (
     compute_file_digest,
@@ -143,6 +144,7 @@ def initialize_run(
     model_revision, prior_digest = None, compute_file_digest(settings.package.prior_file)
     calibration_digest = compute_file_digest(settings.codec.calibrated.calibration_file)
     if previous is None:
+        require_literal_path(store.url, directory)
         spec = inspect_model(settings.model)
         profile, model_files = {}, None
     else:

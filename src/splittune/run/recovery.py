@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, LedgerRollbackError, ObjectLostError
 from splittune.files import read_text_file
 from splittune.ledger.client import Ledger
 from splittune.ledger.creation import restart_deployment
@@ -15,6 +15,7 @@ from splittune.run.enrolment_tokens import read_public_key
 from splittune.run.keyring import list_valid_values, prepend_initial_secrets
 from splittune.run.revocation_records import PHONE_KIND, read_revoked_values
 from splittune.run.stored_files import store_files
+from splittune.upgrade.store.migration import DivergedStoreError
 
 _HEX_PATTERN = re.compile("([0-9a-f]{2})+")
 
@@ -38,7 +39,10 @@ def recover_deployment(runs: Sequence[RunDirectory], *, may_discard_entries: boo
     for run in runs:
         if run.ledger_access.log_id != access.log_id:
             raise ConfigurationError(f"{run.path} belongs to another deployment than {runs[0].path}")
-    runs[0].upgrade_store()
+    try:
+        runs[0].upgrade_store()
+    except (DivergedStoreError, LedgerRollbackError, ObjectLostError):
+        runs[0].upgrade_store(keeps_log=True)
     restart_deployment(access.store, access.log_id, may_discard_entries=may_discard_entries)
     with runs[0].open_ledger() as ledger:
         rotations = [rotation for rotation, _ in _iterate_lost_rotations(runs, ledger)]

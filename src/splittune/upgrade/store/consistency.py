@@ -42,6 +42,15 @@ _QUERIES = {
 }
 
 
+def count_saved_items(snapshot: Snapshot) -> int:
+    """Return the number of steps and revocations that the least damaged tables show."""
+    query = (
+        "SELECT max((SELECT count(*) FROM shard_updates), (SELECT total(step_count) FROM phones)) "
+        "+ (SELECT coalesce(max(entry_index) + 1, 0) FROM revocations)"
+    )
+    return int(snapshot.connection.execute(query).fetchone()[0])
+
+
 def find_inconsistency(snapshot: Snapshot) -> str:
     """Return the first contradiction among the snapshot's tables, or ""."""
     for description, query in _QUERIES.items():

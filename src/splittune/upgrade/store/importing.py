@@ -1,6 +1,7 @@
 """Creates a deployment's log from the contents of an older store's run."""
 
 import asyncio
+import dataclasses
 import functools
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -8,9 +9,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from splittune.commitlog import StoreSet, read_blob
+from splittune.commitlog import LogFollower, LogPosition, StoreSet, find_last_record, read_back_log, read_blob
 from splittune.config.store import StoreSettings
-from splittune.errors import LedgerRollbackError
+from splittune.errors import LedgerRollbackError, NotLeaderError
 from splittune.ledger import events
 from splittune.ledger.blob_formats import encode_optimizer_vectors, encode_version
 from splittune.ledger.creation import begin_log
@@ -35,6 +36,8 @@ from splittune.ledger.writer import StateWriter
 from splittune.training.optimizer_state import OptimizerState
 
 RECORD_ROW_COUNT = 16_384
+UNFINISHED_KEY = "unfinished_import"
+"""The deployment has this metadata while a run is replaced."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -58,13 +61,27 @@ class RunContents:
     phone_events: Iterable[AnyEvent] = ()
 
 
-def import_run(settings: StoreSettings, run_id: bytes, contents: RunContents) -> None:
-    """Create the log, or raise LogExistsError. An interrupted call leaves no run, and can be repeated."""
+def import_run(
+    settings: StoreSettings,
+    run_id: bytes,
+    contents: RunContents,
+    replaced_position: LogPosition | None = None,
+) -> None:
+    """Create the log, or raise LogExistsError. An interrupted call leaves no run, and can be repeated.
+
+    With `replaced_position`, replace the run in the existing log, whose last record must be there. An
+    interrupted call then leaves a part of `contents`. The log only grows, so its watermarks stay valid.
+    """
 
     async def import_and_close() -> None:
         stores = open_stores(settings, run_id, create=True)
         try:
-            await write_log(stores, run_id, contents)
+            if replaced_position:
+                await _replace_run(stores, run_id, contents, replaced_position)
+            else:
+                await write_log(stores, run_id, contents)
+            if lost_names := await read_back_log(stores):
+                raise stores.create_loss_error(min(lost_names))
         finally:
             await stores.close()
 
@@ -74,9 +91,43 @@ def import_run(settings: StoreSettings, run_id: bytes, contents: RunContents) ->
 async def write_log(stores: StoreSet, run_id: bytes, contents: RunContents) -> None:
     async with begin_log(stores) as writer:
         writer.apply(LedgerState.record_event, events.RunCreated(contents.header, 0), run_id)
-        await _record_events(writer, run_id, _iterate_run_events(contents))
-        await _record_vectors(writer, run_id, contents)
-        await _record_events(writer, run_id, contents.phone_events)
+        await _record_contents(writer, run_id, contents)
+
+
+async def _replace_run(stores: StoreSet, run_id: bytes, contents: RunContents, position: LogPosition) -> None:
+    async def require_unchanged_log() -> None:
+        if await find_last_record(stores) != position:
+            raise NotLeaderError("another process has changed the log since its comparison")
+
+    def recreate_run(state: LedgerState) -> None:
+        state.record_event(events.MetadataWritten(UNFINISHED_KEY, b""))
+        state.record_event(events.RunDeleted(), run_id)
+        state.record_event(events.RunCreated(contents.header, state.get_log_index()), run_id)
+
+    # This first check keeps the claim from fencing an import that is in progress.
+    await require_unchanged_log()
+    state = LedgerState()
+    writer = StateWriter(state, await LogFollower(stores, state).claim("", None))
+    try:
+        await require_unchanged_log()
+        writer.apply(recreate_run)
+        # These outlive the run, and the log has the first ones.
+        contents = dataclasses.replace(
+            contents,
+            rotations=list(contents.rotations)[len(state.deployment.summary.rotations) :],
+            revocations=list(contents.revocations)[state.deployment.revocation_count :],
+        )
+        await _record_contents(writer, run_id, contents)
+        writer.apply(LedgerState.record_event, events.MetadataWritten(UNFINISHED_KEY, None))
+        await writer.leader.write_snapshot(state.cut_snapshot())
+    finally:
+        await writer.leader.close()
+
+
+async def _record_contents(writer: StateWriter, run_id: bytes, contents: RunContents) -> None:
+    await _record_events(writer, run_id, _iterate_run_events(contents))
+    await _record_vectors(writer, run_id, contents)
+    await _record_events(writer, run_id, contents.phone_events)
 
 
 def _apply_events(state: RunLedger, batch: Iterable[AnyEvent], blob_names: Iterable[str] = ()) -> None:

@@ -22,7 +22,7 @@ from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.files import sync_directory
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.interface import seal_object
-from splittune.upgrade.store.consistency import find_inconsistency
+from splittune.upgrade.store.consistency import count_saved_items, find_inconsistency
 from splittune.upgrade.store.member_exports import PART_BYTES, SUMMARY_SUFFIX, ExportSummary, get_run_prefix
 from splittune.upgrade.store.postgresql_programs import (
     find_program_directory,
@@ -83,12 +83,14 @@ def _export_runs(data_path: Path, member: str, objects: ObjectDirectory, work_di
                 with Snapshot(path) as snapshot:
                     snapshot.copy_run(store, run_id)
                     inconsistency, row_count = find_inconsistency(snapshot), snapshot.count_rows()
+                    saved_count = count_saved_items(snapshot)
                 stem = get_run_prefix(run_id) + secrets.token_hex(8)
                 summary = ExportSummary(
                     member=member,
                     position=(*term, end_lsn),
                     inconsistency=inconsistency,
                     row_count=row_count,
+                    saved_count=saved_count,
                     part_names=_write_parts(path, stem, objects),
                 )
                 name = stem + SUMMARY_SUFFIX

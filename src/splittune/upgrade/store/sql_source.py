@@ -1,9 +1,10 @@
 """A run in the SQLite file or the PostgreSQL service that its URL names."""
 
+import contextlib
 import time
 from pathlib import Path
 
-from splittune.errors import ConfigurationError, LedgerRollbackError
+from splittune.errors import ConfigurationError, LedgerRollbackError, StoreUnavailableError
 from splittune.upgrade.store.consistency import find_inconsistency
 from splittune.upgrade.store.snapshot import FENCED_STATE_COLUMN, Snapshot, read_run_states
 from splittune.upgrade.store.sql_stores import SqlStore, open_sql_store
@@ -11,6 +12,8 @@ from splittune.upgrade.store.sql_stores import SqlStore, open_sql_store
 FENCED_SCHEMA_VERSION = 5
 """Earlier releases refuse to start on it."""
 IMPORTED_STATE_PREFIX = "imported:"
+MOVED_STATE_PREFIX = "moved:"
+MAX_ATTEMPT_COUNT = 3
 MAX_RENEWAL_INTERVAL_SECONDS = 3.0
 
 
@@ -19,7 +22,19 @@ class SqlSource:
         self._url = url
         self._run_id = run_id
 
-    def write_snapshot(self, path: Path, *, is_final: bool) -> bool:
+    def has_pending_run(self) -> bool:
+        """Return whether the tables have the run, and neither an import nor a move has closed it there."""
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            with contextlib.suppress(StoreUnavailableError):
+                return self._read_pending_flag()
+        return self._read_pending_flag()
+
+    def _read_pending_flag(self) -> bool:
+        with open_sql_store(self._url, is_writable=False) as store:
+            state = read_run_states(store).get(self._run_id) if store else None
+        return state is not None and not state.startswith((IMPORTED_STATE_PREFIX, MOVED_STATE_PREFIX))
+
+    def write_snapshot(self, path: Path, *, is_final: bool, has_log: bool) -> bool:
         """Return False if there is no run to import. With `is_final`, no old server can change it later."""
         with open_sql_store(self._url, is_writable=is_final) as store:
             if store is None:
@@ -38,14 +53,17 @@ class SqlSource:
                     _fence_old_releases(store)
                 snapshot.copy_run(store, self._run_id)
                 (run,) = snapshot.iterate_rows("runs")
-                if run["state"].startswith("moved:"):
+                if run["state"].startswith(MOVED_STATE_PREFIX):
                     raise ConfigurationError(
                         f"run {self._run_id.hex()} has moved out of this store; "
                         "use the server/ directory that `admin set-store` wrote"
                     )
                 if inconsistency := find_inconsistency(snapshot):
+                    remedy = (
+                        "keep its log with `splittune admin RUN recover`" if has_log else "restore a backup"
+                    )
                     raise LedgerRollbackError(
-                        f"the old store is damaged ({inconsistency}), and was not changed; restore a backup, "
+                        f"the old store is damaged ({inconsistency}), and was not changed; {remedy}, "
                         "or export the adapter with the release that wrote it"
                     )
             return not run["state"].startswith(IMPORTED_STATE_PREFIX)
@@ -55,6 +73,7 @@ class SqlSource:
         with open_sql_store(self._url, is_writable=True) as store:
             assert store
             with store.open_transaction(is_write=True):
+                _fence_old_releases(store)
                 store.execute(
                     f"UPDATE runs SET {FENCED_STATE_COLUMN} = '{IMPORTED_STATE_PREFIX}' || "
                     f"replace({FENCED_STATE_COLUMN}, '{IMPORTED_STATE_PREFIX}', '') WHERE run_id = ?",

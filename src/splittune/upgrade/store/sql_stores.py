@@ -101,7 +101,7 @@ def open_sql_store(url: str, *, is_writable: bool) -> Iterator[SqlStore | None]:
             "connect_timeout": CONNECT_TIMEOUT_SECONDS,
             "keepalives_idle": 5,
             **parse_url(url),
-            "target_session_attrs": "read-write",
+            "target_session_attrs": "read-write" if is_writable else "primary",
             "client_encoding": "UTF8",
         }
         try:
