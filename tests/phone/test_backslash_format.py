@@ -54,7 +54,32 @@ def test_other_backslashes_are_text(tmp_path):
 
 
 def test_null_in_csv_is_skipped(tmp_path):
-    assert read_table(tmp_path, "user,text\nu,\\N\nu,a\\nb\n") == {"u": ["a\\nb"]}
+    assert read_table(tmp_path, "user,text\nu,\\N\nu,hi\n") == {"u": ["hi"]}
+
+
+@pytest.mark.parametrize("delimiter", ",;")
+def test_escape_sequence_is_text_only_in_a_file_that_has_csv_quoting(tmp_path, delimiter):
+    content = "user,text\nu,a\\nb\n".replace(",", delimiter)
+    with pytest.raises(DataError, match=r"line 2: .*--backslash-escapes"):
+        read_table(tmp_path, content)
+    quoted_row = f'v{delimiter}"yes{delimiter} now"\n'
+    assert (
+        read_table(tmp_path, content + quoted_row)["u"]
+        == read_table(tmp_path, content, False)["u"]
+        == ["a\\nb"]
+    )
+
+
+@pytest.mark.parametrize("delimiter", "\t|")
+def test_wholly_quoted_message_needs_the_option(tmp_path, delimiter):
+    content = f'user{delimiter}text\nu{delimiter}"to be"\n'
+    with pytest.raises(DataError, match=r"line 2: the quotes .*--backslash-escapes"):
+        read_table(tmp_path, content)
+    assert [read_table(tmp_path, content, option)["u"] for option in (True, False)] == [
+        ['"to be"'],
+        ["to be"],
+    ]
+    assert read_table(tmp_path, content + f'v{delimiter}"5"" long"\n')["u"] == ["to be"]
 
 
 @pytest.mark.parametrize(

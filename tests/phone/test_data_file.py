@@ -290,10 +290,15 @@ def test_bundled_example_has_disjoint_users():
     assert not train.keys() & held_out.keys()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this is also valid CSV for one message")
 def test_stray_quotes_that_enclose_only_rows_of_new_users_are_refused(read_content):
     with pytest.raises(DataError, match="line 2"):
         read_content("a.csv", 'user,text\na,"hi\nb,see you\nc,it is 5"\n')
+
+
+@pytest.mark.parametrize("quoted_text", ['"yes, now"', '"a ""b"""', '"two\nlines"'])
+def test_message_that_looks_like_rows_is_read_if_another_row_needs_its_quotes(read_content, quoted_text):
+    messages = read_content("a.csv", f'user,text\na,"hi\nwell,maybe"\nb,{quoted_text}\n')
+    assert messages["a"] == ["hi\nwell,maybe"]
 
 
 @pytest.mark.parametrize(

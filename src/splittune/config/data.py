@@ -52,7 +52,7 @@ class DataFileSettings:
     backslash_escapes: bool | None = None
     r"""Whether a table has the text format of PostgreSQL's `COPY`, with `\n` and `\N` and without quoting.
 
-    Default: it is CSV, but a tab- or bar-separated file with such a sequence is refused as ambiguous.
+    Default: it is CSV, but a file that may be either is refused as ambiguous.
     """
 
     def __post_init__(self) -> None:

@@ -17,6 +17,7 @@ from splittune.config.data import DEFAULT_LOCALE_COLUMN, DataFileSettings
 from splittune.errors import DataError, NoMessagesError
 from splittune.locales import normalize_locale
 from splittune.phone.data import backslash_format
+from splittune.phone.data.quoting import QuotingEvidence
 
 MAX_LINE_CHARACTERS = 1 << 24
 MAX_HEADER_LINE_COUNT = 50
@@ -42,6 +43,10 @@ _BINARY_FORMATS = {
 _AMBIGUOUS_HEADER_CAUSE = (
     "the row may be a message or a header with other columns; "
     "give concatenated files the same columns, or use JSON Lines"
+)
+_FORMAT_ADVICE = (
+    "pass --backslash-escapes for the text format of PostgreSQL, MySQL or ClickHouse, "
+    "and otherwise --no-backslash-escapes"
 )
 _CSV_DELIMITERS = ",;\t|"
 _JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
@@ -391,25 +396,27 @@ class _CsvLayout:
             if fields[self.user_index] not in self._users:
                 raise _LineError(line_number, _AMBIGUOUS_HEADER_CAUSE)
 
-    def check_enclosed_rows(self, fields: list[str], error: _LineError) -> None:
-        """Raise `error` if a record of several lines may be several rows between two stray quotes.
+    def check_enclosed_rows(self, fields: list[str], error: _LineError) -> bool:
+        """Return whether a record of several lines may be several rows between two stray quotes.
 
-        If only a later row's user is evidence of that, `record_row` raises it.
+        Raise `error` if that is likely. If only a later row's user is evidence of it, `record_row` raises.
         """
         lines = re.split(r"[\r\n]+", self._delimiter.join(fields))
         rows = [line.split(self._delimiter) for line in lines if line.strip()]
         if len(rows) < 2 or any(len(row) != self._field_count for row in rows):
-            return
+            return False
         if self._delimiter == "\t":
             if all(row[self.user_index].strip() for row in rows):
                 raise error
-            return
+            return False
         # Commas are common in messages, so those need further evidence.
-        for row in rows[1:]:
-            if not any(field.startswith(" ") for field in row):
-                if row[self.user_index] in self._users:
-                    raise error
-                self._enclosed_user_errors.setdefault(row[self.user_index], error)
+        users = [row[self.user_index] for row in rows[1:] if not any(field.startswith(" ") for field in row)]
+        for user in users:
+            if user in self._users:
+                raise error
+            self._enclosed_user_errors.setdefault(user, error)
+        has_numeric_id = rows[0][self.user_index].isdigit()
+        return sum(user.isdigit() == has_numeric_id for user in users) == len(rows) - 1
 
     def find_ambiguity(self, fields: list[str], line: str) -> str | None:
         """Return why the row's text may not be the whole message. `line` is the row's last line."""
@@ -431,6 +438,7 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
     csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTERS))
     header_index, delimiter, header = _find_header(first_lines, settings)
     layout = _CsvLayout(header, delimiter, settings, header_index + 1)
+    evidence = QuotingEvidence(delimiter, has_quoted_header='"' in first_lines[header_index])
     last_line = ""
     last_line_number = header_index + 1
     is_escaped = bool(settings.backslash_escapes)
@@ -441,12 +449,15 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
         nonlocal last_line, last_line_number
         for line in itertools.chain(first_lines[header_index + 1 :], lines):
             last_line, last_line_number = line, last_line_number + 1
-            if may_be_escaped and (escape := backslash_format.find_escape(line)):
-                raise _LineError(
+            if settings.backslash_escapes is None and (escape := backslash_format.find_escape(line)):
+                error = _LineError(
                     last_line_number,
-                    f"{escape.rstrip()} may be text or an escape sequence; pass --backslash-escapes for the "
-                    "text format of PostgreSQL, MySQL or ClickHouse, and otherwise --no-backslash-escapes",
+                    f"{escape.rstrip()} may be text or an escape sequence; {_FORMAT_ADVICE}",
                 )
+                if may_be_escaped:
+                    raise error
+                if escape != backslash_format.NULL_FIELD:
+                    evidence.record_ambiguity(error)
             yield line
 
     rows: Iterator[list[str]]
@@ -477,13 +488,20 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                 if cause := layout.find_ambiguity(fields, "" if is_escaped else last_line):
                     raise _LineError(line_number, f"{cause}; {quoting_rule}")
                 layout.record_row(fields, line_number)
+                encloses_rows = False
                 if last_line_number > line_number and not is_escaped:
                     quote_error = _LineError(
                         line_number,
                         f"a quote that closes in line {last_line_number} encloses lines that look like rows; "
                         f"{quoting_rule}, or use JSON Lines",
                     )
-                    layout.check_enclosed_rows(fields, quote_error)
+                    if encloses_rows := layout.check_enclosed_rows(fields, quote_error):
+                        evidence.record_ambiguity(quote_error)
+                elif may_be_escaped and (text := fields[layout.text_index]) and f'"{text}"' in last_line:
+                    cause = f"the quotes around the text may be part of it; {_FORMAT_ADVICE}"
+                    evidence.record_ambiguity(_LineError(line_number, cause))
+                if not encloses_rows:
+                    evidence.record_row(fields, last_line)
                 yield (
                     line_number,
                     fields[layout.user_index],
@@ -492,5 +510,6 @@ def _parse_csv(first_lines: list[str], lines: Iterable[str], settings: DataFileS
                 )
             line_number = last_line_number + 1
         layout.require_unambiguous_rows()
+        evidence.require_one_reading()
     except csv.Error as error:
         raise _LineError(line_number, f"invalid CSV ({error}); {quoting_rule}") from None
