@@ -81,17 +81,19 @@ class GarbageCollector:
         self._stores.suspect_names += sorted(expected_names - _merge_names(inventory))
         if immediately:
             await leader.commit()
-        previous_pin_names, self._pin_names = self._pin_names, pins.select_pins(_merge_names(inventory))
-        unreferenced = _merge_names(inventory) - self._chain.live_blobs - self._pin_names
+        pin_names = pins.select_pins(_merge_names(inventory))
+        expired_pin_names = pin_names if immediately else pin_names & self._pin_names
+        self._pin_names = set() if immediately else pin_names
+        unreferenced = _merge_names(inventory) - self._chain.live_blobs - pin_names
         if any(parse_blob_index(name) >= leader.blob_floor_index for name in unreferenced):
             await leader.raise_blob_floor(self._chain.next_index if immediately else self._previous_index)
         # No leader adds a blob below the committed floor, so even a deposed one may delete these.
         unreferenced -= self._chain.live_blobs
-        indices = range(pins.find_pinned_index(self._pin_names) + 1, leader.blob_floor_index)
-        deletable = {name for name in unreferenced if parse_blob_index(name) in indices}
+        deletable = {name for name in unreferenced if parse_blob_index(name) < leader.blob_floor_index}
         if not immediately:
             deletable &= self._previous_unreferenced_blobs
-        deletable |= self._pin_names & previous_pin_names
+        pinned_index = pins.find_pinned_index(self._pin_names)
+        deletable = {name for name in deletable if parse_blob_index(name) > pinned_index} | expired_pin_names
         self._previous_unreferenced_blobs, self._previous_index = unreferenced, leader.position.index
         return await self._delete_garbage(inventory, deletable) and self._stores.is_all(inventory)
 
