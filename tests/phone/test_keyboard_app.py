@@ -270,18 +270,18 @@ def test_withdrawal_after_an_unsent_request_skips_no_untrained_message(phone, in
 
 
 @pytest.mark.parametrize(
-    ("stage", "is_sent"),
-    [(StepStage.FORWARD_DONE, False), (StepStage.BEFORE_COMMIT, True), (StepStage.COMMITTED, True)],
+    ("stage", "is_saved"),
+    [(StepStage.FORWARD_DONE, False), (StepStage.BEFORE_COMMIT, False), (StepStage.COMMITTED, True)],
 )
-def test_batch_counts_as_trained_after_a_withdrawal_once_it_is_sent(phone, stage, is_sent):
-    """A lost request looks like a lost receipt, and a delayed shard may save it after the next `join`."""
+def test_batch_counts_as_trained_after_a_withdrawal_only_if_it_was_saved(phone, stage, is_saved):
+    """A lost request looks like a lost receipt, until the reply to `withdraw`."""
     for crash_stage in (stage, StepStage.ADMITTED):
         phone.run_app([FIRST], create_crash_hooks(crash_stage))
     assert phone.app.withdraw_user() and phone.app.withdraw_user()
-    assert phone.run_app([FIRST, SECOND]) == (get_texts(SECOND) if is_sent else get_texts(FIRST, SECOND))
+    assert phone.run_app([FIRST, SECOND]) == (get_texts(SECOND) if is_saved else get_texts(FIRST, SECOND))
 
 
-def test_upload_that_a_stop_cancels_counts_as_sent_and_is_repeated_in_the_same_run(phone):
+def test_upload_that_a_stop_cancels_is_repeated_in_the_same_run_and_after_a_withdrawal(phone):
     stop_event, has_returned = threading.Event(), threading.Event()
 
     def stall_upload(connection, path, body, **options):
@@ -299,7 +299,7 @@ def test_upload_that_a_stop_cancels_counts_as_sent_and_is_repeated_in_the_same_r
         if messages == [FIRST]:
             assert phone.run_app(messages) == get_texts(FIRST)
     assert phone.app.withdraw_user()
-    assert phone.run_app(MESSAGES) == get_texts(THIRD)
+    assert phone.run_app(MESSAGES) == get_texts(SECOND, THIRD)
 
 
 def test_step_is_not_sent_if_record_sent_messages_fails(phone):
@@ -328,7 +328,7 @@ def test_record_sent_messages_gets_the_strings_of_sent_batches(phone):
     assert not phone.has_text_on_disk("earliest")
 
 
-def test_next_run_gets_exactly_the_messages_that_were_not_sent(tmp_path):
+def test_next_run_gets_exactly_the_messages_that_were_not_saved(tmp_path):
     names = ["finished", "unsent", "saved", "lost", "disproved", "refused", "paused", "closed"]
     with start_own_harness(tmp_path) as harness:
         phones = {name: AppPhone(harness, tmp_path / name) for name in names}
@@ -355,10 +355,15 @@ def test_next_run_gets_exactly_the_messages_that_were_not_sent(tmp_path):
         repeated_names = [
             name for name, phone in phones.items() if phone.run_app(MESSAGES) != get_texts(THIRD)
         ]
-        assert repeated_names == ["unsent", "disproved", "refused", "paused"]
-        assert {step.sample_count for name in repeated_names for step in phones[name].list_saved_steps()} == {
-            2
-        }
+        assert repeated_names == ["unsent", "lost", "disproved", "refused", "paused"]
+        for name in repeated_names:
+            steps = phones[name].list_saved_steps()
+            assert sorted(step.epoch_index for step in steps for _ in range(step.sample_count)) == [
+                0,
+                0,
+                1,
+                1,
+            ]
 
 
 def test_app_reaches_the_current_run_whatever_it_has_lost_or_ships(tmp_path, monkeypatch):
@@ -440,6 +445,20 @@ def test_phrase_of_a_step_without_a_receipt_is_marked_in_the_next_run(tmp_path):
         for phone in phones:
             (batch,) = phone.read_marked_batches()
             assert len(batch.layout.repetitions) == batch.layout.row_count - 1
+
+
+def test_lost_request_is_trained_in_the_next_run_without_new_messages_or_marks(tmp_path):
+    messages = [FIRST, Message(2, "the code of my new locker is 739184")]
+    with start_own_harness(tmp_path) as harness:
+        phone = AppPhone(harness, tmp_path / "app")
+        phone.run_app(messages[:1])
+        phone.run_app(messages, create_crash_hooks(StepStage.BEFORE_COMMIT))
+        harness.seal_run()
+        start_next_run(harness, "second")
+        assert phone.run_app(messages) == get_texts(messages[1])
+        (batch,) = phone.read_marked_batches()
+        # The filter's noise marks an eighth of all phrases.
+        assert len(batch.layout.repetitions) < 0.7 * batch.layout.row_count
 
 
 def test_failing_record_of_sent_messages_prevents_no_erasure_of_a_closed_run(tmp_path):

@@ -4,8 +4,10 @@ import contextlib
 
 import pytest
 
+from splittune import withdraw_phone
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.state.files import DATABASE_FILE_NAME
 from tests.cluster_harness import create_messages, start_harness
 from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import HarnessPhone
@@ -42,6 +44,21 @@ def test_roles_survive_a_missed_run_and_a_lost_progress_record(harness):
             roles.append(state.identity.former_role)
     assert roles == ["auto", "train", "evaluate", "evaluate"]
     assert phones["damaged"].train(MESSAGES, {"max_wait_seconds": 60}).is_evaluating
+
+
+@pytest.mark.parametrize("event", ["withdrawal", "lost database"])
+@pytest.mark.parametrize("role", ["evaluate", "train"])
+def test_only_a_phone_that_has_trained_stops_evaluating(harness, phone, event, role):
+    phone.train(MESSAGES, EVALUATING_SETTINGS | {"role": role})
+    if event == "withdrawal":
+        assert withdraw_phone(harness.runtime, phone.directory)
+    else:
+        (phone.directory / DATABASE_FILE_NAME).unlink()
+    harness.train_phone(0, create_messages(40))
+    if event == "withdrawal" or role == "evaluate":
+        assert phone.train(MESSAGES, EVALUATING_SETTINGS).is_evaluating
+    harness.seal_run()
+    assert bool(phone.list_trained_texts(MESSAGES, settings=EVALUATING_SETTINGS)) == (role == "evaluate")
 
 
 def test_evaluating_phone_erases_its_text_if_the_run_is_sealed_during_its_session(harness, phone):

@@ -243,14 +243,16 @@ def _assign_messages(
             or (run.state == "closed" and not run.shards)
             or (run.state == "halted" and select_run(next(iter(run.audience.locales), "")))
         ):
-            state.close_run(held)
+            state.close_run(held, has_ended=run is None or run.state == "closed")
         elif not held.record.is_text_erased:
             assignments[run] = []
         elif run in audiences:
             # The operator has restored a store from before the run's end.
             state.delete_run(held)
-    for message in filter(state.messages.is_available, state.listed_messages or ()):
-        if run := select_run(message.locale):
+    unconfirmed_keys = {key for batch in state.identity.unconfirmed_batches for key in batch.message_keys}
+    for message in state.listed_messages or ():
+        may_be_new = state.messages.is_available(message) or message.key in unconfirmed_keys
+        if may_be_new and (run := select_run(message.locale)):
             assignments.setdefault(run, []).append(message)
     return assignments
 

@@ -66,12 +66,12 @@ def erase_phone_text(
     bundle: PhoneBundle,
     load_runtime: Callable[[], TextRuntime],
 ) -> None:
-    """Also close the previous runs of `bundle`, since the phone may have no session that does."""
+    """Also close the runs that `bundle` replaces, since the phone may have no session that does."""
     erase_unlisted_messages(load_runtime, kept_messages, directory, bundle)
     if read_phone_run_id(directory) in bundle.manifest.previous_runs:
         with report_storage_errors(directory), open_state(directory, None, load_runtime, bundle) as state:
             for run in state.runs.values():
-                if run.run_id.hex() in bundle.manifest.previous_runs:
+                if run.run_id != bundle.run_id and run.record.audience == bundle.manifest.audience:
                     state.close_run(run)
 
 

@@ -16,7 +16,11 @@ from splittune.phone.context import SessionContext
 from splittune.phone.history import JoinEvent
 from splittune.phone.session.opening import build_dataset_event
 from splittune.phone.session.shard_selection import ShardSelector
-from splittune.phone.state.checkpoint import record_checkpoint, skip_lost_ids
+from splittune.phone.state.checkpoint import (
+    record_join_checkpoint,
+    record_withdrawal_checkpoint,
+    skip_lost_ids,
+)
 from splittune.phone.state.phone_state import is_same_deployment
 from splittune.phone.state.withdrawals import read_withdrawals, record_confirmation
 from splittune.phone.step.runner import record_receipt
@@ -100,7 +104,7 @@ class MembershipClient:
         for step in steps:
             record_receipt(context, step)
         await self._confirm_withdrawals()
-        record_checkpoint(state, reply.checkpoint, run)
+        record_join_checkpoint(state, reply.checkpoint, run)
         if skip_lost_ids(state):
             context.history.record_dataset(build_dataset_event(run, 0, 0))
         batches = run.list_planned_batches().values()
@@ -165,7 +169,7 @@ class MembershipClient:
                 request = WithdrawRequest(pending.enrolment_key)
                 reply = await self._ask_deployment("withdraw", request, WithdrawReply)
                 with report_storage_errors(directory):
-                    record_checkpoint(context.state, reply.checkpoint, context.run)
+                    record_withdrawal_checkpoint(context.state, reply.checkpoint, pending, context.run)
                     record_confirmation(path)
 
     async def _send_join(

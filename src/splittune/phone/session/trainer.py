@@ -5,7 +5,7 @@ import functools
 import logging
 import random
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from splittune.config.loading import Settings
@@ -142,7 +142,7 @@ def train_phone(
             # Without the list of runs, only its audience shows which run a new one replaces.
             for run in state.runs.values() if bundle.run_id not in state.runs else ():
                 if run.record.audience == audience:
-                    state.close_run(run)
+                    state.close_run(run, has_ended=run.run_id.hex() in bundle.manifest.previous_runs)
         is_matching = functools.cache(audience.accepts_locale)
         return run_session(
             state,
@@ -157,6 +157,27 @@ def run_session(
     state: PhoneState, runtime: PhoneRuntime, messages: Sequence[ListedMessage], options: SessionOptions
 ) -> PhoneResult:
     """Add those of `messages` that no run has to the runtime's run, and train in it."""
+    if not (state.identity.unconfirmed_batches and messages):
+        return _run_session_once(state, runtime, messages, options)
+    # Only `join` shows whether their messages are available.
+    first = _run_session_once(state, runtime, messages, replace(options, max_epochs=0))
+    if state.identity.unconfirmed_batches or first.is_run_closed:
+        return first
+    state.deleted_message_count = 0
+    spent_bytes = first.uplink_bytes + first.downlink_bytes
+    max_bytes = None if options.max_bytes is None else options.max_bytes - spent_bytes
+    result = _run_session_once(state, runtime, messages, replace(options, max_bytes=max_bytes))
+    return replace(
+        result,
+        deleted_message_count=first.deleted_message_count,
+        uplink_bytes=first.uplink_bytes + result.uplink_bytes,
+        downlink_bytes=first.downlink_bytes + result.downlink_bytes,
+    )
+
+
+def _run_session_once(
+    state: PhoneState, runtime: PhoneRuntime, messages: Sequence[ListedMessage], options: SessionOptions
+) -> PhoneResult:
     settings, hooks, link = options.settings, options.hooks, options.link
     initial_uplink_bytes, initial_downlink_bytes = link.uplink_bytes, link.downlink_bytes
     with contextlib.ExitStack() as stack:
@@ -199,7 +220,8 @@ def run_session(
         try:
             # A phone enrols with its first message.
             has_request = run.list_planned_batches() or progress.enrolment or progress.is_run_closed
-            if has_request and not (stop_event and stop_event.is_set()):
+            needs_checkpoint = messages and state.identity.unconfirmed_batches
+            if (has_request or needs_checkpoint) and not (stop_event and stop_event.is_set()):
                 session.run_until_stopped(stop_event)
             # An evaluating phone still has work after the run closes.
             is_run_closed = progress.is_run_closed and session.is_finished
@@ -207,7 +229,7 @@ def run_session(
             if is_run_closed:
                 sent_indexes = state.list_sent_indexes()
                 with report_storage_errors(state.directory):
-                    state.close_run(run)
+                    state.close_run(run, has_ended=True)
         finally:
             try:
                 if record_sent_messages and (session.has_joined or sent_indexes is not None):

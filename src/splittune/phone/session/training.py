@@ -141,7 +141,8 @@ class TrainingSession:
                 ):
                     # With a wrong clock, even a finished phone could never learn that the run has closed.
                     raise
-                if self.is_finished and (self._outbox.is_empty or not self._membership.accepts_updates):
+                has_update = not self._outbox.is_empty and self._membership.accepts_updates
+                if self.is_finished and not (has_update or self._context.state.identity.unconfirmed_batches):
                     # The request only asked for the run's state.
                     return
                 await self._recover_from_failure(error)

@@ -19,7 +19,7 @@ from splittune.phone.client.transport import Link
 from splittune.phone.runtime import PhoneRuntime, read_bundle
 from splittune.phone.session.opening import has_held_phone, lock_for_erasure
 from splittune.phone.state import files
-from splittune.phone.state.checkpoint import record_checkpoint
+from splittune.phone.state.checkpoint import record_withdrawal_checkpoint
 from splittune.phone.state.database import discard_database
 from splittune.phone.state.phone_state import open_database_state, require_same_deployment
 from splittune.phone.state.records import Identity
@@ -97,7 +97,7 @@ def withdraw_identity(load_bundle: Callable[[bytes], PhoneBundle], directory: Pa
             with lock_phone_directory(directory), contextlib.suppress(PhoneStorageError, FileNotFoundError):
                 if (directory / files.DATABASE_FILE_NAME).exists():
                     with open_database_state(directory) as state:
-                        record_checkpoint(state, reply.checkpoint)
+                        record_withdrawal_checkpoint(state, reply.checkpoint, pending)
                 record_confirmation(path)
         return is_confirmed
 

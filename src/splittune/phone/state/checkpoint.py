@@ -19,6 +19,8 @@ from splittune.phone.state.messages import ListedMessage
 from splittune.phone.state.phone_state import PhoneState
 from splittune.phone.state.records import MessageRecord, create_key
 from splittune.phone.state.run import PhoneRun
+from splittune.phone.state.unconfirmed import compute_enrolment_digest
+from splittune.phone.state.withdrawals import PendingWithdrawal
 
 MAX_WAITING_LOCALE_COUNT = 10
 
@@ -39,15 +41,36 @@ def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
     return header + AESSIV(identity.message_secret).encrypt(content, [header])
 
 
-def record_checkpoint(state: PhoneState, sealed: bytes, joined_run: PhoneRun | None = None) -> None:
+def record_join_checkpoint(state: PhoneState, sealed: bytes, joined_run: PhoneRun) -> None:
+    digest = compute_enrolment_digest(state.identity.deployment_id, state.identity.enrolment_key)
+    state.resolve_unconfirmed_batches(digest, int.from_bytes(sealed[:4]), is_last=True)
+    _record_lost_ids(state, sealed, joined_run)
+
+
+def record_withdrawal_checkpoint(
+    state: PhoneState, sealed: bytes, withdrawal: PendingWithdrawal, joined_run: PhoneRun | None = None
+) -> None:
+    digest = compute_enrolment_digest(withdrawal.deployment_id, withdrawal.enrolment_key)
+    state.resolve_unconfirmed_batches(digest, int.from_bytes(sealed[:4]), is_last=False)
+    _record_lost_ids(state, sealed, joined_run)
+
+
+def _record_lost_ids(state: PhoneState, sealed: bytes, joined_run: PhoneRun | None) -> None:
     """Commit how many IDs a restore has lost, if any. Call after the listed steps are recorded."""
     identity, header = state.identity, sealed[:4]
     if int.from_bytes(header) <= identity.sent_batch_count:
         return
+    identity.former_role, identity.sent_batch_count = "train", int.from_bytes(header)
+    state.stage_identity()
     try:
         content = AESSIV(identity.message_secret).decrypt(sealed[4:], [header])
     except (InvalidTag, ValueError):
-        # The key was lost with the database, so `assume_lost_ids` applies.
+        # The key was lost with the database, or the backup is from before the key's creation.
+        identity.assume_lost_ids()
+        for run in state.runs.values():
+            run.record.dictionary_key = create_key()
+            run.stage_run()
+        state.database.commit()
         return
     for run in state.runs.values():
         # The shard's pages may have rows of lost messages, whose deletion would not replace this key.
@@ -59,11 +82,9 @@ def record_checkpoint(state: PhoneState, sealed: bytes, joined_run: PhoneRun | N
         run.stage_run()
     known_count = state.messages.count_settled_ids() - len(_select_recent_ids(state))
     known_count += identity.joined_erased_id_count
-    identity.sent_batch_count = int.from_bytes(header)
     identity.lost_id_count = max(int.from_bytes(content[:4]) - known_count, 0)
     identity.waiting_digest, identity.lost_sort_key = int.from_bytes(content[6:12]), content[12:]
     identity.highest_sort_key = max(identity.highest_sort_key, identity.lost_sort_key)
-    state.stage_identity()
     state.database.commit()
 
 
@@ -92,7 +113,7 @@ def skip_lost_ids(state: PhoneState) -> bool:
             "%s is older than its saved steps; %d messages are skipped", state.directory, len(lost)
         )
         for key in lost:
-            state.messages.set_record(key, MessageRecord(True, is_trained=True))
+            state.messages.mark_trained(key)
         state.replace_keys(dict.fromkeys(lost), set().union(*lost.values()))
     return bool(lost)
 

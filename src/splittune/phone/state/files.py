@@ -52,10 +52,11 @@ class Marker(msgspec.Struct, kw_only=True):
     secret: bytes = b""
     message_secret: bytes = b""
     deployment_id: bytes = b""
+    has_only_evaluated: bool = False
 
     def compute_checksum(self, format_version: int = STATE_FORMAT_VERSION) -> int:
         content = self.run_id + self.secret + self.message_secret + self.deployment_id
-        return zlib.crc32(content, format_version)
+        return zlib.crc32(content + bytes(self.has_only_evaluated), format_version)
 
 
 def write_marker(directory: Path, marker: Marker) -> None:

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -13,6 +14,8 @@ from splittune.phone.state.records import BatchRecord, MessageRecord
 BUCKET_COUNT = 16
 """Each bucket is one record of the database. All exist from the start, so that a lost one is noticed."""
 RANGE_DIGEST_BYTES = 4
+_FINGERPRINT_BYTES = 2
+_DIGIT_PATTERN = re.compile(r"\d")
 
 
 class ListedMessage(NamedTuple):
@@ -53,6 +56,13 @@ class MessageIndex:
         hasher.update(content)
         return hasher.digest()
 
+    def compute_fingerprint(self, text: str) -> bytes:
+        """Return a byte of the text's length and one of its digest, which outlast its erasure.
+
+        A difference proves another text. A match is too weak to confirm a guess, and ignores all digits.
+        """
+        return bytes([len(text) % 256, self.compute_digest(b"f" + _DIGIT_PATTERN.sub("0", text).encode())[0]])
+
     def get_record(self, key: bytes) -> MessageRecord | None:
         return self._buckets[key[0] % BUCKET_COUNT].get(key)
 
@@ -64,6 +74,24 @@ class MessageIndex:
         else:
             bucket[key] = record
         self._database.stage_record("messages", (key[0] % BUCKET_COUNT).to_bytes(), bucket)
+
+    def mark_trained(self, key: bytes) -> None:
+        """Keep only the key and the fingerprints."""
+        fingerprints = record.fingerprints if (record := self.get_record(key)) else b""
+        self.set_record(key, MessageRecord(True, is_trained=True, fingerprints=fingerprints))
+
+    def add_fingerprints(self, messages: Iterable[ListedMessage]) -> None:
+        for message in messages:
+            record = self.get_record(message.key)
+            if record and record.has_id and message.text and not record.fingerprints:
+                record.fingerprints = self.compute_fingerprint(message.text)
+                self.set_record(message.key, record)
+
+    def erase_fingerprints(self) -> None:
+        for key, record in self._list_records():
+            if record.fingerprints:
+                record.fingerprints, record.is_deleted = b"", False
+                self.set_record(key, record)
 
     def remove_unlisted(
         self, messages: Sequence[ListedMessage], batches: Mapping[bytes, BatchRecord]
@@ -90,13 +118,14 @@ class MessageIndex:
         for key, record in unlisted.items():
             is_sent = any(batches[batch_id].may_be_trained for batch_id in record.batch_ids)
             is_remembered = record.has_id and bool(is_sent or record.is_trained or record.trained_ranges)
-            self.set_record(key, MessageRecord(True, is_trained=True) if is_remembered else None)
+            self.mark_trained(key) if is_remembered else self.set_record(key, None)
             new_keys[key] = None
             if keys := successors.get((record.text_digest, record.has_id), []):
                 new_keys[key] = new_key = keys.pop()
                 record.has_id = not record.has_id
                 record.is_trained |= getattr(self.get_record(new_key), "is_trained", False)
                 self.set_record(new_key, record)
+        self._remove_reused_ids(messages)
         return new_keys, {batch_id for record in unlisted.values() for batch_id in record.batch_ids}
 
     def is_available(self, message: ListedMessage) -> bool:
@@ -112,7 +141,7 @@ class MessageIndex:
         for message in filter(self.is_available, messages):
             record = self.get_record(message.key) or MessageRecord(message.has_id)
             if record.tokenizer_id not in ("", tokenizer_id):
-                self.set_record(message.key, MessageRecord(True, is_trained=True))
+                self.mark_trained(message.key)
             else:
                 selected.append((message, record))
         return selected
@@ -135,10 +164,15 @@ class MessageIndex:
                     batches[batch_id].may_be_trained or not batches[batch_id].has_text
                     for batch_id in record.batch_ids
                 ):
-                    self.set_record(key, MessageRecord(True, is_trained=True))
+                    self.mark_trained(key)
                 else:
-                    digest = record.text_digest[:RANGE_DIGEST_BYTES]
-                    partial = MessageRecord(True, b"", (), False, ranges, tokenizer_id, digest)
+                    partial = MessageRecord(
+                        True,
+                        fingerprints=record.fingerprints,
+                        trained_ranges=ranges,
+                        tokenizer_id=tokenizer_id,
+                        range_digest=record.text_digest[:RANGE_DIGEST_BYTES],
+                    )
                     self.set_record(key, partial if ranges else None)
 
     @functools.cached_property
@@ -167,6 +201,13 @@ class MessageIndex:
             record.text_digest and pending_batch_ids.isdisjoint(record.batch_ids)
         )
 
+    def is_skipped_edit(self, message: ListedMessage) -> bool:
+        """Return whether the message's ID was sent with another text."""
+        record = self.get_record(message.key)
+        if record is None or len(record.fingerprints) <= _FINGERPRINT_BYTES or not message.text:
+            return False
+        return not record.fingerprints.startswith(self.compute_fingerprint(message.text))
+
     def _replace_range_lengths(self, messages: Sequence[ListedMessage]) -> None:
         imported = {key: record for key, record in self._list_records() if record.range_length}
         listed = {message.key: message for message in messages if message.key in imported}
@@ -175,7 +216,23 @@ class MessageIndex:
                 record.range_length, record.range_digest = 0, listed[key].text_digest[:RANGE_DIGEST_BYTES]
                 self.set_record(key, record)
             else:
-                self.set_record(key, MessageRecord(True, is_trained=True))
+                self.mark_trained(key)
+
+    def _remove_reused_ids(self, messages: Sequence[ListedMessage]) -> None:
+        """Another text under an ID is an edit, unless a list in between has lacked that ID."""
+        texts = {message.key: message.text for message in messages}
+        for key, record in self._list_records():
+            if record.text_digest or not record.fingerprints:
+                continue
+            fingerprint = self.compute_fingerprint(text) if (text := texts.get(key)) else b""
+            offsets = range(0, len(record.fingerprints), _FINGERPRINT_BYTES)
+            is_known = any(record.fingerprints.startswith(fingerprint, offset) for offset in offsets)
+            if not is_known and record.is_deleted:
+                self.set_record(key, None)
+            elif not is_known or record.is_deleted != (not text):
+                record.fingerprints += b"" if is_known else fingerprint
+                record.is_deleted = not text
+                self.set_record(key, record)
 
     def _list_records(self) -> list[tuple[bytes, MessageRecord]]:
         return [item for bucket in self._buckets for item in bucket.items()]

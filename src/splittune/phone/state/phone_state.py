@@ -20,7 +20,9 @@ from splittune.phone.state.messages import ListedMessage, MessageIndex
 from splittune.phone.state.records import BatchRecord, BatchText, Identity, MessageRecord, RunRecord
 from splittune.phone.state.references import delete_reference_files
 from splittune.phone.state.run import PhoneRun
+from splittune.phone.state.unconfirmed import list_unconfirmed_batches
 from splittune.phone.state.withdrawals import has_withdrawals, read_withdrawals
+from splittune.phone.storage import report_storage_errors
 from splittune.protocol.manifest import PhoneBundle
 from splittune.references.pages import list_page_ids
 from splittune.upgrade.phone_database import convert_old_records
@@ -44,7 +46,7 @@ class PhoneState:
             self.erase_identity()
         if is_converted and self.runs:
             # Earlier releases refuse the new marker. On full storage, a later session writes it.
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(PhoneStorageError):
                 self.write_marker()
 
     @property
@@ -72,7 +74,7 @@ class PhoneState:
         identity, directory = self.identity, self.directory
         with self.database.lock_if_current():
             if not (self.runs or self._marker):
-                if files.has_phone_files(directory) or has_withdrawals(directory):
+                if files.has_phone_files(directory):
                     identity.former_role = "train"
                 files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
                 files.archive_history(directory)
@@ -89,7 +91,7 @@ class PhoneState:
                 self.database.commit()
             try:
                 self.write_marker()
-            except OSError:
+            except PhoneStorageError:
                 # Only the marker's run ID is outdated. The session may have to erase a closed run's text.
                 if not (is_known_run and self._marker):
                     raise
@@ -123,8 +125,11 @@ class PhoneState:
             secret=identity.secret,
             message_secret=identity.message_secret,
             deployment_id=identity.deployment_id,
+            has_only_evaluated=identity.former_role == "evaluate",
         )
-        files.write_marker(self.directory, marker)
+        # A withdrawal must not get its marker back from an older call.
+        with self.database.lock_if_current(), report_storage_errors(self.directory):
+            files.write_marker(self.directory, marker)
         self._marker = marker
 
     def erase_unlisted(self, messages: list[ListedMessage]) -> None:
@@ -162,7 +167,7 @@ class PhoneState:
                     text = BatchText(segments=kept)
                 run.stage_text(batch_id, text)
         delete_reference_files(self.directory, reduced_ids)
-        self._stage_filter(erased)
+        self._stage_filter([segment.filter_hashes for segment in erased])
         if self.database.has_staged_records and not self.database.is_empty:
             self._commit_erasure()
 
@@ -190,6 +195,7 @@ class PhoneState:
             if (highest, waiting_count) != (identity.highest_sort_key, identity.waiting_id_count):
                 identity.highest_sort_key, identity.waiting_id_count = highest, waiting_count
                 self.stage_identity()
+        self.messages.add_fingerprints(self.listed_messages or ())
         if self.listed_messages:
             run.end_skipping()
         if self.database.has_staged_records:
@@ -214,13 +220,22 @@ class PhoneState:
         is_covered = self._check_coverage(
             lambda _, batch: batch.may_be_trained if is_final else batch.saved_epoch_count > 0
         )
-        return tuple(index for index, flag in enumerate(is_covered) if not flag)
+        return tuple(
+            index
+            for index, message in enumerate(self.listed_messages or ())
+            if not is_covered[index] or self.messages.is_skipped_edit(message)
+        )
 
     def record_join(self, run: PhoneRun) -> None:
         """Commit the run's progress and the phone's role, after the listed steps are recorded."""
         identity = self.identity
         is_training = identity.former_role == "train" or not run.progress.is_evaluating
         identity.former_role = "train" if is_training else "evaluate"
+        if self._marker and self._marker.has_only_evaluated and is_training:
+            self.write_marker()
+        elif not is_training:
+            with contextlib.suppress(PhoneStorageError):
+                self.write_marker()
         identity.enrolment = run.progress.enrolment
         identity.joined_erased_id_count = identity.erased_id_count
         self.stage_identity()
@@ -232,6 +247,7 @@ class PhoneState:
         """The body commits the mark. If it fails, the batch stays unsent."""
         batch.sent_step_index = step_index
         self.identity.sent_batch_count += 1
+        batch.sent_batch_count = self.identity.sent_batch_count
         self.stage_identity()
         try:
             yield
@@ -244,11 +260,33 @@ class PhoneState:
         """Return the lossy, keyed record of the phrases of all runs. Only a withdrawal erases it."""
         return self.database.find_record("filter", b"", bytes) or b""
 
-    def close_run(self, run: PhoneRun) -> None:
-        """Erase the run's text, and keep what later runs need."""
+    def close_run(self, run: PhoneRun, *, has_ended: bool = False) -> None:
+        """Erase the run's text, and keep what later runs need. With `has_ended`, it can save no step."""
         if not run.record.is_text_erased:
-            self._release_text(run)
+            self._release_text(run, has_ended)
             self._commit_erasure()
+
+    def resolve_unconfirmed_batches(
+        self, enrolment_digest: bytes, saved_count: int, *, is_last: bool
+    ) -> None:
+        """Commit which batches were not saved, given the count in that enrolment's checkpoint.
+
+        With `is_last`, those of other enrolments count as trained for good, since steps may follow.
+        """
+        batches = self.identity.unconfirmed_batches
+        others = tuple(batch for batch in batches if batch.enrolment_digest != enrolment_digest)
+        self.identity.unconfirmed_batches = kept = () if is_last else others
+        if batches == kept:
+            return
+        for batch in set(batches) - set(kept):
+            if batch in others or saved_count not in range(*batch.unsaved_counts):
+                self._stage_filter([batch.filter_hashes])
+                continue
+            for key in batch.message_keys:
+                if (record := self.messages.get_record(key)) and record.is_trained and not record.text_digest:
+                    self.messages.set_record(key, None)
+        self.stage_identity()
+        self._commit_erasure()
 
     def delete_run(self, run: PhoneRun) -> None:
         """Call after `close_run`. The caller commits."""
@@ -265,8 +303,9 @@ class PhoneState:
         """Erase all but the keys of trained messages. The next session enrols another phone."""
         files.delete_run_files(self.directory)
         for run in self.runs.values():
-            self._release_text(run)
+            self._release_text(run, has_ended=True)
             run.delete_records()
+        self.messages.erase_fingerprints()
         self.database.stage_record("filter", b"", None)
         self.runs, self._marker = {}, None
         # A backup that withdraws again continues as the phone that followed it.
@@ -277,7 +316,9 @@ class PhoneState:
             deployment_id=b"",
             ended_run_ids=(),
             enrolment=None,
-            former_role="train",
+            unconfirmed_batches=tuple(
+                replace(batch, filter_hashes=b"") for batch in self.identity.unconfirmed_batches
+            ),
         )
         self.stage_identity()
         self._commit_erasure()
@@ -294,14 +335,14 @@ class PhoneState:
             *([files.CREATED_FILE_NAME] * has_withdrawals(self.directory)),
         )
         is_lost = any((self.directory / name).exists() for name in names)
-        identity = Identity()
+        identity = Identity(former_role="train" if is_lost or has_withdrawals(self.directory) else "auto")
         if marker is not None and marker.format_version == files.STATE_FORMAT_VERSION:
             # With the same secrets, `join` lists the phone's saved steps and its checkpoint.
             identity = Identity(
                 secret=marker.secret,
                 message_secret=marker.message_secret or identity.message_secret,
                 deployment_id=marker.deployment_id or marker.run_id,
-                former_role="train",
+                former_role="evaluate" if marker.has_only_evaluated else "train",
             )
             is_lost = True
         if is_lost:
@@ -315,20 +356,25 @@ class PhoneState:
         pending_ids = {key for key, batch in planned if not is_done(key, batch)}
         return [self.messages.is_covered(message, pending_ids) for message in self.listed_messages or ()]
 
-    def _release_text(self, run: PhoneRun) -> None:
+    def _release_text(self, run: PhoneRun, has_ended: bool) -> None:
         # Reading a record shows damage to its key, which would keep it from being deleted.
         run.read_count_tables()
         segments = run.read_sent_segments()
         ranges = defaultdict(list)
         for segment in segments:
             ranges[segment.message_key].append((segment.start, segment.start + len(segment.token_ids)))
+        unconfirmed = (
+            list_unconfirmed_batches(self.identity, self.messages, run, segments) if has_ended else []
+        )
+        deferred_keys = {key for batch in unconfirmed for key in batch.message_keys}
+        self.identity.unconfirmed_batches += tuple(unconfirmed)
+        self.stage_identity()
         self.messages.release_messages(run.batches, ranges, run.record.tokenizer_id)
-        self._stage_filter(segments)
+        self._stage_filter([item.filter_hashes for item in segments if item.message_key not in deferred_keys])
         delete_reference_files(self.directory, [*run.batches, *list_page_ids(run.run_id)])
         run.erase_text()
 
-    def _stage_filter(self, segments: Sequence[Segment]) -> None:
-        hashes = [segment.filter_hashes for segment in segments]
+    def _stage_filter(self, hashes: Sequence[bytes]) -> None:
         if any(hashes) and (content := self.read_filter()):
             self.database.stage_record("filter", b"", add_filter_hashes(content, hashes))
 

@@ -16,6 +16,19 @@ def create_key() -> bytes:
     return secrets.token_bytes(32)
 
 
+class UnconfirmedBatch(msgspec.Struct, frozen=True, kw_only=True):
+    """A batch that was sent without a receipt, of a run or a phone that can save no more steps."""
+
+    enrolment_digest: bytes
+    """Of the phone and the deployment whose checkpoint shows whether it was saved."""
+    unsaved_counts: tuple[int, int]
+    """The range of counts in that checkpoint which prove that it was not."""
+    message_keys: tuple[bytes, ...]
+    """Of the messages that count as trained only because of it."""
+    filter_hashes: bytes = b""
+    """They enter the phrase filter unless the batch was not saved. Sorted, as in the run's phrase counts."""
+
+
 class Identity(msgspec.Struct, kw_only=True):
     secret: bytes = msgspec.field(default_factory=create_key)
     """Never sent. A withdrawal replaces it."""
@@ -44,6 +57,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """None of those is higher."""
     waiting_digest: int = 0
     """Of the keys of those that no run had taken."""
+    unconfirmed_batches: tuple[UnconfirmedBatch, ...] = ()
+    """Until the next `join`, or the confirmation of the withdrawal."""
 
     @property
     def enrolment_key(self) -> bytes:
@@ -65,6 +80,10 @@ class MessageRecord(msgspec.Struct, array_like=True, omit_defaults=True, gc=Fals
     batch_ids: tuple[bytes, ...] = ()
     is_trained: bool = False
     """If so, no run takes the message."""
+    fingerprints: bytes = b""
+    """Of the text that a run took, then of its edits. See `MessageIndex.compute_fingerprint`."""
+    is_deleted: bool = False
+    """The latest list lacked the ID. If it returns with another fingerprint, it is a new message."""
     trained_ranges: tuple[tuple[int, int], ...] = ()
     """The tokens that ended runs may have trained on, if those are not all."""
     tokenizer_id: str = ""
@@ -95,6 +114,8 @@ class BatchRecord(msgspec.Struct, kw_only=True, omit_defaults=True):
     """Whether the batch's phrases are in the run's counts."""
     sent_step_index: int | None = None
     """Committed before the first request that can save a step of the batch. No attempt has a lower index."""
+    sent_batch_count: int = 0
+    """The identity's count at that commit. Every request that can save the batch has at least this one."""
     saved_epoch_count: int = 0
     saved_time: int = 0
     """Unix seconds at which the phone learned of the last saved epoch."""
