@@ -44,6 +44,27 @@ def test_end_of_a_secret_is_trained_a_bounded_number_of_times_in_any_surrounding
     assert trained_count == 1
 
 
+@pytest.mark.parametrize("old_count", [1, 10, 200])
+@pytest.mark.parametrize("secret", ["x", "ox", "purple rocket"])
+@pytest.mark.parametrize("history", ["changed", "alternated", "mistyped"])
+def test_copies_of_a_secret_are_counted_whatever_else_has_followed_its_context(history, secret, old_count):
+    random = Random(0)
+    others = [
+        random.choice("abcdefgh") + secret[1:] if history == "mistyped" else "k" for _ in range(old_count)
+    ]
+    endings = others + [secret] * 20
+    if history != "changed":
+        random.shuffle(endings)
+    counter = RepetitionCounter(TOKENIZER, 4)
+    secret_rows = slice(-1 - len(TOKENIZER.encode(secret).ids), -1)
+    copy_counts = []
+    for ending in endings:
+        counts = counter.count_copies(encode_samples([f"{random.choice(WORDS.split())} code: {ending}"]))
+        if ending == secret:
+            copy_counts.append(counts[secret_rows].min())
+    assert copy_counts == [0, 1, 2, 3, *[4] * 16]
+
+
 def test_rows_index_the_labels_of_the_batch():
     samples = encode_samples(["the pin 4821", "hello", "a pin 4821"])
     batch = build_token_batch(samples)

@@ -17,12 +17,10 @@ from splittune.training.update_weight import FULL_WEIGHT_UNMARKED_FRACTION
 if TYPE_CHECKING:
     from tokenizers import Tokenizer
 
-CONTEXT_WIDTHS = (4, 8, 12)
+CONTEXT_WIDTH = 4
 """A context is the shortest run of tokens before a label that has at least this many characters."""
-MIN_CONTINUATION_SHARE = 0.75
-"""Of a context's earlier occurrences. One of many continuations is ordinary language, not a phrase."""
 FILTER_CONTEXT_WIDTH = 8
-"""The filter holds one context of each label: this one, or the shortest if the label is part of a code."""
+"""The filter holds one context of each label: this one, or `CONTEXT_WIDTH` if the label is part of a code."""
 COMMON_NUMBER_PATTERN = re.compile(r"\d{1,2}0*|(19|20)\d\d")
 """Small numbers, round numbers and years. Any other number is treated as a code."""
 MIN_CODE_DIGIT_COUNT = 3
@@ -70,9 +68,8 @@ class RepetitionCounter:
     ) -> np.ndarray:
         """Return a count of at most `max_repetition_count` for each token of `samples`, without their BOS.
 
-        It says how often the token has already followed a context of which it is the usual continuation.
-        `EARLIER_RUN_COPY_COUNT` is the only larger value.
-        A number needs no such share. Any other first token of a message has no context, and counts 0.
+        It says how often the token has already followed its context, whatever else has followed that.
+        `EARLIER_RUN_COPY_COUNT` is the only larger value. Of first tokens, only numbers are counted.
         `label_mask` selects the tokens that are counted and returned. The others are only context.
         """
         if not (self._max_repetition_count and samples):
@@ -86,18 +83,10 @@ class RepetitionCounter:
         context_ids = np.where(is_start, token_ids[0], token_ids)
         selection = slice(None) if label_mask is None else label_mask
         selected_indices = np.flatnonzero(~is_bos)[selection]
-        label_indices, contexts = _hash_contexts(
-            context_ids, widths, is_start, selected_indices, np.array(CONTEXT_WIDTHS)
-        )
-        labels = token_ids[label_indices] + np.uint64(1)
-        context_counts = self._counts.add_phrases(np.column_stack([contexts, np.zeros_like(labels)]))
-        counts = self._counts.add_phrases(np.column_stack([contexts, labels]))
-        is_counted = (counts >= MIN_CONTINUATION_SHARE * context_counts) | (is_number | is_first)[
-            label_indices
-        ]
+        contexts = _hash_contexts(context_ids, widths, is_start, selected_indices, CONTEXT_WIDTH)
+        labels = token_ids[selected_indices] + np.uint64(1)
         copy_counts = np.zeros(len(token_ids), np.int64)
-        # Only a collision of hashes makes a continuation more frequent than its context.
-        np.maximum.at(copy_counts, label_indices, is_counted * np.minimum(counts, context_counts))
+        copy_counts[selected_indices] = self._counts.add_phrases(np.column_stack([contexts, labels]))
         if self._has_uncounted_messages:
             copy_counts += _mask_long_numbers(texts)
         # A short code has only one or two tokens to learn, so a few copies could give it away.
@@ -197,19 +186,15 @@ def _hash_filter_contexts(
 
     Otherwise each sentence with the same code would add evidence of that code.
     """
-    _, word_hashes = _hash_contexts(
+    word_hashes = _hash_contexts(
         np.where(is_number, _MASKED_TOKEN_ID, token_ids),
         widths,
         is_start,
         label_indices,
-        np.array([FILTER_CONTEXT_WIDTH]),
+        FILTER_CONTEXT_WIDTH,
     )
-    _, number_hashes = _hash_contexts(
-        np.where(is_number, token_ids, _MASKED_TOKEN_ID),
-        widths,
-        ~is_number,
-        label_indices,
-        np.array(CONTEXT_WIDTHS[:1]),
+    number_hashes = _hash_contexts(
+        np.where(is_number, token_ids, _MASKED_TOKEN_ID), widths, ~is_number, label_indices, CONTEXT_WIDTH
     )
     return np.where(is_code[label_indices], number_hashes, word_hashes)
 
@@ -219,21 +204,18 @@ def _hash_contexts(
     widths: np.ndarray,
     is_start: np.ndarray,
     label_indices: np.ndarray,
-    min_widths: np.ndarray,
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the label's index and the hash of each distinct context. `widths` is per token."""
+    min_width: int,
+) -> np.ndarray:
+    """Return the hash of each label's context. `widths` is per token."""
     start_indices = np.maximum.accumulate(np.arange(len(token_ids)) * is_start)[label_indices - 1]
     offsets = widths.cumsum() - widths
-    starts = offsets.searchsorted(offsets[label_indices, None] - min_widths, side="right") - 1
-    lengths = label_indices[:, None] - np.maximum(starts, start_indices[:, None])
-    is_distinct = np.diff(lengths, prepend=0) > 0
-    label_indices = label_indices.repeat(is_distinct.sum(1))
-    lengths = lengths[is_distinct]
+    starts = offsets.searchsorted(offsets[label_indices] - min_width, side="right") - 1
+    lengths = label_indices - np.maximum(starts, start_indices)
     hashes = lengths.astype(np.uint64)
     for distance in range(1, lengths.max(initial=0) + 1):
         rows = np.flatnonzero(lengths >= distance)
         hashes[rows] = hashes[rows] * _HASH_MULTIPLIER + token_ids[label_indices[rows] - distance]
-    return label_indices, hashes
+    return hashes
 
 
 def _measure_text(text: str) -> float:
