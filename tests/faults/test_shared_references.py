@@ -2,11 +2,11 @@
 
 import shutil
 
-from splittune import withdraw_phone
+from splittune import train_phone, withdraw_phone
 from splittune.phone.history import CommitEvent, GrantEvent, JoinEvent
 from splittune.phone.runtime import PhoneRuntime
 from splittune.protocol.messages import StepStage
-from tests.cluster_harness import list_files
+from tests.cluster_harness import create_messages, list_files
 from tests.faults.cluster import FaultCluster
 from tests.store_servers import replicas  # noqa: F401
 
@@ -19,6 +19,16 @@ def run_epoch(cluster, phone_indexes):
     for index in phone_indexes:
         cluster.start_phone(index, max_epochs=1)
     cluster.wait_for_phones()
+
+
+def list_copies(replicas, phone_id):
+    return {path for path in list_files(replicas.directory) if path.parent.name == phone_id}
+
+
+def find_member_index(replicas, path):
+    return next(
+        index for index, member in enumerate(replicas.members) if path.is_relative_to(member.directory)
+    )
 
 
 def test_no_keyframe_follows_the_loss_of_all_shards_and_their_disks_between_epochs(tmp_path):
@@ -35,6 +45,30 @@ def test_no_keyframe_follows_the_loss_of_all_shards_and_their_disks_between_epoc
             )
 
 
+def test_references_of_deleted_batches_leave_a_member_that_was_down(tmp_path, replicas):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1, store=replicas) as cluster:
+        cluster.wait_for_leader()
+        run_epoch(cluster, range(PHONE_COUNT))
+        phone_id, kept_id = (
+            cluster.read_events(index, JoinEvent)[0].phone_id for index in range(PHONE_COUNT)
+        )
+        cluster.wait_until(lambda: list_copies(replicas, phone_id) and list_copies(replicas, kept_id))
+        # The shard's memory and pending uploads must not be what deletes them.
+        cluster.start_shard(0)
+        paths = list_copies(replicas, phone_id)
+        replicas.kill_member(find_member_index(replicas, min(paths)))
+        runtime, directory = PhoneRuntime(cluster.run.bundle), cluster.get_phone_directory(0)
+        result = train_phone(
+            runtime, create_messages(4, seed=9), directory, cluster.settings.phone, max_epochs=1
+        )
+        cluster.shards.pop(0).kill()
+        assert result.deleted_message_count and paths & list_copies(replicas, phone_id)
+
+        replicas.restore_members()
+        cluster.wait_until(lambda: not paths & list_copies(replicas, phone_id))
+        assert list_copies(replicas, kept_id)
+
+
 def test_withdrawal_removes_the_copies_of_a_member_and_a_shard_that_were_cut_off(tmp_path, replicas):
     with FaultCluster(tmp_path, shard_count=2, aggregator_count=1, store=replicas) as cluster:
         cluster.wait_for_leader()
@@ -42,11 +76,7 @@ def test_withdrawal_removes_the_copies_of_a_member_and_a_shard_that_were_cut_off
         phone_id, kept_id = (
             cluster.read_events(index, JoinEvent)[0].phone_id for index in range(PHONE_COUNT)
         )
-
-        def list_copies(owner_id):
-            return [path for path in list_files(replicas.directory) if path.parent.name == owner_id]
-
-        cluster.wait_until(lambda: list_copies(phone_id) and list_copies(kept_id))
+        cluster.wait_until(lambda: list_copies(replicas, phone_id) and list_copies(replicas, kept_id))
         # The shard is held before it uploads a reference, and cannot learn of the withdrawal.
         shard_name = cluster.read_events(0, GrantEvent)[-1].shard_id
         shard = cluster.shards[cluster.find_current_shard(0)]
@@ -54,11 +84,7 @@ def test_withdrawal_removes_the_copies_of_a_member_and_a_shard_that_were_cut_off
         cluster.start_phone(0)
         cluster.wait_until(shard.is_held)
         cluster.phones.pop(0).kill()
-        member_index = next(
-            index
-            for index, member in enumerate(replicas.members)
-            if list_copies(phone_id)[0].is_relative_to(member.directory)
-        )
+        member_index = find_member_index(replicas, min(list_copies(replicas, phone_id)))
         other_names = {"aggregator-0", "shard-0", "shard-1"} - {shard_name}
         proxies = [cluster.get_store_proxies(name)[member_index] for name in other_names]
         proxies += cluster.get_route_proxies(shard_name)
@@ -68,11 +94,11 @@ def test_withdrawal_removes_the_copies_of_a_member_and_a_shard_that_were_cut_off
             lambda: withdraw_phone(PhoneRuntime(cluster.run.bundle), cluster.get_phone_directory(0))
         )
         shard.release()
-        assert list_copies(phone_id)
+        assert list_copies(replicas, phone_id)
 
         for proxy in proxies:
             proxy.reset_connections()
             proxy.heal_partition()
         cluster.wait_for_leader()
-        cluster.wait_until(lambda: not list_copies(phone_id))
-        assert list_copies(kept_id)
+        cluster.wait_until(lambda: not list_copies(replicas, phone_id))
+        assert list_copies(replicas, kept_id)

@@ -20,7 +20,7 @@ def test_step_that_ends_after_a_revocation_leaves_no_reference(tmp_path, is_revo
     bundle.manifest.profile_digest = ""
     bundle.run_id = bytes(16)
     buffer = ReferenceBuffer([DirectoryCache(tmp_path)], b"log", 10**8)
-    references = StepReferences(bundle, buffer, 10, {phone_id} if is_revoked else set())
+    references = StepReferences(bundle, buffer, 10, {phone_id} if is_revoked else set(), None)
     attempt = SimpleNamespace(
         phone_id=phone_id,
         offer=SimpleNamespace(epoch_index=0, batch_id=bytes(16), reference_key=bytes(32)),
@@ -40,7 +40,7 @@ def test_admission_finds_a_prefetched_reference_in_memory(tmp_path):
     bundle.manifest.profile_digest = ""
     owner = ReferenceOwner(bytes(16), bundle.run_id, bytes(16))
     buffer = ReferenceBuffer([DirectoryCache(tmp_path)], b"log", 10**8)
-    references = StepReferences(bundle, buffer, 10, set())
+    references = StepReferences(bundle, buffer, 10, set(), None)
     offer = SimpleNamespace(batch_id=owner.batch_id, reference_key=bytes(32), reference_version=0)
 
     async def admit_second_visit():

@@ -45,6 +45,8 @@ class _Changes:
 
     deleted_prefixes: set[str] = field(default_factory=set)
     deleted_names: set[str] = field(default_factory=set)
+    deletion_results: list[asyncio.Future[bool]] = field(default_factory=list)
+    """Each receives whether all stores have applied the deletions above."""
     upload_deadlines: dict[str, float] = field(default_factory=dict)
     """A deadline also identifies the content, which may be replaced during its upload."""
 
@@ -150,13 +152,15 @@ class ReferenceBuffer:
     async def flush_phone(self, phone_id: bytes) -> None:
         """Wait for the phone's changes, at most as long as for one call."""
         if sender := self._senders.get(phone_id):
-            is_failing = any(client.is_failing for client in self._clients)
-            timeout_seconds = (
-                reference_client.FAILING_TIMEOUT_SECONDS
-                if is_failing
-                else reference_client.CALL_TIMEOUT_SECONDS
-            )
-            await asyncio.wait([sender], timeout=timeout_seconds)
+            await asyncio.wait([sender], timeout=self._get_call_timeout())
+
+    async def erase_batches(self, phone_id: bytes, run_id: bytes, batch_ids: Iterable[bytes]) -> bool:
+        """Return whether every store has confirmed the deletion within the time of one call."""
+        self.delete_batches(phone_id, run_id, batch_ids)
+        result: asyncio.Future[bool] = asyncio.Future()
+        self._get_changes(phone_id).deletion_results.append(result)
+        await asyncio.wait([result], timeout=self._get_call_timeout())
+        return result.done() and result.result()
 
     async def release_phone(self, phone_id: bytes) -> None:
         """Free the memory of a phone whose session has ended, unless uploads remain."""
@@ -179,6 +183,11 @@ class ReferenceBuffer:
             sender.cancel()
         for client in self._clients:
             await client.close()
+
+    def _get_call_timeout(self) -> float:
+        if any(client.is_failing for client in self._clients):
+            return reference_client.FAILING_TIMEOUT_SECONDS
+        return reference_client.CALL_TIMEOUT_SECONDS
 
     def _add_entry(self, name: str, entry: _Entry) -> None:
         self._remove_entry(name)
@@ -212,7 +221,7 @@ class ReferenceBuffer:
         changes = self._changes[phone_id]
         try:
             while changes != _Changes():
-                if changes.deleted_prefixes or changes.deleted_names:
+                if changes.deleted_prefixes or changes.deleted_names or changes.deletion_results:
                     await self._send_deletions(changes)
                 elif await self._upload_next_entry(phone_id, changes):
                     await asyncio.sleep(RETRY_INTERVAL_SECONDS)
@@ -222,15 +231,19 @@ class ReferenceBuffer:
     async def _send_deletions(self, changes: _Changes) -> None:
         """One attempt on every store. The sweep deletes what remains."""
         prefixes, names = changes.deleted_prefixes, sorted(changes.deleted_names)
-        changes.deleted_prefixes, changes.deleted_names = set(), set()
+        results = changes.deletion_results
+        changes.deleted_prefixes, changes.deleted_names, changes.deletion_results = set(), set(), []
 
-        async def delete_objects(store: CacheStore) -> None:
+        async def delete_objects(store: CacheStore) -> bool:
             for prefix in prefixes:
                 await delete_prefix(store, prefix)
             if names:
                 await store.delete_objects(names)
+            return True
 
-        await asyncio.gather(*(client.call_store(delete_objects) for client in self._clients))
+        outcomes = await asyncio.gather(*(client.call_store(delete_objects) for client in self._clients))
+        for result in results:
+            result.set_result(all(outcomes))
 
     async def _upload_next_entry(self, phone_id: bytes, changes: _Changes) -> bool:
         """Return whether the entry awaits a retry. It may be deleted or replaced during each wait."""

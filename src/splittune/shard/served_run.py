@@ -168,6 +168,7 @@ class ServedRun:
             shared.references,
             options.settings.max_reference_age,
             deployment.revoked_phone_ids,
+            deployment.store,
         )
         return StepService(
             attempts=attempts,

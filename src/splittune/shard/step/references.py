@@ -1,9 +1,12 @@
 """The reference of a step on a shard: its selection at admission, and its next version after the commit."""
 
 import asyncio
+import contextlib
 from collections.abc import Container, Sequence
 
 from splittune.codec.interface import Dictionary, Reference
+from splittune.errors import ConfigurationError
+from splittune.ledger.client import Ledger
 from splittune.monitoring import create_counters
 from splittune.protocol.manifest import PhoneBundle
 from splittune.protocol.messages import StepOffer
@@ -19,6 +22,7 @@ from splittune.references.pages import (
 from splittune.references.refresh import is_refresh_due
 from splittune.shard.reference_buffer import ReferenceBuffer
 from splittune.shard.step.attempts import Attempt
+from splittune.shard.store_client import StoreClient
 
 COUNTER_NAMES = (
     "reference_matches_total",
@@ -39,7 +43,9 @@ class StepReferences:
         buffer: ReferenceBuffer,
         max_age: int,
         revoked_phone_ids: Container[bytes],
+        store: StoreClient,
     ) -> None:
+        self._store = store
         self._revoked_phone_ids = revoked_phone_ids
         self._run_id = bundle.run_id
         self._profile_digest = bytes.fromhex(bundle.manifest.profile_digest)
@@ -117,10 +123,15 @@ class StepReferences:
         self._buffer.delete_batches(attempt.phone_id, self._run_id, [attempt.offer.batch_id])
 
     async def delete_batches(self, phone_id: bytes, batch_ids: Sequence[bytes]) -> None:
-        """Delete all that holds rows of these batches: their references, and every page."""
-        if batch_ids:
-            self._buffer.delete_batches(phone_id, self._run_id, [*batch_ids, *list_page_ids(self._run_id)])
-            await self._buffer.flush_phone(phone_id)
+        """Delete all that holds rows of these batches: their references, and every page.
+
+        The phone forgets the IDs after the reply. So if a store fails, the ledger orders the sweep to delete.
+        """
+        deleted_ids = [*batch_ids, *list_page_ids(self._run_id)] if batch_ids else []
+        if deleted_ids and not await self._buffer.erase_batches(phone_id, self._run_id, deleted_ids):
+            # A ledger that was recovered from a backup may lack the phone.
+            with contextlib.suppress(ConfigurationError):
+                await self._store.call_ledger(Ledger.delete_phone_references, phone_id)
 
     async def end_session(self, phone_id: bytes, *, is_finished: bool) -> None:
         if is_finished:
