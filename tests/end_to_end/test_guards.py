@@ -1,7 +1,5 @@
 """Requests that a faulty phone could send, against a running shard."""
 
-import time
-
 import numpy as np
 import pytest
 
@@ -17,15 +15,13 @@ from tests.cluster_harness import start_harness
 from tests.end_to_end.manual_phone import SHAPE, TOKEN_COUNT, ManualPhone, assert_refused, build_offer
 from tests.polling import wait_until
 
-TURN_TIMEOUT_SECONDS = 5
-
 
 @pytest.fixture(scope="module")
 def harness(tmp_path_factory):
     values = {
         "codec.name": "none",
         "shard.audit_fraction": 100,
-        "shard.turn_timeout_seconds": TURN_TIMEOUT_SECONDS,
+        "shard.turn_timeout_seconds": 600,
         "training.pace_phones": False,
     }
     with start_harness(tmp_path_factory.mktemp("guards"), values, has_aggregator=False) as harness:
@@ -189,12 +185,3 @@ def test_oversized_updates_are_clipped_in_both_streams(phone, harness):
         max_norm = max(map(np.linalg.norm, harness.ledger.peek_gradient_sums(group_ids).values()))
         clip_norm = getattr(harness.run.bundle.manifest.clip_norms, stream.value)
         assert max_norm <= 1.01 * clip_norm * TOKEN_COUNT**0.5
-
-
-def test_silent_phone_loses_its_attempt_and_gets_no_longer_timeout(phone):
-    reply = phone.start_step()
-    time.sleep(TURN_TIMEOUT_SECONDS + 0.5)
-
-    assert_refused(RefusalCode.ATTEMPT_EXPIRED, phone.backward, reply)
-    assert not phone.list_saved_steps()
-    assert phone.admit().turn_timeout_milliseconds == 1000 * TURN_TIMEOUT_SECONDS

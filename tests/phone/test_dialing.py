@@ -1,14 +1,16 @@
 import contextlib
 import json
+import selectors
 import socket
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from splittune import download_phone_package, withdraw_phone
 from splittune.errors import ConfigurationError, DownloadError, ShardUnreachableError
+from splittune.phone.client import dialing
 from splittune.phone.client.dialing import open_socket
 from splittune.protocol.messages import Message, encode_message
 from tests.phone.harness_phone import SimulatedCrashError
@@ -40,13 +42,12 @@ def silent_address():
         yield full.getsockname()
 
 
-def resolve_to(monkeypatch, addresses, delay_seconds=0.0):
+def resolve_to(monkeypatch, addresses):
     """Return the list of the hosts that are looked up."""
     hosts = []
 
     def get_address_info(host, port, **options):
         hosts.append(host)
-        time.sleep(delay_seconds)
         return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in addresses]
 
     monkeypatch.setattr(socket, "getaddrinfo", get_address_info)
@@ -66,11 +67,19 @@ def test_only_silent_addresses_time_out(monkeypatch, silent_address):
 
 
 def test_slow_lookup_is_outside_the_timeout_and_is_not_repeated(monkeypatch, listener):
-    hosts = resolve_to(monkeypatch, [listener.getsockname()], delay_seconds=0.3)
+    hosts = resolve_to(monkeypatch, [listener.getsockname()])
+    select, timeouts = selectors.PollSelector.select, []
+    # Each lookup takes an hour.
+    monkeypatch.setattr(dialing, "time", SimpleNamespace(monotonic=lambda: 3600 * len(hosts)))
+    monkeypatch.setattr(
+        selectors.PollSelector,
+        "select",
+        lambda self, seconds: timeouts.append(seconds) or select(self, seconds),
+    )
     address_cache = {}
     for _ in range(2):
-        open_socket(HOST, 443, timeout_seconds=0.1, address_cache=address_cache).close()
-    assert hosts == [HOST]
+        open_socket(HOST, 443, timeout_seconds=60, address_cache=address_cache).close()
+    assert (hosts, timeouts) == ([HOST], [60, 60])
 
 
 def test_cached_address_that_fails_is_looked_up_again(monkeypatch, listener, silent_address):
@@ -92,13 +101,12 @@ def test_ipv6_address_connects():
 
 
 @contextlib.contextmanager
-def serve_proxy_reply(listener, reply, delay_seconds=0.0):
+def serve_proxy_reply(listener, reply):
     """Yield the future of the request that the proxy receives."""
 
     def answer_request():
         with listener.accept()[0] as client:
             request = client.recv(4096)
-            time.sleep(delay_seconds)
             client.sendall(reply)
         return request
 
@@ -148,8 +156,12 @@ def test_unusable_proxy_url_is_refused(monkeypatch, url):
 def test_slow_lookup_of_the_proxy_is_outside_the_timeout(monkeypatch, listener):
     resolve_to(monkeypatch, [listener.getsockname()])
     monkeypatch.setenv("HTTPS_PROXY", "http://proxy.test:3128")
-    with serve_proxy_reply(listener, b"HTTP/1.1 200 OK\r\n\r\n", delay_seconds=0.5):
-        open_socket(HOST, 443, timeout_seconds=0.1).close()
+    timeouts = []
+    monkeypatch.setattr(
+        dialing, "_open_tunnel", lambda connected, *_: timeouts.append(connected.gettimeout())
+    )
+    open_socket(HOST, 443, timeout_seconds=dialing.TUNNEL_TIMEOUT_SECONDS - 1).close()
+    assert timeouts == [dialing.TUNNEL_TIMEOUT_SECONDS]
 
 
 def test_wait_for_the_proxy_ends_with_a_download_or_withdrawal(monkeypatch, listener, phone, tmp_path):
@@ -203,7 +215,7 @@ def test_withdrawal_asks_the_next_shard_while_the_proxy_is_silent(proxied_enrolm
 
     def confirm_unless_first(connection, *arguments, **options):
         if first_request.acquire(blocking=False):
-            has_returned.wait(15)
+            has_returned.wait(180)
             expired_urls.append(connection.url)
             raise ShardUnreachableError
         return 200, encode_message(Message())

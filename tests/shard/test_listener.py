@@ -3,6 +3,7 @@ import contextlib
 import socket
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import uvloop
@@ -161,12 +162,15 @@ def test_large_unauthenticated_request_frees_its_connection_without_the_client(t
             (connection,) = server.runner.server.connections
             client[1].transport.pause_reading()
 
+            transport = connection.transport = mock.Mock(wraps=connection.transport)
+
             connection.data_received(head + b"a" * 200_000)
 
-            # An orderly close would take 10 s for the body, and 30 s for the client's TLS alert.
-            async with asyncio.timeout(5):
+            async with asyncio.timeout(180):
                 while server.runner.server.connections:
                     await asyncio.sleep(0.01)
+            # An orderly close would take 10 s for the body, and 30 s for the client's TLS alert.
+            assert next(name for name, *_ in transport.method_calls if name in ("abort", "close")) == "abort"
 
     uvloop.run(check_connection())
 
