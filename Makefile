@@ -2,7 +2,7 @@ PYTHON ?= python3
 # PyPI's torch has 4 GB of GPU libraries. https://download.pytorch.org/whl/cpu has the build without them.
 TORCH_INDEX_URL ?=
 BIN := .venv/bin
-PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 20 --dist worksteal
+PYTEST := OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 20 --dist worksteal -rfEs
 
 .PHONY: install demo test test-replicated-store test-wheel lint docs
 

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -15,3 +17,10 @@ def find_program(name):
         end_test = pytest.fail if os.environ.get("CI") else pytest.skip
         end_test(f"{name} is not installed; `.ci/run` has the installation commands")
     return path
+
+
+def require_namespaces():
+    find_program("nft")
+    result = subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True)
+    if result.returncode or not Path("/dev/loop-control").exists():
+        pytest.skip("needs the right to create namespaces and loop devices")

@@ -1,27 +1,18 @@
 """Short fault campaigns on real replicas and aggregators."""
 
 import json
-import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 
 from tests.benchmarks.commands import run_benchmark
+from tests.programs import require_namespaces
 
 pytestmark = pytest.mark.replicated_store
 
 
-@pytest.fixture(autouse=True)
-def require_namespaces():
-    assert shutil.which("nft"), "nft is not installed; run `bash .ci/install-store --tests`"
-    result = subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True)
-    if result.returncode or not Path("/dev/loop-control").exists():
-        pytest.skip("needs the right to create namespaces and loop devices")
-
-
 def run_scenario(directory, name, *options):
     """The command fails on a violation."""
+    require_namespaces()
     return json.loads(run_benchmark("promises.store_faults", directory, "--scenarios", name, *options))
 
 

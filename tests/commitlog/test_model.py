@@ -1,22 +1,29 @@
 """Checks the spin models exhaustively. journal/commit-log-model.md has larger configurations."""
 
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("spin") and shutil.which("gcc")), reason="needs the Debian packages spin and gcc"
-)
+from tests.programs import find_program
 
 
 def check_model(directory, definitions, optimization_flag, model_name="commit_log.pml"):
     """Return the verifier's report."""
     model_path = Path(__file__).with_name(model_name)
     commands = (
-        ["spin", *(f"-D{definition}" for definition in definitions.split()), "-a", model_path],
-        ["gcc", "-w", optimization_flag, "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-o", "pan", "pan.c"],
+        [find_program("spin"), *(f"-D{definition}" for definition in definitions.split()), "-a", model_path],
+        [
+            find_program("gcc"),
+            "-w",
+            optimization_flag,
+            "-DSAFETY",
+            "-DNOREDUCE",
+            "-DCOLLAPSE",
+            "-o",
+            "pan",
+            "pan.c",
+        ],
         ["./pan", "-E", "-m100000", "-w22"],
     )
     for command in commands:

@@ -1,7 +1,6 @@
 """The alert rules, the dashboard and the operations guide name only metrics that running servers export."""
 
 import re
-import shutil
 import subprocess
 from urllib.parse import urlsplit
 
@@ -12,6 +11,7 @@ from splittune.simulation.local_cluster import reserve_shard_urls
 from tests.cluster_harness import create_messages, start_harness
 from tests.deploy.scraping import MONITORING_DIRECTORY, ROOT, is_healthy, scrape_samples
 from tests.polling import wait_until
+from tests.programs import find_program
 
 LOSS_NAME = "splittune_aggregator_run_loss"
 
@@ -84,7 +84,10 @@ def test_operations_guide_covers_every_alert():
     )
 
 
-@pytest.mark.skipif(shutil.which("promtool") is None, reason="needs promtool")
 def test_prometheus_accepts_the_configuration_and_raises_the_expected_alerts():
-    subprocess.run(["promtool", "check", "config", MONITORING_DIRECTORY / "prometheus.yml"], check=True)
-    subprocess.run(["promtool", "test", "rules", MONITORING_DIRECTORY / "alerts_test.yml"], check=True)
+    subprocess.run(
+        [find_program("promtool"), "check", "config", MONITORING_DIRECTORY / "prometheus.yml"], check=True
+    )
+    subprocess.run(
+        [find_program("promtool"), "test", "rules", MONITORING_DIRECTORY / "alerts_test.yml"], check=True
+    )

@@ -11,6 +11,7 @@ import pytest
 from splittune import kernels
 from splittune.kernels.compilation import export_kernel
 from splittune.kernels.signatures import Float32Matrix, Float32Vector
+from tests.programs import find_program
 
 KERNEL_SOURCE = """
 import numpy as np
@@ -73,8 +74,8 @@ def run_python(directory, *arguments):
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
 
-@pytest.mark.skipif(not shutil.which("cc"), reason="needs a linker")
 def test_library_passes_every_type_and_frees_its_results_without_numba(tmp_path):
+    find_program("cc")
     for result in (build_library(tmp_path, KERNEL_SOURCE), run_python(tmp_path, "-c", PROGRAM)):
         assert result.returncode == 0, result.stderr
 
