@@ -10,14 +10,17 @@ from splittune.config.run import RunSettings
 from splittune.errors import LedgerRollbackError, ObjectLostError
 from splittune.ledger import submissions
 from splittune.ledger.blob_formats import encode_version
+from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import Stream
 from tests.ledger.fixtures import (
+    RUN_ID,
     VALUE_COUNT,
     build_phone_update,
     build_receipt,
     build_settings,
     build_submission,
     build_update,
+    delete_partial_packs,
     enable_eager_paging,
     get_blob_path,
     open_new_run,
@@ -75,7 +78,7 @@ def test_damaged_average_is_refused_until_a_round_restarts_it(
     commit_rounds(ledger, range(5))
     assert not count_violations(ledger)
     flip_bit(get_stream(ledger).optimizer.average_blob_name)
-    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1}
+    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1, Check.OBJECTS_INTACT: 1}
     with pytest.raises(LedgerRollbackError, match="running average is lost"):
         ledger.read_adapters()
     commit_rounds(ledger, [5])
@@ -93,7 +96,8 @@ def test_damaged_version_is_neither_exported_nor_extended_nor_served(ledger, fli
         replace_blob(ledger, name, encode_version(held))
     else:
         flip_bit(name)
-    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1}
+    lost_counts = {} if has_valid_checksum else {Check.OBJECTS_INTACT: 1}
+    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1} | lost_counts
     for read in (
         lambda: ledger.read_adapters(1),
         lambda: ledger.peek_head(Stream.SHARD),
@@ -108,7 +112,7 @@ def test_damaged_candidate_is_reported_and_not_exported(ledger, flip_bit):
     ledger.add_candidate(1)
     assert not count_violations(ledger)
     flip_bit(get_run(ledger).candidates[1][1])
-    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1}
+    assert count_violations(ledger) == {Check.VERSION_CHAIN: 1, Check.OBJECTS_INTACT: 1}
     with pytest.raises(LedgerRollbackError, match="candidate 1"):
         ledger.read_candidate_adapters(1)
 
@@ -128,7 +132,7 @@ def test_damaged_sum_is_reported_and_not_applied(ledger, flip_bit):
     ledger.commit_group("s", [build_update()])
     (group,) = get_stream(ledger).groups.values()
     flip_bit(group.blob_name)
-    assert count_violations(ledger) == {Check.ONE_ROUND: 1}
+    assert count_violations(ledger) == {Check.ONE_ROUND: 1, Check.OBJECTS_INTACT: 1}
     with pytest.raises(LedgerRollbackError, match="gradient sum is lost"):
         propose_round(ledger)
 
@@ -139,12 +143,35 @@ def test_phone_with_a_damaged_history_saves_nothing_until_the_blob_is_back(ledge
     wait_until(lambda: get_run(ledger).phones.segments)
     (segment,) = get_run(ledger).phones.segments.values()
     flip_bit(segment.blob_name)
-    assert count_violations(ledger) == {Check.ACKNOWLEDGED_SAVED: 1}
+    assert count_violations(ledger) == {Check.OBJECTS_INTACT: 1}
     retry = build_update(attempt_id=b"b")
     with pytest.raises(ObjectLostError):
         ledger.commit_group("s", [retry])
     flip_bit(segment.blob_name)
     assert ledger.commit_group("s", [retry]) == [build_receipt()]
+
+
+def test_loss_of_any_blob_or_pack_is_a_violation(tmp_path, monkeypatch):
+    enable_eager_paging(monkeypatch)
+    monkeypatch.setattr("splittune.commitlog.packs.MAX_PACK_ENTRY_COUNT", 16)
+    with open_new_run(build_settings(tmp_path)) as ledger:
+        commit_rounds(ledger, range(30))
+        ledger.add_candidate(1)
+        ledger.commit_group("s", [build_update(0, 30)])
+        node = ledger.connection.node
+        wait_until(lambda: get_run(ledger).phones.segments and get_stream(ledger).round_pages)
+        wait_until(lambda: node.leader.chain.packed_count > 16)
+        ledger.connection.run_coroutine(node.leader.collect_garbage(immediately=True))
+    delete_partial_packs(tmp_path)
+    with open_ledger(build_settings(tmp_path), RUN_ID) as ledger:
+        assert not count_violations(ledger)
+        names = ledger.connection.node.follower.chain.live_blobs
+        # The last packs may still have their entries beside them.
+        for name in sorted(name for name in names if name.startswith("blobs/") or f"-{0:012}-" in name):
+            path = get_blob_path(build_settings(tmp_path), name)
+            path.rename(tmp_path / "removed")
+            assert count_violations(ledger)[Check.OBJECTS_INTACT], name
+            (tmp_path / "removed").rename(path)
 
 
 def test_verify_accepts_a_sum_rounded_twice_and_finds_a_missing_submission(ledger, monkeypatch):

@@ -1,8 +1,14 @@
 """Each check of `verify` passes on a correct run, and catches a planted violation."""
 
+import asyncio
+import contextlib
 import dataclasses
 import json
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,14 +18,19 @@ from splittune.audit.findings import MAX_EXAMPLE_COUNT, Check
 from splittune.audit.verification import verify_run
 from splittune.errors import ConfigurationError
 from splittune.ledger.blob_formats import encode_version
+from splittune.ledger.client import Ledger
+from splittune.ledger.connection import StandaloneConnection
+from splittune.ledger.opening import open_node
+from splittune.ledger.operations import OperationKind
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.vectors import encode_compact_vector
+from splittune.objects.files import ObjectDirectory
 from splittune.phone import history
 from splittune.protocol.attempt_ids import create_attempt_id
 from splittune.report.records import group_record_copies
 from tests.audit import recorded_run
 from tests.audit.recorded_run import SETTINGS, STEP_COUNT, RecordedRun
-from tests.ledger.fixtures import PHONE_IDS, build_phone_update, build_update
+from tests.ledger.fixtures import PHONE_IDS, build_phone_update, build_settings, build_update, get_blob_path
 
 CHECKS = set(Check) - {Check.PARTICIPATION_LIMITED}
 """Those of a run without differential privacy."""
@@ -56,7 +67,7 @@ def test_check_without_data_is_not_reported_as_passed(tmp_path):
     empty_directory.mkdir()
     run = RecordedRun(tmp_path)
     with run.ledger:
-        expected = {Check.NOT_HALTED, Check.VERSION_CHAIN}
+        expected = {Check.OBJECTS_INTACT, Check.NOT_HALTED, Check.VERSION_CHAIN}
         assert list_checks(run.verify(empty_directory), "ok") == expected
         run.finish_run()
         expected |= {Check.ONCE_PER_EPOCH, Check.STEPS_COVERED_ONCE, Check.ONE_ROUND, Check.SKETCHES_MATCH}
@@ -170,6 +181,19 @@ def test_history_that_is_erased_during_the_check_passes(run, monkeypatch):
     assert not run.verify().violation_counts
 
 
+@pytest.mark.parametrize("changed_name", ["run_id", "phone_id"])
+def test_history_that_is_replaced_during_the_check_passes(run, monkeypatch, changed_name):
+    iterate_updates = run.ledger.iterate_phone_rows
+
+    def iterate_after_replacement():
+        run.edit_event("start" if changed_name == "run_id" else "join", 0, **{changed_name: "ff" * 16})
+        run.edit_event("receipt", 0, attempt_id="ffff")
+        return iterate_updates()
+
+    monkeypatch.setattr(run.ledger, "iterate_phone_rows", iterate_after_replacement)
+    assert not run.verify().violation_counts
+
+
 def test_phone_that_the_operator_stopped_early_passes(open_run):
     open_run.append_event(0, build_refusal("run_closed"))
     open_run.append_event(0, history.ExitEvent(is_finished=True))
@@ -188,6 +212,43 @@ def test_run_that_trains_during_the_check_passes(open_run, monkeypatch, trains_b
     assert open_run.ledger.peek_backlog().groups[Stream.SHARD]
     monkeypatch.setattr(open_run.ledger, "iterate_phone_rows", iterate_while_training)
     assert not open_run.verify().violation_counts
+
+
+def test_group_whose_commit_is_in_progress_is_no_violation(open_run):
+    """The leader's memory has the group, and a command that reads the store does not see its updates."""
+
+    async def call_leader(operation, run_id, arguments):
+        if not pending_commits:
+            pending_commits.append(
+                executor.submit(open_run.ledger.commit_group, "shard", [build_update(0, 3)])
+            )
+            await asyncio.to_thread(is_writing.wait)
+        if operation.kind is OperationKind.PEEK:
+            return operation(open_run.ledger.connection.node.state.runs[run_id], *arguments)
+        return await node.read_locally(operation, *arguments, run_id=run_id)
+
+    async def find_leader(_):
+        return call_leader
+
+    def delay_entry(directory, name, content):
+        if name.endswith(".entry"):
+            is_writing.set()
+            has_verified.wait()
+        write_object(directory, name, content)
+
+    write_object, pending_commits = ObjectDirectory.write_object, []
+    is_writing, has_verified = threading.Event(), threading.Event()
+    node = open_node(build_settings(open_run.directory), open_run.ledger.run_id)
+    with (
+        Ledger(StandaloneConnection(node, find_leader), node.run_id) as command,
+        ThreadPoolExecutor() as executor,
+        mock.patch.object(ObjectDirectory, "write_object", delay_entry),
+    ):
+        try:
+            findings = verify_run(command, SETTINGS, [], allows_subset=True)
+        finally:
+            has_verified.set()
+    assert pending_commits and not findings.violation_counts
 
 
 def test_missing_directory_is_an_error(run):
@@ -268,7 +329,13 @@ def delete_late_rounds(run):
     run.call_leader(truncate_rounds)
 
 
+def delete_momentum(run):
+    name = run.call_leader(lambda state: state.run.streams[Stream.SHARD].optimizer.state_blob_name)
+    get_blob_path(build_settings(run.directory), name).unlink()
+
+
 LEDGER_VIOLATIONS = {
+    "lost momentum": (delete_momentum, Check.OBJECTS_INTACT),
     "lost step": (change_step(5), Check.ACKNOWLEDGED_SAVED),
     "lost phone": (change_updates("steps", range(STEP_COUNT)), Check.ACKNOWLEDGED_SAVED),
     "other attempt": (change_step(2, attempt_id=b"\xff"), Check.ACKNOWLEDGED_SAVED),
@@ -420,6 +487,32 @@ def test_update_after_the_end_of_a_history_is_caught_unless_the_phone_offered_it
     update_id = create_id("phone update", 3, step.token_count, 0)
     open_run.ledger.commit_group("shard", [build_phone_update(0, [3], update_id, version_number=0)])
     assert open_run.verify().violation_counts == ({Check.SAVED_WAS_SENT: 1} if forged_name else {})
+
+
+@pytest.mark.parametrize(
+    "has_session_ended",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a killed session may have lost its `commit` event"
+            ),
+        ),
+    ],
+)
+def test_update_that_was_offered_but_never_sent_is_caught(open_run, has_session_ended):
+    step = build_update(0, 3, b"", batch_id=b"\1", epoch_index=1)
+    attempt_id = create_attempt_id(b"key", 3, 1, b"\1", step.sample_count, step.token_count)
+    link = SimpleNamespace(uplink_bytes=0, downlink_bytes=0)
+    with contextlib.closing(history.HistoryWriter(open_run.get_history_path(0), link)) as writer:
+        writer.record_event(open_run.build_join(0, 3, attempt_key=b"key"))
+        writer.add_offer(attempt_id)
+        if has_session_ended:
+            writer.record_event(history.ExitEvent(is_finished=False))
+    assert not open_run.verify().violation_counts
+    open_run.ledger.commit_group("shard", [build_update(0, 3, attempt_id, batch_id=b"\1", epoch_index=1)])
+    assert open_run.verify().violation_counts == {Check.SAVED_WAS_SENT: 1}
 
 
 def test_copy_of_a_history_that_lost_its_first_join_is_the_same_phone(run):

@@ -302,7 +302,9 @@ class Deployment(contextlib.ExitStack):
                 check_ledger(select_run_events(self.events, index), ledger, self.violations)
             status, output = self.run_command("verify", run.path)
             failures = re.findall("^FAILED +(.*)", output, re.MULTILINE)
-            if (status, failures) != ((1, [Check.VERSION_CHAIN.value]) if has_lost_versions else (0, [])):
+            if (status, failures) != (
+                (1, [Check.OBJECTS_INTACT.value, Check.VERSION_CHAIN.value]) if has_lost_versions else (0, [])
+            ):
                 self.violations["failed_command"].append(f"verify: {status}: {output}")
 
     def _define_command(self, name: str, port: int, *arguments: Any) -> ServerProcess:

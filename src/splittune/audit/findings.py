@@ -15,6 +15,7 @@ class Check(enum.Enum):
     HISTORIES_READABLE = "every history has a known format"
     ACKNOWLEDGED_SAVED = "every acknowledged step and phone update is in the ledger, as its receipt names it"
     RESUMED_FROM_LATEST = "every phone resumed with all its acknowledged steps"
+    OBJECTS_INTACT = "the store has an intact copy of every object of the run"
     NOT_HALTED = "the run is not halted"
     SAVED_WAS_SENT = "every update in the ledger is the one that its phone recorded"
     ONCE_PER_EPOCH = "every step is one whole batch, and no batch is saved twice in an epoch"

@@ -44,6 +44,7 @@ class PhoneChecker:
     _unrecorded_updates: set[str] = field(default_factory=set)
     _attempts: dict[str, _RecordedAttempt] = field(default_factory=dict)
     _commits: dict[str, history.CommitEvent] = field(default_factory=dict)
+    _unsent_attempt_ids: set[str] = field(default_factory=set)
     _sent_updates: dict[str, history.PhoneUpdateEvent] = field(default_factory=dict)
     _acknowledged_steps: set[tuple[int, str]] = field(default_factory=set)
     _acknowledged_update_ids: set[str] = field(default_factory=set)
@@ -57,11 +58,16 @@ class PhoneChecker:
     _is_run_closed: bool = False
 
     def check_history(self, path: Path) -> None:
+        """Skip a file that the phone has deleted or replaced since it was listed, as for its next run."""
+        expected_ids = {"run_id": self.ledger.run_id.hex(), "phone_id": self.phone_id.hex()}
         try:
             for event in history.read_history(path):
+                # The first of each ID assigned the file to this phone.
+                for name in [name for name in expected_ids if getattr(event, name, None)]:
+                    if getattr(event, name) != expected_ids.pop(name):
+                        return
                 self._check_event(event)
         except FileNotFoundError:
-            # The phone has withdrawn, or joined the next run, since the histories were listed.
             return
         except (msgspec.ValidationError, ValueError, OSError) as error:
             self.findings.add_violation(Check.HISTORIES_READABLE, f"{path}: {error}")
@@ -115,6 +121,7 @@ class PhoneChecker:
                 self._check_refusal(event)
             case history.ExitEvent():
                 self._is_finished |= event.is_finished and self._is_dataset_current
+                self._unsent_attempt_ids.update(event.unsent_attempt_ids)
 
     def _check_version(self, stream: Stream, number: int, digest: str | None, min_number: int) -> None:
         name = f"{stream} version {number}"
@@ -225,6 +232,7 @@ class PhoneChecker:
             attempt_id = step.attempt_id.hex()
             if (commit := self._commits.get(attempt_id)) is None:
                 is_contradicted = acknowledged_ids.get(step.step_index, attempt_id) != attempt_id
+                is_contradicted |= attempt_id in self._unsent_attempt_ids
                 fields = (step.epoch_index, step.batch_id, step.sample_count, step.token_count)
                 is_contradicted |= self._lacks_proof(step.attempt_id, step.step_index, *fields)
                 self._record_missing_update(is_contradicted, f"attempt {attempt_id} of {name}")

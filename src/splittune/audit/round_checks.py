@@ -1,7 +1,7 @@
 """Checks of one stream's rounds: the hash chain, and that they applied each update exactly once.
 
-The run may still be training. Sums are checked for the rounds and groups that existed before the first
-update was read, because only their updates are certain to be seen.
+The run may still be training. Sums are checked for the rounds and groups that were committed before the
+first update was read, because only their updates are certain to be seen.
 """
 
 import itertools
@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from splittune.audit.findings import Check, Findings
+from splittune.ledger.operations import audit
 from splittune.ledger.reader import LedgerReader
 from splittune.ledger.records import GroupRecord, RoundRecord, RunState, Stream, UpdateRecord
 from splittune.ledger.sketch import SKETCH_SIZE, compute_sketch
@@ -124,7 +125,7 @@ class RoundChecker:
                     f"the sketch of {name} is {distance:.3g} from its updates' sum; at most {tolerance:.3g}",
                 )
         # In this order, a group that is claimed between the two reads is seen at least once.
-        for group in self._ledger.peek_backlog().groups[self._stream]:
+        for group in self._ledger.call(audit.read_backlog).groups[self._stream]:
             self._unknown_groups.pop(group.group_id, None)
         for record in self._ledger.iterate_rounds(self._stream, self._next_number):
             for group_id in record.group_ids:
@@ -186,7 +187,7 @@ class RoundChecker:
             self._findings.add_violation(Check.VERSION_CHAIN, description)
 
     def _read_unclaimed_groups(self) -> None:
-        backlog = self._ledger.peek_backlog()
+        backlog = self._ledger.call(audit.read_backlog)
         for group in backlog.groups[self._stream]:
             name = f"unclaimed {self._stream} group {group.group_id.hex()}"
             if backlog.run_state is RunState.SEALED:

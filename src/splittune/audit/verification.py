@@ -17,8 +17,9 @@ from splittune.audit.phone_checks import PhoneChecker
 from splittune.audit.round_checks import RoundChecker
 from splittune.audit.step_checks import check_coverage, check_participation, check_visits
 from splittune.config.run import RunSettings
-from splittune.errors import ConfigurationError
+from splittune.errors import ConfigurationError, ObjectLostError, StoreUnavailableError
 from splittune.files import DECODE_ERRORS
+from splittune.ledger.operations import audit
 from splittune.ledger.reader import LedgerReader
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.update_rows import PhoneRows
@@ -51,6 +52,38 @@ def verify_run(
     Unless `allows_subset`, finding histories of only some phones makes the others' updates violations.
     """
     findings = Findings()
+    _check_objects(ledger, findings)
+    try:
+        _check_promises(ledger, settings, directories, allows_subset, has_previous_run, findings)
+    except ObjectLostError as error:
+        findings.add_violation(Check.OBJECTS_INTACT, f"the other checks are incomplete, because {error}")
+    return findings
+
+
+def _check_objects(ledger: LedgerReader, findings: Findings) -> None:
+    """A missing blob is lost only if the run still refers to it."""
+    errors = {}
+    for name in ledger.call(audit.list_run_blobs):
+        findings.item_counts[Check.OBJECTS_INTACT] += 1
+        try:
+            ledger.connection.read_blobs([name])
+        except StoreUnavailableError as error:
+            errors[name] = error
+    for name in ledger.call(audit.list_run_blobs) if errors else ():
+        if isinstance(errors.get(name), ObjectLostError):
+            findings.add_violation(Check.OBJECTS_INTACT, str(errors[name]))
+        elif name in errors:
+            raise errors[name]
+
+
+def _check_promises(
+    ledger: LedgerReader,
+    settings: RunSettings,
+    directories: Sequence[Path],
+    allows_subset: bool,
+    has_previous_run: bool,
+    findings: Findings,
+) -> None:
     privacy = settings.training.differential_privacy
     if not privacy.is_enabled:
         findings.checks.remove(Check.PARTICIPATION_LIMITED)
@@ -118,9 +151,6 @@ def verify_run(
     for round_checker in round_checkers.values():
         round_checker.check_sums()
     _check_exported_weights(ledger, findings)
-    for name in ledger.list_lost_segments():
-        findings.add_violation(Check.ACKNOWLEDGED_SAVED, f"the blob {name} with phones' saved steps is lost")
-    return findings
 
 
 def _check_exported_weights(ledger: LedgerReader, findings: Findings) -> None:

@@ -3,7 +3,7 @@
 import argparse
 
 from splittune.cli import options
-from splittune.errors import ConfigurationError, LedgerRollbackError, RunNotFoundError
+from splittune.errors import ConfigurationError, LedgerRollbackError, ObjectLostError, RunNotFoundError
 
 VIOLATION_STATUS = 1
 
@@ -29,7 +29,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 has_previous_run=len(ledger.list_runs()) > 1
                 or manifest.get_deployment_id() != manifest.run_id,
             )
-    except (LedgerRollbackError, RunNotFoundError) as error:
+    except (LedgerRollbackError, ObjectLostError, RunNotFoundError) as error:
         print(f"FAILED  {error}")
         return VIOLATION_STATUS
     print(findings.format_report())

@@ -173,6 +173,8 @@ class FailureEvent(Event, tag="failure"):
 class ExitEvent(Event, tag="exit"):
     is_finished: bool
     """Whether every epoch of every batch of the session is saved."""
+    unsent_attempt_ids: list[str] = []
+    """Those that the session offered, and for which it sent no request that could save them."""
 
 
 AnyEvent = (
@@ -212,10 +214,20 @@ class HistoryWriter:
         self._link = link
         self._recorded_bytes = (link.uplink_bytes, link.downlink_bytes)
         self._lock = threading.Lock()
+        self._unsent_attempt_ids: set[str] = set()
         self.record_event(StartEvent(format_version=HISTORY_FORMAT_VERSION, run_id=run_id))
+
+    def add_offer(self, attempt_id: bytes) -> None:
+        """The session's `exit` event lists the attempt, unless it gets a `commit` event."""
+        with self._lock:
+            self._unsent_attempt_ids.add(attempt_id.hex())
 
     def record_event(self, event: Event) -> None:
         with self._lock:
+            if isinstance(event, CommitEvent):
+                self._unsent_attempt_ids.discard(event.attempt_id)
+            elif isinstance(event, ExitEvent):
+                event.unsent_attempt_ids = sorted(self._unsent_attempt_ids)
             total_bytes = (self._link.uplink_bytes, self._link.downlink_bytes)
             event.time = round(time.time(), 3)
             event.uplink_bytes = total_bytes[0] - self._recorded_bytes[0]

@@ -187,6 +187,7 @@ class AdmissionClient:
             omitted_label_count=batch.layout.omitted_label_count,
             dictionary=self.dictionary.build_offer(page_plan) if page_plan else None,
         )
+        context.history.add_offer(offer.attempt_id)
         return OfferedStep(step, offer, samples, batch, reference, page_plan)
 
     def _select_reference(self, offered: OfferedStep, grant: Grant) -> Reference:
