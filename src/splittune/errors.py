@@ -46,6 +46,10 @@ class NotLeaderError(StoreUnavailableError):
     """Another process has claimed the commit log. The outcome of uncommitted records is unknown."""
 
 
+class HistoryChangedError(StoreUnavailableError):
+    """The log has all that a server saw acknowledged, but not all later entries that it saw."""
+
+
 class StaleBlobError(StoreUnavailableError):
     """A blob may have been deleted before a record referred to it. Write it again under a new name."""
 

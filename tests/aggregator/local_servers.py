@@ -78,9 +78,10 @@ class LocalServers(contextlib.AsyncExitStack):
         for server in list(self.tasks):
             await self.stop_aggregator(server)
 
-    async def renew_lease(self, lease=LEASE, lease_number=0, sequence_number=0, **run_fields):
+    async def renew_lease(self, lease=LEASE, lease_number=0, sequence_number=0, process_id=b"", **run_fields):
         report = ShardReport(
             shard_id=lease.shard_id,
+            process_id=process_id,
             url=lease.url,
             lease_number=lease_number,
             sequence_number=sequence_number,

@@ -20,7 +20,10 @@ from splittune.audit.verification import verify_run
 from splittune.config.differential_privacy import DifferentialPrivacySettings
 from splittune.config.run import RunSettings
 from splittune.errors import ConfigurationError, RefusalCode, StoreUnavailableError
+from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState, Stream
+from splittune.rpc.access import RunAccess
+from splittune.run.store_copies import back_up_run
 from splittune.training.differential_privacy import (
     compute_noise_deviations,
     compute_spent_epsilon,
@@ -96,8 +99,9 @@ class FaultyRun:
 def run_schedule(path, seed, magnitude, monkeypatch):
     """Phone 0 retries, floods and exceeds its limit with aligned gradients whose values are `magnitude`."""
     seeded_secrets = types.SimpleNamespace(token_bytes=random.Random(seed).randbytes)
-    for module in ("ledger.client", "aggregator.open_round"):
-        monkeypatch.setattr(f"splittune.{module}.secrets", seeded_secrets)
+    monkeypatch.setattr("splittune.ledger.client.secrets", seeded_secrets)
+    # The schedules with and without phone 0 get the same noise, although their sums differ.
+    monkeypatch.setattr(open_round, "derive_noise", lambda _, *arguments: derive_noise(bytes(32), *arguments))
     random_source = random.Random(seed)
     run = FaultyRun(path)
 
@@ -159,7 +163,7 @@ def test_one_phones_whole_effect_on_the_noised_sums_is_within_the_accounted_boun
     assert 0.9 * PRIVACY.epsilon < accountant.get_epsilon(PRIVACY.delta) <= PRIVACY.epsilon
 
 
-def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(tmp_path, monkeypatch):
+def test_recomputed_round_has_the_same_noise_and_no_seed_is_stored(tmp_path, monkeypatch):
     run = FaultyRun(tmp_path)
     inputs = run.optimizers[Stream.SHARD].inputs
     seeds, derive_noise = [], open_round.derive_noise
@@ -174,12 +178,12 @@ def test_only_one_of_a_rounds_noised_results_can_be_read_and_no_seed_is_stored(t
         assert run.ledger.find_version(Stream.SHARD, 1) is None
         run.run_new_aggregator("after")
         run.run_new_aggregator()
-        assert len(inputs) == 2
-        assert run.ledger.read_version(Stream.SHARD).weights.tobytes() == list(inputs)[1]
+        assert len(inputs) == 1
+        assert run.ledger.read_version(Stream.SHARD).weights.tobytes() == next(iter(inputs))
         run.ledger.commit_group("s", [build_update(index, 1) for index in range(3)])
         run.run_new_aggregator()
     sums = [total.gradient_sum for total, _ in inputs.values()]
-    assert np.abs(np.corrcoef(sums) - np.eye(3)).max() < 0.7
+    assert np.abs(np.corrcoef(sums) - np.eye(2)).max() < 0.7
     stored = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
     assert PHONE_IDS[0] in stored and seeds and not any(seed in stored for seed in seeds)
 
@@ -279,3 +283,28 @@ def test_short_private_round_closes_while_draining_is_deferred(tmp_path):
         clock.seconds += SETTINGS.round_timeout_seconds
         assert aggregator.poll_ledger()
         assert ledger.read_status().state is RunState.OPEN
+
+
+def publish_round_in_original_and_backup(tmp_path, later_updates):
+    """Return the noised sums of round 1. The backup lacks `later_updates`."""
+    original = FaultyRun(tmp_path / "original")
+    with original.ledger:
+        original.ledger.commit_group("s", [build_update(index) for index in range(3)])
+        access = RunAccess(build_settings(tmp_path / "original"), original.ledger.run_id, b"manifest", b"")
+        back_up_run(access, build_settings(tmp_path / "backup"))
+        original.ledger.commit_group("s", later_updates)
+        original.run_new_aggregator()
+    optimizers = {stream: RecordingOptimizer(stream) for stream in Stream}
+    with open_ledger(build_settings(tmp_path / "backup"), access.run_id) as ledger:
+        assert Aggregator(ledger, SETTINGS, optimizers, quantize).poll_ledger()
+    inputs = (*original.optimizers[Stream.SHARD].inputs.values(), *optimizers[Stream.SHARD].inputs.values())
+    return [total.gradient_sum for total, _ in inputs]
+
+
+def test_restored_backup_publishes_a_round_with_the_originals_noise(tmp_path):
+    np.testing.assert_array_equal(*publish_round_in_original_and_backup(tmp_path, []))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy cannot know the original's later round")
+def test_restored_backup_publishes_no_update_in_a_second_round(tmp_path):
+    np.testing.assert_array_equal(*publish_round_in_original_and_backup(tmp_path, [build_update(3)]))

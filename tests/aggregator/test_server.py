@@ -27,6 +27,7 @@ from splittune.errors import (
     StoreUnavailableError,
 )
 from splittune.ledger.client import Ledger
+from splittune.ledger.ordering import CommandOrder
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.submissions import RunConstants
 from splittune.protocol import aggregation
@@ -35,6 +36,7 @@ from splittune.rpc.commands import open_command_ledger
 from splittune.rpc.transport import Transport
 from splittune.rpc.watermark import Watermark
 from splittune.shard.api import listener
+from splittune.shard.api.admin_service import apply_admin_action
 from splittune.shard.api.listener import _Connection
 from splittune.shard.store_client import create_call_batcher
 from tests.aggregator.local_servers import (
@@ -51,6 +53,7 @@ from tests.ledger.fixtures import (
     build_receipt,
     build_submission,
     build_update,
+    send_admin_action,
 )
 
 RUN = RunConstants(RUN_ID, {Stream.SHARD: VALUE_COUNT, Stream.PHONE: PHONE_VALUE_COUNT}, None)
@@ -104,7 +107,7 @@ def test_follower_takes_over_with_the_leases_and_receipts_of_the_leader(access):
         renewal = await servers.renew_lease()
         other = dataclasses.replace(LEASE, shard_id="b")
         await servers.renew_lease(other)
-        await servers.store.call_method(aggregation.DRAIN_SHARD, "b")
+        await send_admin_action(servers.store, "drain-shard", "b")
         await servers.aggregators.commit_submission(build_steps_submission([0]))
         await servers.stop_aggregator(servers.get_leader())
 
@@ -250,13 +253,73 @@ def test_newcomers_and_commands_do_not_depose_an_idle_leader(access):
 def test_step_of_a_replaced_lease_is_refused(access):
     async def scenario(servers):
         old_number = (await servers.renew_lease()).lease_number
-        assert (await servers.renew_lease()).lease_number != old_number
+        assert (await servers.renew_lease(process_id=b"restarted")).lease_number != old_number
         use_only_follower(servers)
         return await servers.aggregators.commit_submission(
             build_steps_submission([0], lease_number=old_number)
         )
 
     assert run_with_servers(access, scenario, 2) == [RefusalCode.ATTEMPT_EXPIRED]
+
+
+def test_late_renewal_neither_replaces_a_lease_nor_follows_its_release(access):
+    async def scenario(servers):
+        number = (await servers.renew_lease()).lease_number
+        await servers.renew_lease(lease_number=number, sequence_number=1)
+        assert (await servers.renew_lease()).lease_number == number
+        report = aggregation.ShardReport(shard_id="a", lease_number=number, sequence_number=3)
+        await servers.leader.call_method(aggregation.RELEASE_SHARD, report)
+        with pytest.raises(RefusalError, match="has released"):
+            await servers.renew_lease(lease_number=number, sequence_number=2)
+        assert not (await read_status(servers)).shards
+
+    run_with_servers(access, scenario)
+
+
+def test_later_of_two_processes_with_one_shard_id_keeps_the_lease(access):
+    async def scenario(servers):
+        first_number = (await servers.renew_lease(process_id=b"first")).lease_number
+        second_number = (await servers.renew_lease(process_id=b"second")).lease_number
+        # The first process's first request, which the network has delayed.
+        with pytest.raises(RefusalError, match="has the shard ID 'a'"):
+            await servers.renew_lease(process_id=b"first")
+        await servers.stop_aggregator(servers.get_leader())
+        with pytest.raises(RefusalError, match="has the shard ID 'a'"):
+            await servers.renew_lease(lease_number=first_number, process_id=b"first")
+        assert (await servers.renew_lease(process_id=b"second")).lease_number == second_number
+        report = aggregation.ShardReport(shard_id="a", process_id=b"second", lease_number=second_number)
+        await servers.leader.call_method(aggregation.RELEASE_SHARD, report)
+        assert (await servers.renew_lease(lease_number=first_number, process_id=b"first")).lease_number
+
+    run_with_servers(access, scenario, 2)
+
+
+def test_late_drain_does_not_stop_a_restarted_shard(access):
+    async def scenario(servers):
+        await servers.renew_lease()
+        request = await send_admin_action(servers.store, "drain-shard", "a")
+        assert (await read_status(servers)).shards[0].is_draining
+        await servers.renew_lease(process_id=b"restarted")
+        await apply_admin_action(servers.store, request)
+        assert not (await read_status(servers)).shards[0].is_draining
+
+    run_with_servers(access, scenario)
+
+
+def test_late_pause_through_a_shard_does_not_override_a_resume(access):
+    def resume_run():
+        with open_command_ledger(access) as ledger:
+            ledger.set_run_state(RunState.OPEN)
+
+    async def scenario(servers):
+        request = await send_admin_action(servers.store, "pause", "")
+        assert (await read_status(servers)).state is RunState.PAUSED
+        await asyncio.to_thread(resume_run)
+        for command_id in (request.command_id, b"one that failed"):
+            await apply_admin_action(servers.store, msgspec.structs.replace(request, command_id=command_id))
+            assert (await read_status(servers)).state is RunState.OPEN
+
+    run_with_servers(access, scenario)
 
 
 def test_renewal_has_nothing_of_former_shards(access):
@@ -281,8 +344,9 @@ def test_renewal_has_nothing_of_former_shards(access):
 
 def test_errors_of_the_leader_keep_their_class(access):
     async def scenario(servers):
+        last_id = await servers.store.call_method(aggregation.DRAIN_SHARD, (CommandOrder(b"id", b""), "b"))
         with pytest.raises(ConfigurationError, match="shard_id is 'b'"):
-            await servers.store.call_method(aggregation.DRAIN_SHARD, "b")
+            await servers.store.call_method(aggregation.DRAIN_SHARD, (CommandOrder(b"id", last_id), "b"))
         await servers.store.call_ledger(Ledger.enrol_phone, b"first", False, 0, b"token")
         with pytest.raises(RefusalError, match="already enrolled") as refusal:
             await servers.store.call_ledger(Ledger.enrol_phone, b"second", False, 0, b"token")
@@ -296,7 +360,9 @@ def test_submission_from_another_history_is_not_saved(access, role):
     async def scenario(servers):
         contact = use_only_follower(servers) if role == "follower" else servers.leader.leader
         watermark = servers.leader.transport.watermark
-        watermark.position = msgspec.structs.replace(watermark.position, epoch="0000000002-lost")
+        watermark.position = msgspec.structs.replace(
+            watermark.position, epoch="0000000002-lost", acknowledged=None
+        )
         body = aggregation.encode_message(build_steps_submission([0]))
         with pytest.raises(NotLeaderError) if role == "follower" else contextlib.nullcontext():
             await servers.leader.transport.send_request(contact, aggregation.COMMIT_PATH, body)

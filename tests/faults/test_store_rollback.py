@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from splittune.audit.findings import Check
+from splittune.commitlog.format import Entry, decode_object
 from splittune.config.store_url import get_store_directory
 from splittune.errors import ObjectLostError
 from splittune.ledger.records import RunState
@@ -57,7 +58,10 @@ def train_past_backup(cluster, backup_path):
 
 def stop_servers(cluster, surviving_roles=()):
     """Kill all processes, and delete the state directories of the roles that are not listed."""
-    index = cluster.ledger.connection.read_position().index
+    cluster.ledger.connection.read_position()
+    node = cluster.ledger.connection.node
+    last_entry = decode_object("", (node.leader or node.follower).chain.unpacked_entries[-1], Entry)
+    index = last_entry.get_acknowledged_index()
     for role in surviving_roles:
         path = cluster.run.path / f"{role}s" / f"{role}-0" / WATERMARK_FILE_NAME
         cluster.wait_until(lambda path=path: read_watermark(path, cluster.ledger.run_id).index >= index)

@@ -19,6 +19,8 @@ from splittune.ledger.creation import add_run, create_run
 from splittune.ledger.opening import open_ledger, open_node
 from splittune.ledger.records import PhoneUpdate, RunState, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
 from splittune.ledger.submissions import UpdateGroup
+from splittune.protocol.messages import AdminRequest
+from splittune.shard.api.admin_service import apply_admin_action
 from splittune.training.stream_optimizer import StreamOptimizer
 
 RUN_ID = b"run-0123456789ab"
@@ -273,3 +275,12 @@ class LocalStoreClient:
 
     async def call_ledger(self, operation, *arguments):
         return self._ledger.call(operation, *arguments)
+
+
+async def send_admin_action(store, action, target):
+    """Do what `admin` does through a shard with `store`, and return the request that was applied."""
+    request = AdminRequest(action, target, RUN_ID, command_id=b"command")
+    reply = await apply_admin_action(store, request)
+    request = msgspec.structs.replace(request, previous_command_id=reply.last_command_id)
+    assert (await apply_admin_action(store, request)).last_command_id == request.command_id
+    return request

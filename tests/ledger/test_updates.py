@@ -187,7 +187,7 @@ def test_malformed_update_does_not_affect_its_group(ledger, overrides):
 @pytest.mark.parametrize(
     ("update", "expected_reason"),
     [
-        (build_update(phone_id=b"unknown"), "enrolment"),
+        (build_update(0, 1, phone_id=b"unknown", held_receipt=build_receipt()), "receipt for step 0"),
         (build_update(0, 2, held_receipt=build_receipt(1)), "receipt for step 1"),
         (build_update(0, 1, held_receipt=build_receipt(0, b"lost")), "receipt for step 0"),
         (build_update(0, 1, version_number=1), "shard version 1"),
@@ -204,6 +204,11 @@ def test_evidence_of_a_lost_write_halts_the_run(ledger, update, expected_reason)
     assert not ledger.commit_round(propose_round(ledger))
     with pytest.raises(ConfigurationError, match="halted"):
         ledger.set_run_state(RunState.OPEN)
+
+
+def test_update_of_a_phone_that_has_not_joined_the_run_is_refused_and_halts_nothing(ledger):
+    updates = [build_update(phone_id=b"other"), build_phone_update(phone_id=b"other"), build_update()]
+    assert ledger.commit_group("s", updates) == [*[RefusalCode.UNAUTHORIZED] * 2, build_receipt()]
 
 
 def test_resume_phone_reports_missing_receipts_and_lists_saved_steps(ledger):

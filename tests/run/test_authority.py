@@ -15,7 +15,7 @@ from splittune.run.directory import RunDirectory
 from splittune.run.initialization import OperatorCertificates
 from splittune.shard import process
 from splittune.shard.api.admin_service import apply_admin_action
-from tests.ledger.fixtures import LocalStoreClient, resident_ledger, store_settings  # noqa: F401
+from tests.ledger.fixtures import LocalStoreClient, resident_ledger, send_admin_action, store_settings  # noqa: F401
 from tests.run.test_operator_commands import initialize_next_run, run, seal_run  # noqa: F401
 
 # ruff: noqa: F811
@@ -172,7 +172,7 @@ def test_next_run_url_that_phones_cannot_request_is_refused(resident_ledger, url
 
 def test_next_run_url_may_have_an_encoded_query(resident_ledger):
     url = "https://runs.test/e?name=a%20b&mail=a@b"
-    asyncio.run(apply_admin_action(LocalStoreClient(resident_ledger), AdminRequest("announce-next-run", url)))
+    asyncio.run(send_admin_action(LocalStoreClient(resident_ledger), "announce-next-run", url))
     assert resident_ledger.read_deployment_view().next_run_url == url
 
 

@@ -22,7 +22,7 @@ from splittune.errors import (
 from splittune.files import lock_directory
 from splittune.ledger.creation import add_run
 from splittune.ledger.node import LedgerNode
-from splittune.ledger.operations.enrolment import append_rotation
+from splittune.ledger.operations.routing import apply_in_order
 from splittune.ledger.records import RunState
 from splittune.ledger.rotations import SecretKind
 from splittune.run import rotation
@@ -168,7 +168,7 @@ def test_signing_key_is_not_its_own_predecessor_if_the_leader_fails_before_its_r
 
     async def lose_reply(node, operation, *arguments, **options):
         result = await call(node, operation, *arguments, **options)
-        if operation is append_rotation:
+        if operation is apply_in_order and node.state.deployment.summary.rotations:
             monkeypatch.undo()
             raise NotLeaderError("the leader was killed")
         return result

@@ -7,6 +7,7 @@ import secrets
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from splittune.aggregator.shares import (
     KEYFRAME_WINDOW_SECONDS,
@@ -15,6 +16,7 @@ from splittune.aggregator.shares import (
     compute_fractions,
 )
 from splittune.aggregator.slow_shards import select_slow_shards
+from splittune.errors import RefusalCode, RefusalError
 from splittune.ledger.records import ShardLease
 from splittune.protocol.aggregation import (
     AggregatorContact,
@@ -31,12 +33,22 @@ PLAN_SECONDS_PER_SHARD = 0.001
 MAX_LISTED_LOAD_COUNT = 32
 """A renewal has the loads of this many shards, in rotation, so its size does not grow with the fleet."""
 MAX_CHANGE_COUNT = 4096
+MAX_FORMER_PROCESS_COUNT = 4096
+
+
+class StoredLease(NamedTuple):
+    """What the ledger keeps of a lease."""
+
+    lease: ShardLease
+    number: int
+    process_id: bytes = b""
 
 
 @dataclass(kw_only=True)
 class _Member:
     lease: ShardLease
     lease_number: int
+    process_id: bytes
     renewal_time: float
     report: ShardReport | None = None
     """None until the shard has renewed its lease at this leader."""
@@ -66,6 +78,8 @@ class Fleet:
         self._next_plan_time = -math.inf
         self._members: dict[str, _Member] = {}
         self._unreported_ids: set[str] = set()
+        self._former_processes: dict[tuple[str, bytes], bool] = {}
+        """By shard and process ID, whether it has released its lease. Otherwise another process took it."""
         self._membership_number = secrets.randbits(62)
         """It starts at random, so that a number from another leader matches none."""
         self._changed_ids = deque[str](maxlen=MAX_CHANGE_COUNT)
@@ -119,18 +133,44 @@ class Fleet:
             removed_ids,
         )
 
-    def find_lease(self, shard_id: str) -> tuple[ShardLease, int] | None:
+    def find_lease(self, shard_id: str) -> StoredLease | None:
         member = self._members.get(shard_id)
-        return None if member is None else (member.lease, member.lease_number)
+        return None if member is None else StoredLease(member.lease, member.lease_number, member.process_id)
 
-    def add_shard(self, lease: ShardLease, lease_number: int, *, is_inherited: bool = False) -> None:
+    def needs_new_lease(self, report: ShardReport) -> bool:
+        """Only a process that has just started takes another's lease. Raises RefusalError for the others."""
+        member = self._members.get(report.shard_id)
+        if member and member.process_id == report.process_id:
+            return False
+        has_released = self._former_processes.get((report.shard_id, report.process_id))
+        if has_released:
+            raise RefusalError(RefusalCode.STORE_UNAVAILABLE, "this process has released its lease")
+        if member and (report.lease_number or has_released is not None):
+            raise RefusalError(
+                RefusalCode.STORE_UNAVAILABLE,
+                f"a later process at {member.lease.url} has the shard ID {report.shard_id!r}; "
+                "stop one of the two, or give it another --id",
+            )
+        return True
+
+    def add_shard(
+        self, lease: ShardLease, lease_number: int, process_id: bytes = b"", *, is_inherited: bool = False
+    ) -> None:
         """Replace any earlier lease of the shard. `is_inherited` marks one that another leader granted."""
-        self.remove_shard(lease.shard_id)
+        self.retire_process(lease.shard_id, has_released=False)
         self._members[lease.shard_id] = _Member(
-            lease=lease, lease_number=lease_number, renewal_time=self._time
+            lease=lease, lease_number=lease_number, process_id=process_id, renewal_time=self._time
         )
         if is_inherited:
             self._unreported_ids.add(lease.shard_id)
+
+    def retire_process(self, shard_id: str, *, has_released: bool) -> None:
+        """Remove the shard, and remember its process, whose renewals may still arrive."""
+        if member := self._members.get(shard_id):
+            self._former_processes[shard_id, member.process_id] = has_released
+            if len(self._former_processes) > MAX_FORMER_PROCESS_COUNT:
+                del self._former_processes[next(iter(self._former_processes))]
+        self.remove_shard(shard_id)
 
     def remove_shard(self, shard_id: str) -> None:
         if member := self._members.pop(shard_id, None):

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from splittune.aggregator.fleet import Fleet
+from splittune.aggregator.fleet import Fleet, StoredLease
 from splittune.aggregator.run_leadership import RunLeadership
 from splittune.aggregator.served_run import ServedRun
 from splittune.errors import (
@@ -25,6 +25,7 @@ from splittune.ledger.client import Ledger
 from splittune.ledger.connection import NodeConnection
 from splittune.ledger.node import Call, LedgerNode
 from splittune.ledger.operations import OPERATIONS, Operation, OperationKind, deployment
+from splittune.ledger.ordering import CommandOrder, run_in_order
 from splittune.ledger.records import RunStatus, ShardLease
 from splittune.ledger.state import LedgerState
 from splittune.protocol import aggregation
@@ -55,7 +56,7 @@ class Leadership:
             aggregation.CONFIRM_LEADERSHIP: lambda state, request: None,
             aggregation.RENEW_SHARD: self._renew_shard,
             aggregation.RELEASE_SHARD: self._release_shard,
-            aggregation.DRAIN_SHARD: self._drain_shard,
+            aggregation.DRAIN_SHARD: self._drain_in_order,
             aggregation.RENEW_AGGREGATOR: self._renew_aggregator,
         }
         self._node = node
@@ -68,11 +69,12 @@ class Leadership:
         """Of the rounds, once `run` has ended."""
         for key, value in node.state.deployment.metadata.items():
             if key.startswith(LEASE_KEY_PREFIX):
-                lease, number = msgspec.msgpack.decode(value, type=tuple[ShardLease, int])
-                self.fleet.add_shard(lease, number, is_inherited=True)
+                lease, number, process_id = msgspec.msgpack.decode(value, type=StoredLease)
+                self.fleet.add_shard(lease, number, process_id, is_inherited=True)
                 node.state.lease_numbers[lease.shard_id] = number
         self.fleet.renew_aggregator(contact, time.monotonic())
-        self.check_watermark(watermark.position)
+        if self.check_watermark(watermark.position):
+            watermark.forget_history()
 
     @property
     def has_lost_object(self) -> bool:
@@ -94,14 +96,19 @@ class Leadership:
             for run in list(self._runs):
                 await self._remove_run(run)
 
-    def check_watermark(self, position: LedgerPosition | None) -> None:
-        """Halt the deployment if the log lacks `position`. A deposed leader cannot commit that."""
+    def check_watermark(self, position: LedgerPosition | None) -> bool:
+        """Halt the deployment if the log lacks an acknowledged entry. A deposed leader cannot commit that.
+
+        Return whether it lacks only later entries of `position`.
+        """
         node = self._require_leading_node()
-        if position is not None and not node.contains_position(position):
-            reason = (
-                f"the store lacks entry {position.index} of epoch {position.epoch}, which it had confirmed"
-            )
-            node.apply(deployment.halt_generation, position.generation, reason)
+        if position is None or node.contains_position(position):
+            return False
+        if node.contains_position(required := position.select_acknowledged()):
+            return True
+        reason = f"the store lacks entry {required.index} of epoch {required.epoch}, which it had confirmed"
+        node.apply(deployment.halt_generation, position.generation, reason)
+        return False
 
     def advance_watermark(self, answered_path: str = "") -> LedgerPosition | None:
         """Return None for a log that may be an old copy, since its positions would halt the intact one."""
@@ -109,7 +116,12 @@ class Leadership:
         if node.may_be_old_copy(is_serving_client=_is_client_request(answered_path)):
             return None
         generation = node.state.deployment.status.generation
-        position = LedgerPosition(**msgspec.structs.asdict(node.position), generation=generation)
+        assert node.leader
+        position = LedgerPosition(
+            **msgspec.structs.asdict(node.position),
+            generation=generation,
+            acknowledged=node.leader.acknowledged_position,
+        )
         self._watermark.record_position(position)
         return position
 
@@ -238,9 +250,9 @@ class Leadership:
         lease_number, shares = 0, {}
         if report is not None:
             shard_id = report.shard_id
-            if state.lease_numbers.get(shard_id) != report.lease_number:
+            if self.fleet.needs_new_lease(report):
                 lease = ShardLease(shard_id=shard_id, url=report.url, load=0, is_draining=report.is_draining)
-                self.fleet.add_shard(lease, secrets.randbits(62) + 1)
+                self.fleet.add_shard(lease, secrets.randbits(62) + 1, report.process_id)
                 self._save_lease(state, shard_id)
             lease_number = state.lease_numbers[shard_id]
             if self.fleet.record_report(report, time.monotonic()):
@@ -254,8 +266,12 @@ class Leadership:
         shard_id = report.shard_id
         if state.lease_numbers.get(shard_id) == report.lease_number:
             self.fleet.record_report(report, time.monotonic())
-            self.fleet.remove_shard(shard_id)
+            self.fleet.retire_process(shard_id, has_released=True)
             self._save_lease(state, shard_id)
+
+    def _drain_in_order(self, state: LedgerState, request: tuple[CommandOrder, str]) -> bytes:
+        order, shard_id = request
+        return run_in_order(state, order, lambda: self._drain_shard(state, shard_id))
 
     def _drain_shard(self, state: LedgerState, shard_id: str) -> None:
         if shard_id not in state.lease_numbers:
@@ -275,7 +291,7 @@ class Leadership:
         if found is None:
             del state.lease_numbers[shard_id]
         else:
-            state.lease_numbers[shard_id] = found[1]
+            state.lease_numbers[shard_id] = found.number
         deployment.write_metadata(state, LEASE_KEY_PREFIX + shard_id, found and msgspec.msgpack.encode(found))
 
 

@@ -1,7 +1,7 @@
 """A round of one stream while it collects groups. No I/O."""
 
+import hashlib
 import math
-import secrets
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -9,7 +9,7 @@ import numpy as np
 
 from splittune.ledger.records import AdapterVersion, GroupRecord, RoundProposal, Stream, StreamHead
 from splittune.ledger.vectors import compute_content_digest, compute_version_digest
-from splittune.training.differential_privacy import NOISE_SEED_BYTES, add_noise, derive_noise
+from splittune.training.differential_privacy import add_noise, derive_noise
 from splittune.training.optimizer_state import update_average
 from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import OptimizerStep, RoundSum, StreamOptimizer
@@ -37,8 +37,6 @@ class OpenRound:
 
     def __init__(self, parent: StreamHead) -> None:
         self.parent = parent
-        self.noise_seed = secrets.token_bytes(NOISE_SEED_BYTES)
-        """It is never stored, so no one can subtract the noise of a private round."""
         self.groups: dict[bytes, GroupRecord] = {}
         self._gradient_sum = np.zeros(parent.version.weights.size, np.float64)
 
@@ -65,7 +63,10 @@ class OpenRound:
             mean_staleness=parent.number - sum(group.version_sum for group in groups) / update_count,
         )
         if noise is not None:
-            values = derive_noise(self.noise_seed, self.groups, self._gradient_sum.size)
+            # The random group IDs keep the noise secret from all who cannot read the store. The sum's digest
+            # also keeps it from those who read the store after the sums were deleted.
+            seed = hashlib.sha256(self._gradient_sum.data).digest()
+            values = derive_noise(seed, self.groups, self._gradient_sum.size)
             total = add_noise(total, noise.deviation * values, noise.round_token_count)
         step = optimizer.apply_round(parent.weights, self.parent.optimizer, total, progress)
         canonical = quantize(step.weights, parent.canonical) if parent.stream is Stream.PHONE else b""

@@ -27,6 +27,7 @@ class Resumption:
         """The highest known watermark of each epoch."""
 
     def record_watermark(self, position: LedgerPosition | None) -> None:
+        position = position and position.select_acknowledged()
         if position is not None and position.index >= self._positions.get(position.epoch, position).index:
             self._positions[position.epoch] = position
 

@@ -15,7 +15,13 @@ from splittune.aggregator.following import Following
 from splittune.aggregator.leadership import Leadership
 from splittune.aggregator.resumption import Resumption
 from splittune.aggregator.served_run import LoadRun, ServedRun
-from splittune.errors import LedgerRollbackError, NotLeaderError, ObjectLostError, StoreUnavailableError
+from splittune.errors import (
+    HistoryChangedError,
+    LedgerRollbackError,
+    NotLeaderError,
+    ObjectLostError,
+    StoreUnavailableError,
+)
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import NodeConnection
@@ -88,6 +94,8 @@ class AggregatorServer:
         self._leader = access.create_leader_client(watermark, is_shard=False)
         self._connection = _RoutedConnection(self._create_node(), self._leader)
         self._runs: dict[bytes, ServedRun] = {}
+        self._history_number = watermark.history_number
+        """Of the versions in `_runs`."""
         self._run_tasks: dict[ServedRun, asyncio.Task[None]] = {}
         send_batch = functools.partial(self._leader.call_method, aggregation.CALL_OPERATIONS)
         self._relay = CallBatcher(send_batch, RELAY_SENDER_COUNT, RELAY_INTERVAL_SECONDS)
@@ -174,6 +182,7 @@ class AggregatorServer:
                 if isinstance(error, LedgerRollbackError):
                     # A node without watermarks loads whatever is left, in which `_lead` records the halt.
                     self._connection.node = self._create_node()
+                    self._drop_runs(set(self._runs))
                 elif is_loss:
                     with contextlib.suppress(StoreUnavailableError):
                         if await self._node.follower.is_behind_snapshot():
@@ -211,10 +220,12 @@ class AggregatorServer:
 
     def _update_runs(self) -> dict[bytes, ServedRun]:
         """Serve the runs that are not archived."""
+        if self._history_number != self._watermark.history_number:
+            self._history_number = self._watermark.history_number
+            self._drop_runs(set(self._runs))
         if self._node.has_state:
             states = self._node.state.live_runs
-            for run_id in self._runs.keys() - states.keys():
-                self._run_tasks.pop(self._runs.pop(run_id)).cancel()
+            self._drop_runs(self._runs.keys() - states.keys())
             for run_id in states.keys() - self._runs.keys():
                 run = ServedRun(
                     Ledger(self._connection, run_id),
@@ -228,6 +239,10 @@ class AggregatorServer:
                 serving = run.serve(header, self._load_run, self._leader.transport, self._get_other_leader)
                 self._runs[run_id], self._run_tasks[run] = run, asyncio.create_task(serving)
         return self._runs
+
+    def _drop_runs(self, run_ids: set[bytes]) -> None:
+        for run_id in run_ids:
+            self._run_tasks.pop(self._runs.pop(run_id)).cancel()
 
     async def _find_run(self, run_id: bytes) -> ServedRun:
         if self._node.has_state and (run := self._update_runs().get(run_id)):
@@ -264,7 +279,10 @@ class AggregatorServer:
             aggregation.CALL_OPERATIONS.path,
         )
         if leadership is not None:
-            leadership.check_watermark(position)
+            if leadership.check_watermark(position):
+                # A deposed leader lacks its successor's entries too.
+                await self._node.confirm_leadership()
+                raise HistoryChangedError("the store lacks entries that acknowledged nothing")
         elif self._loss is not None:
             raise LedgerRollbackError(str(self._loss))
         elif is_for_leader:

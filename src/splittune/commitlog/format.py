@@ -76,11 +76,16 @@ class Entry(StoredObject):
     """The entries with a lower index are in packs."""
     recovery_epoch: str = ""
     """The epoch of the last recovery, which gave up every other history."""
+    acknowledged_index: int | None = None
+    """Of the last entry on which an acknowledgement rests. None stands for this one."""
     blob_changes: dict[str, bool] = {}
     """True adds a blob or a pack to the live set, and False removes it."""
     loss_changes: dict[str, bool] = {}
     """The same for the set of live objects that no store has intact."""
     records: list[bytes] = []
+
+    def get_acknowledged_index(self) -> int:
+        return self.index if self.acknowledged_index is None else self.acknowledged_index
 
     @property
     def first_epoch_index(self) -> int:

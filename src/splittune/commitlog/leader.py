@@ -22,6 +22,7 @@ from splittune.commitlog.format import (
     format_entry_name,
     format_listing_start,
     parse_blob_index,
+    parse_position,
 )
 from splittune.commitlog.garbage import GarbageCollector
 from splittune.commitlog.scrubber import Scrubber
@@ -48,7 +49,7 @@ class _Batch:
     records: list[bytes] = dataclasses.field(default_factory=list)
     blob_changes: dict[str, bool] = dataclasses.field(default_factory=dict)
     loss_changes: dict[str, bool] = dataclasses.field(default_factory=dict)
-    header_changes: dict[str, int] = dataclasses.field(default_factory=dict)
+    header_changes: dict[str, int | None] = dataclasses.field(default_factory=dict)
     """New values for fields of `Entry`, which later entries inherit."""
     size_bytes: int = 0
     is_publication: bool = False
@@ -90,6 +91,11 @@ class LogLeader(ChainReader):
     def blob_floor_index(self) -> int:
         """The committed floor."""
         return self._head.entry.blob_floor_index
+
+    @property
+    def acknowledged_position(self) -> LogPosition:
+        """The last committed entry that has a record with `is_acknowledged`. It has no digest."""
+        return parse_position(self.chain.get_entry_name(self._head.entry.get_acknowledged_index()))
 
     @property
     def previous_name(self) -> str:
@@ -134,7 +140,12 @@ class LogLeader(ChainReader):
             )
 
     def submit(
-        self, record: bytes, added_blobs: Iterable[str] = (), removed_blobs: Iterable[str] = ()
+        self,
+        record: bytes,
+        added_blobs: Iterable[str] = (),
+        removed_blobs: Iterable[str] = (),
+        *,
+        is_acknowledged: bool = True,
     ) -> None:
         """Queue a record. It commits atomically with its changes to the set of live blobs."""
         blob_changes = dict.fromkeys(added_blobs, True)
@@ -145,6 +156,8 @@ class LogLeader(ChainReader):
         self.submit_changes(blob_changes | dict.fromkeys(removed_blobs, False))
         self._batches[-1].records.append(record)
         self._batches[-1].size_bytes += len(record)
+        if is_acknowledged:
+            self._batches[-1].header_changes["acknowledged_index"] = None
 
     async def commit(self) -> LogPosition:
         """Return once all submitted records are committed, and no other leader preceded this call.
@@ -343,6 +356,7 @@ def create_successor(parent: EncodedEntry, epoch: str) -> Entry:
         epoch=epoch,
         parent=parent.position,
         epoch_parent=parent.entry.epoch_parent if epoch == parent.entry.epoch else parent.position,
+        acknowledged_index=parent.entry.get_acknowledged_index(),
         blob_changes={},
         loss_changes={},
         records=[],

@@ -11,6 +11,8 @@ from splittune.commitlog import LogPosition
 from splittune.errors import NotLeaderError, RunNotFoundError, StoreUnavailableError
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations import Operation, OperationKind
+from splittune.ledger.operations.routing import apply_in_order
+from splittune.ledger.ordering import send_in_order
 
 MAX_CLAIM_COUNT = 10
 CLAIM_BACKOFF_SECONDS = 0.02
@@ -116,6 +118,12 @@ class StandaloneConnection(NodeConnection):
         self._find_leader = find_leader
         self._thread = threading.Thread(target=self._loop.run_forever, name="ledger", daemon=True)
         self._thread.start()
+
+    def call(self, operation: Operation[..., Any], run_id: bytes, *args: Any) -> Any:
+        if not operation.is_ordered:
+            return super().call(operation, run_id, *args)
+        encoded = operation.encode_arguments(run_id, args)
+        return send_in_order(lambda order: self.call(apply_in_order, run_id, order, operation.name, encoded))
 
     async def call_operation(
         self, operation: Operation[..., Result], run_id: bytes, args: Sequence[Any]

@@ -287,4 +287,5 @@ DeploymentEvent = (
     | TokenAssigned
     | FilePartSaved
 )
+AcknowledgedEvent = UpdatesSaved | ReportSaved | MemberChanged | RevocationAdded | RotationAdded
 AnyEvent = DeploymentCreated | RunSelected | RunCreated | RunDeleted | RunEvent | DeploymentEvent

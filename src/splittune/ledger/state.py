@@ -27,6 +27,8 @@ class Changes:
     removed_blobs: list[str] = dataclasses.field(default_factory=list)
     run_id: bytes = b""
     """Of the last `RunSelected`."""
+    is_acknowledged: bool = False
+    """Whether a store that loses the record must halt."""
 
 
 class LedgerState:
@@ -81,6 +83,7 @@ class LedgerState:
             changes.run_id = run_id
             changes.events.append(events.RunSelected(run_id))
         changes.events.append(event)
+        changes.is_acknowledged |= self._is_acknowledged(event, run_id)
         changes.removed_blobs += self._apply_event(event, run_id)
 
     def end_format_5(self) -> None:
@@ -125,6 +128,18 @@ class LedgerState:
         async for part in parts:
             key, rows = decode_value(part, tuple[tuple[bytes, str], dict[bytes, bytes]])
             tables[key].rows.update(rows)
+
+    def _is_acknowledged(self, event: AnyEvent, run_id: bytes) -> bool:
+        """Servers, phones or the operator can repeat all other events after a loss."""
+        match event:
+            case events.ParticipantChanged():
+                return event.is_enrolment
+            case events.RoundCommitted():
+                # A second round with the same updates would spend their privacy budget again.
+                return self.runs[run_id].run.header.clip_norm is not None
+            case events.StatusChanged():
+                return event.status.generation != self.deployment.status.generation
+        return isinstance(event, events.AcknowledgedEvent)
 
     def _collect_tables(self) -> dict[tuple[bytes, str], Table[Any]]:
         """Return the tables of a snapshot, by run ID and name."""

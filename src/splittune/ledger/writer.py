@@ -30,7 +30,12 @@ class StateWriter:
             result = call_on_state(self.state, function, run_id, args)
             changes = self.state.changes
             if changes.events or changes.removed_blobs:
-                self.leader.submit(encode_value(changes.events), changes.added_blobs, changes.removed_blobs)
+                self.leader.submit(
+                    encode_value(changes.events),
+                    changes.added_blobs,
+                    changes.removed_blobs,
+                    is_acknowledged=changes.is_acknowledged,
+                )
         except BaseException:
             self.has_diverged = bool(self.state.changes.events)
             raise

@@ -10,6 +10,7 @@ from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
 from splittune.ledger.encoding import decode_value, encode_value
 from splittune.ledger.operations.updates import Decision, build_decision
+from splittune.ledger.ordering import CommandOrder
 from splittune.ledger.records import (
     AdapterVersion,
     DeploymentView,
@@ -99,9 +100,11 @@ class RunReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
-    """Renews a lease, or acquires a new one if the shard no longer has the one with `lease_number`."""
+    """Renews the lease of a shard's process, or acquires one."""
 
     shard_id: str
+    process_id: bytes = b""
+    """Random, and new at each start."""
     url: str = ""
     is_draining: bool = False
     lease_number: int = 0
@@ -152,7 +155,8 @@ CONFIRM_LEADERSHIP = Method[None, None]("/v2/confirm-leadership", None, None)
 RENEW_SHARD = Method[ShardReport | None, Renewal]("/v2/renew-shard", ShardReport | None, Renewal)
 """Without a report, it only reads."""
 RELEASE_SHARD = Method[ShardReport, None]("/v2/release-shard", ShardReport, None)
-DRAIN_SHARD = Method[str, None]("/v2/drain-shard", str, None)
+DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v2/drain-shard", tuple[CommandOrder, str], bytes)
+"""Takes a shard's ID, and replies as `run_in_order` does."""
 RENEW_AGGREGATOR = Method[AggregatorContact, AggregatorRenewal](
     "/v2/renew-aggregator", AggregatorContact, AggregatorRenewal
 )

@@ -28,7 +28,7 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 AttemptId = Annotated[bytes, msgspec.Meta(min_length=ATTEMPT_ID_BYTES, max_length=ATTEMPT_ID_BYTES)]
 Bytes16 = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 Bytes32 = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
-SealedCheckpoint = Annotated[bytes, msgspec.Meta(max_length=48)]
+SealedCheckpoint = Annotated[bytes, msgspec.Meta(max_length=52)]
 """Opaque to servers. It tells a restored phone what it has lost (journal/phone-restores.md)."""
 PageName = Annotated[bytes, msgspec.Meta(min_length=PAGE_NAME_BYTES, max_length=PAGE_NAME_BYTES)]
 """A slot, and a prefix of its page's digest."""
@@ -333,6 +333,14 @@ class AdminRequest(Message, frozen=True):
     """A shard ID, a phone ID in hexadecimal, a URL, or empty."""
     run_id: bytes = b""
     """For `pause`, `resume` and `finish`."""
+    command_id: bytes = b""
+    previous_command_id: bytes = b""
+    """The action is applied only if this is the deployment's last command."""
+
+
+class AdminReply(Message, frozen=True):
+    last_command_id: bytes
+    """The request's `command_id` if its action is applied."""
 
 
 MessageType = TypeVar("MessageType", bound=Message)

@@ -9,6 +9,7 @@ import aiohttp
 from splittune.errors import (
     ConfigurationError,
     FrameError,
+    HistoryChangedError,
     LedgerRollbackError,
     NotLeaderError,
     ObjectLostError,
@@ -29,6 +30,7 @@ MAX_CONNECTION_COUNT = 256
 _ERROR_TYPES: dict[str, type[SplittuneError]] = {
     error_type.__name__: error_type
     for error_type in (
+        HistoryChangedError,
         *(NotLeaderError, ObjectLostError, StaleBlobError, StoreUnavailableError, LedgerRollbackError),
         *(DamagedWeightsError, RunNotFoundError, ConfigurationError, FrameError, SplittuneError),
     )
@@ -84,6 +86,7 @@ class Transport:
                 connector=connector, read_bufsize=aggregation.READ_BUFFER_BYTES
             )
         position = self.watermark.position if exchanges_watermarks else None
+        history_number = self.watermark.history_number
         try:
             async with self._session.post(
                 contact.url + path,
@@ -103,13 +106,17 @@ class Transport:
             error_type = AggregatorGoneError if _is_process_gone(error) else StoreUnavailableError
             raise error_type(f"the aggregator at {contact.url} is unreachable: {detail}") from None
         if response.status == ERROR_STATUS:
-            raise _decode_error(reply)
+            if not isinstance(reply_error := _decode_error(reply), HistoryChangedError):
+                raise reply_error
+            if history_number == self.watermark.history_number:
+                self.watermark.forget_history()
+            raise NotLeaderError(str(reply_error))
         if not response.ok:
             detail = reply.decode(errors="replace")
             raise StoreUnavailableError(
                 f"the aggregator at {contact.url} answered {response.status}: {detail}"
             )
-        if exchanges_watermarks:
+        if exchanges_watermarks and history_number == self.watermark.history_number:
             self.watermark.record_position(decode_position(response.headers[aggregation.POSITION_HEADER]))
         return reply
 

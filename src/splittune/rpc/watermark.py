@@ -1,6 +1,6 @@
 """What a server has seen of the log: its latest position, and the revoked phones.
 
-Both outlast a restart, and the log's storage.
+The position's acknowledged part and the phones outlast a restart, and the log's storage.
 """
 
 import binascii
@@ -26,6 +26,12 @@ logger = logging.getLogger(__name__)
 class LedgerPosition(LogPosition, frozen=True):
     generation: int = 0
     """Of the deployment. It counts before the index."""
+    acknowledged: LogPosition | None = None
+    """The last entry up to this one on which an acknowledgement rests. None stands for this one."""
+
+    def select_acknowledged(self) -> "LedgerPosition":
+        entry = self.acknowledged or self
+        return LedgerPosition(entry.index, entry.epoch, entry.digest, self.generation)
 
 
 def encode_position(position: LedgerPosition | None) -> str:
@@ -46,7 +52,8 @@ def read_watermark(path: Path, log_id: bytes) -> LedgerPosition | None:
 
 
 class Watermark:
-    """Every request carries `position`, and the leader halts the deployment if its log lacks it.
+    """Every request carries `position`, and the leader halts the deployment if its log lacks the
+    acknowledged part.
 
     A thread saves it, so that a disk that is full, read-only or hung delays nothing.
     """
@@ -55,6 +62,8 @@ class Watermark:
         self.position = read_watermark(path, log_id) if path else None
         self.is_current = False
         """Whether a position was recorded since this process started."""
+        self.history_number = 0
+        """It changes when the log turns out to lack later entries. Versions from before must be dropped."""
         self._revocations_path = path and path.with_name(f"revoked-phones-{log_id.hex()}")
         self.revoked_phone_ids = _read_phone_ids(self._revocations_path)
         self._unsaved_phone_ids: list[bytes] = []
@@ -71,6 +80,11 @@ class Watermark:
         if position is not None and (self.position is None or _is_later(position, self.position)):
             self.position = position
             self._has_changed.set()
+
+    def forget_history(self) -> None:
+        """Keep only the acknowledged part of the position."""
+        self.position = self.position and self.position.select_acknowledged()
+        self.history_number += 1
 
     def record_revocations(self, phone_ids: set[bytes]) -> None:
         if new_ids := phone_ids - self.revoked_phone_ids:
@@ -91,7 +105,7 @@ class Watermark:
             self._has_changed.clear()
             is_last_write = self._is_closed.is_set()
             try:
-                if (position := self.position) != saved:
+                if (position := self.position and self.position.select_acknowledged()) != saved:
                     self._write_file(path, position)
                     saved = position
                 if self._revocations_path and (phone_ids := self._unsaved_phone_ids.copy()):

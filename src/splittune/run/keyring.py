@@ -55,6 +55,8 @@ class Keyring:
         for signer in self._signers.values():
             signer.replace_key(self._key)
         self.retirement_proofs = tuple(proofs[-MAX_RETIREMENT_PROOF_COUNT:])
+        # After a salt that the log has twice, phones hold the retirement proof of the current key.
+        self._is_proof_published = self.signer.sign_retirement() in proofs
 
     def get_run_signer(self, run_id: bytes) -> Signer:
         """Return the signer of a run's receipts and versions."""
@@ -78,7 +80,8 @@ class Keyring:
     def is_signing_key_retired(self, proofs: Iterable[str]) -> bool:
         """Return whether a phone's `proofs` show a rotation that this keyring lacks."""
         encoded_proofs = (proof.encode(errors="replace") for proof in proofs)
-        return _contains(encoded_proofs, self.signer.sign_retirement().encode())
+        is_held = _contains(encoded_proofs, self.signer.sign_retirement().encode())
+        return is_held and not self._is_proof_published
 
     def authorize_enrolment(self, secret: str, token: str | None, now: float) -> bytes | None:
         """Raise RefusalError unless a new phone may enrol. Return its token's ID, if the run requires one."""

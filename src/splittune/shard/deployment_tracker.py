@@ -19,6 +19,7 @@ from splittune.errors import (
 )
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
+from splittune.ledger.operations.deployment import halt_generation
 from splittune.ledger.records import DeploymentView, RunState, RunView
 from splittune.ledger.rotations import Rotation
 from splittune.protocol import aggregation
@@ -141,7 +142,7 @@ class DeploymentTracker:
         if self._halt_reason is None:
             logger.error("ledger_rollback: %s", reason)
             self._halt_reason = reason
-        await self.store.call_ledger(Ledger.halt_deployment, reason)
+        await self.store.call_ledger(halt_generation, self._generation, reason)
         raise RefusalError(RefusalCode.LEDGER_ROLLBACK, reason)
 
     async def hold_lease(
@@ -201,10 +202,11 @@ class DeploymentTracker:
             self._adopt_generation(view)
         elif self.has_view and self.view.halt_reason and not view.halt_reason:
             # The intact store has replaced an old copy, which numbered its later revocations differently.
+            self._halt_reason = None
             self._reset_revocations()
         if self._halt_reason is not None and not view.halt_reason:
             # The write in `halt_deployment` has failed, and the other shards still serve.
-            await self._renewal_store.call_ledger(Ledger.halt_deployment, self._halt_reason)
+            await self._renewal_store.call_ledger(halt_generation, self._generation, self._halt_reason)
         # A halted deployment's store may lack rotations, whose retired secrets must stay retired.
         if len(view.rotations) > len(self._rotations):
             self._rotations = view.rotations

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import secrets
 from collections.abc import Mapping
 from typing import Protocol
 
@@ -29,6 +30,7 @@ class LeaseHolder:
         self.lease_number = 0
         """The ledger saves a step only while its shard has the lease under which it was admitted."""
         self._shard_id = shard_id
+        self._process_id = secrets.token_bytes(8)
         self._url = url
         self._drain = drain
         self._runs = runs
@@ -37,6 +39,7 @@ class LeaseHolder:
     def build_report(self) -> ShardReport:
         return ShardReport(
             shard_id=self._shard_id,
+            process_id=self._process_id,
             url=self._url,
             is_draining=self._drain.is_draining,
             lease_number=self.lease_number,

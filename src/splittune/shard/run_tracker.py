@@ -8,7 +8,7 @@ import time
 from collections import OrderedDict
 from typing import NoReturn
 
-from splittune.errors import RefusalCode, RefusalError
+from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations import lifecycle
@@ -46,6 +46,8 @@ class RunTracker:
         self._first_report_time = math.inf
         self._pace = RoundPace(time.monotonic())
         self._halt_reason: str | None = None
+        self._watermark = self.store.leader.transport.watermark
+        self._history_number = self._watermark.history_number
         self._is_stopped = False
         self._changed = asyncio.Condition()
 
@@ -118,6 +120,10 @@ class RunTracker:
     async def _follow_renewals(self) -> NoReturn:
         while True:
             await self.deployment.wait_for_renewal()
+            # No halt ends within one history. The versions and the halt that this object holds are another's.
+            has_halt_ended = _is_halted(self._last_view) and not _is_halted(self.view)
+            if has_halt_ended or self._history_number != self._watermark.history_number:
+                raise StoreUnavailableError("the store was replaced, so the shard loads the run again")
             self._last_view = self.view
             if self._first_report_time == math.inf and any(
                 lease.shard_id == self.deployment.shard_id for lease in self.shards
@@ -216,6 +222,10 @@ class RunTracker:
 
 def build_absence_refusal(run_id: bytes) -> RefusalError:
     return RefusalError(RefusalCode.RUN_CLOSED, f"the deployment no longer has the run {run_id.hex()}")
+
+
+def _is_halted(view: RunView) -> bool:
+    return view.run_state is RunState.HALTED and not view.is_blocked
 
 
 def _insert_bounded(

@@ -32,9 +32,12 @@ class Operation(Generic[Parameters, Result]):
     Its first parameter is the `LedgerState`, or the `RunLedger` of the run that the caller names.
     """
 
-    def __init__(self, function: Callable[Concatenate[Any, Parameters], Result], kind: OperationKind) -> None:
+    def __init__(
+        self, function: Callable[Concatenate[Any, Parameters], Result], kind: OperationKind, is_ordered: bool
+    ) -> None:
         self.name = function.__name__
         self.kind = kind
+        self.is_ordered = is_ordered
         self._function = function
         self._signature = inspect.signature(function)
         hints = typing.get_type_hints(function)
@@ -94,16 +97,19 @@ OPERATIONS: dict[str, Operation[..., Any]] = {}
 
 
 class _Decorator:
-    def __init__(self, kind: OperationKind) -> None:
+    def __init__(self, kind: OperationKind, *, is_ordered: bool = False) -> None:
         self._kind = kind
+        self._is_ordered = is_ordered
 
     def __call__(
         self, function: Callable[Concatenate[Any, Parameters], Result]
     ) -> Operation[Parameters, Result]:
-        return Operation(function, self._kind)
+        return Operation(function, self._kind, self._is_ordered)
 
 
 command = _Decorator(OperationKind.COMMAND)
+ordered_command = _Decorator(OperationKind.COMMAND, is_ordered=True)
+"""An operator's command. It returns nothing, and its clients send it through `apply_in_order`."""
 query = _Decorator(OperationKind.QUERY)
 peek = _Decorator(OperationKind.PEEK)
 scan = _Decorator(OperationKind.SCAN)

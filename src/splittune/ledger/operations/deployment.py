@@ -8,13 +8,13 @@ import numpy as np
 from splittune.errors import ConfigurationError, LedgerRollbackError, RunNotFoundError
 from splittune.ledger import events
 from splittune.ledger.operations import lifecycle
-from splittune.ledger.operations.definition import command, peek, query
+from splittune.ledger.operations.definition import command, ordered_command, peek, query
 from splittune.ledger.records import DeploymentView, ListedRun, RoundRecord, Stream
 from splittune.ledger.sketch import SKETCH_SIZE
 from splittune.ledger.state import LedgerState
 
 
-@command
+@ordered_command
 def save_run(
     state: LedgerState,
     run_id: bytes,
@@ -86,7 +86,7 @@ def save_file_part(state: LedgerState, digest: bytes, blob_name: str) -> None:
         state.record_event(events.FilePartSaved(digest, blob_name))
 
 
-@command
+@ordered_command
 def halt_deployment(state: LedgerState, reason: str) -> None:
     """Halt every run that is not archived, and refuse new ones. It keeps the first reason."""
     state.change_status(halt_reason=state.deployment.status.halt_reason or reason)
@@ -94,6 +94,7 @@ def halt_deployment(state: LedgerState, reason: str) -> None:
         lifecycle.halt_run(run, reason)
 
 
+@command
 def halt_generation(state: LedgerState, generation: int, reason: str) -> None:
     """The log lacks an entry of `generation`. After a recovery, that halts only the runs that preceded it."""
     if generation >= state.deployment.status.generation:
@@ -103,7 +104,7 @@ def halt_generation(state: LedgerState, generation: int, reason: str) -> None:
             lifecycle.halt_run(run, reason)
 
 
-@command
+@ordered_command
 def recover_deployment(state: LedgerState) -> None:
     """Accept the log as it is, and give up its lost objects. A run that lacks any of its own is halted."""
     if lost_names := set(state.lost_names):
@@ -124,12 +125,12 @@ def require_unhalted(state: LedgerState) -> None:
         raise LedgerRollbackError(f"the deployment is halted ({reason}); use `splittune admin RUN recover`")
 
 
-@command
+@ordered_command
 def announce_next_run(state: LedgerState, url: str) -> None:
     state.change_status(next_run_url=url)
 
 
-@command
+@ordered_command
 def set_moved_to(state: LedgerState, description: str) -> None:
     """Close the log in this store, or open it again if `description` is empty."""
     if description and (moved_to := state.deployment.status.moved_to) not in ("", description):
@@ -142,7 +143,7 @@ def read_moved_to(state: LedgerState) -> str:
     return state.deployment.status.moved_to
 
 
-@command
+@ordered_command
 def write_metadata(state: LedgerState, key: str, value: bytes | None) -> None:
     """Store a small value for the servers, or delete it if `value` is None."""
     if state.deployment.metadata.get(key) != value:

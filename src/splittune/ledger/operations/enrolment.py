@@ -5,7 +5,7 @@ import msgspec
 from splittune.errors import ConfigurationError, RefusalCode, RefusalError
 from splittune.ledger import events
 from splittune.ledger.events import Member, Participant
-from splittune.ledger.operations.definition import command, query, scan
+from splittune.ledger.operations.definition import command, ordered_command, query, scan
 from splittune.ledger.operations.deployment import require_unhalted
 from splittune.ledger.operations.phones import write_plan
 from splittune.ledger.records import PhoneRecord, Revocation, UsedToken
@@ -68,7 +68,7 @@ def is_phone_enrolled(state: LedgerState, phone_id: bytes) -> bool:
     )
 
 
-@command
+@ordered_command
 def revoke_phone(state: LedgerState, phone_id: bytes, may_be_unknown: bool = False) -> None:
     """Refuse the phone's future updates and delete its references. Its acknowledged updates stay."""
     is_unknown = may_be_unknown and phone_id not in state.deployment.members
@@ -97,7 +97,7 @@ def restore_withdrawals(state: LedgerState, phone_ids: list[bytes]) -> None:
             _exclude_phone(state, phone_id, withdrawn)
 
 
-@command
+@ordered_command
 def delete_phone_references(state: LedgerState, phone_id: bytes) -> None:
     """Order all shards to delete the phone's references."""
     state.record_event(events.RevocationAdded(phone_id, _require_member(state, phone_id).is_revoked))
@@ -151,14 +151,14 @@ def list_rotations(state: LedgerState) -> tuple[Rotation, ...]:
     return state.deployment.summary.rotations
 
 
-@command
+@ordered_command
 def append_rotation(state: LedgerState, rotation: Rotation) -> None:
     """A retry adds no salt again: that would publish the retirement proof of the current signing key."""
     if rotation.kind is not SecretKind.SIGNING_KEY or rotation not in list_rotations(state):
         state.record_event(events.RotationAdded(rotation))
 
 
-@command
+@ordered_command
 def retire_previous_values(state: LedgerState, kind: SecretKind) -> None:
     """Leave only the newest value valid."""
     if values := [rotation.value for rotation in list_rotations(state) if rotation.kind is kind]:

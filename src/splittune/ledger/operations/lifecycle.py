@@ -4,7 +4,7 @@ import time
 
 from splittune.errors import ConfigurationError
 from splittune.ledger import events
-from splittune.ledger.operations.definition import command, peek, query
+from splittune.ledger.operations.definition import command, ordered_command, peek, query
 from splittune.ledger.phone_state import ACTIVE_WINDOW_SECONDS
 from splittune.ledger.records import RunActivity, RunState, RunStatus, RunView, Stream
 from splittune.ledger.run_state import RunLedger
@@ -84,7 +84,7 @@ def read_activity(state: RunLedger) -> RunActivity:
     )
 
 
-@command
+@ordered_command
 def set_run_state(state: RunLedger, run_state: RunState) -> None:
     """Pause, resume or drain the run. Draining is irreversible, and does nothing to a sealed run."""
     current = state.run.lifecycle.state
@@ -94,7 +94,7 @@ def set_run_state(state: RunLedger, run_state: RunState) -> None:
         raise ConfigurationError(f"the run is {current} and cannot be set to {run_state}")
 
 
-@command
+@ordered_command
 def finish_run(state: RunLedger) -> None:
     """Start the cool-down, after which an aggregator drains the run.
 
@@ -124,14 +124,14 @@ def halt_run(state: RunLedger, reason: str) -> None:
         state.change_lifecycle(state=RunState.HALTED, halt_reason=reason)
 
 
-@command
+@ordered_command
 def archive_run(state: RunLedger) -> None:
     """Make a run that has ended read-only. Shards drop it, and the leader moves its tables to the store."""
     _require_end(state)
     state.change_lifecycle(is_archived=True)
 
 
-@command
+@ordered_command
 def delete_run(state: RunLedger) -> None:
     """Remove a run that has ended, with its adapters and the files that no other run uses."""
     _require_end(state)

@@ -5,12 +5,26 @@ from typing import Any, TypeVar
 
 from splittune.errors import StoreUnavailableError
 from splittune.ledger.operations import deployment, lifecycle
-from splittune.ledger.operations.definition import Operation, OperationKind
+from splittune.ledger.operations.definition import OPERATIONS, Operation, OperationKind, command
+from splittune.ledger.ordering import CommandOrder, run_in_order
 from splittune.ledger.state import LedgerState
 
 Result = TypeVar("Result")
 
-_CLOSED_STORE_FUNCTIONS = (deployment.set_moved_to, deployment.read_moved_to, LedgerState.end_format_5)
+
+@command
+def apply_in_order(state: LedgerState, order: CommandOrder, name: str, encoded_arguments: bytes) -> bytes:
+    """Do `run_in_order` with the operation `name`."""
+    run_id, arguments = OPERATIONS[name].decode_arguments(encoded_arguments)
+    return run_in_order(state, order, lambda: call_on_state(state, OPERATIONS[name], run_id, arguments))
+
+
+_CLOSED_STORE_FUNCTIONS = (
+    apply_in_order,
+    deployment.set_moved_to,
+    deployment.read_moved_to,
+    LedgerState.end_format_5,
+)
 
 
 def call_on_state(

@@ -14,6 +14,7 @@ from splittune.ledger import events
 from splittune.ledger.history import History, pack_phone_update, pack_step
 from splittune.ledger.operations.definition import command
 from splittune.ledger.operations.lifecycle import halt_run
+from splittune.ledger.phone_state import Phone
 from splittune.ledger.records import (
     AnyUpdate,
     GroupRecord,
@@ -182,8 +183,7 @@ class _Trial:
 
     def find_contradiction(self, update: AnyUpdate) -> str | None:
         """Describe what the update proves that the store has lost, if anything."""
-        if (phone := self._phones[update.phone_id]) is None:
-            return "holds a credential, but the store has no record of its enrolment"
+        phone = self._phones[update.phone_id] or Phone()
         receipt = update.held_receipt if isinstance(update, ShardUpdate) else None
         if receipt and not phone.is_last_receipt(Stream.SHARD, receipt):
             attempt_id = self.histories[update.phone_id].find_attempt_id(Stream.SHARD, receipt.step_index)
@@ -283,7 +283,10 @@ class _Trial:
 
     def _find_refusal(self, update: AnyUpdate) -> RefusalCode | None:
         phone, run_state = self._phones[update.phone_id], self._state.run.lifecycle.state
-        if phone and (phone.participant.is_revoked or phone.participant.is_evaluating):
+        # A credential is valid in all runs, so its phone need not be enrolled in this one.
+        if phone is None:
+            return _STATE_REFUSALS.get(run_state, RefusalCode.UNAUTHORIZED)
+        if phone.participant.is_revoked or phone.participant.is_evaluating:
             return RefusalCode.UNAUTHORIZED
         # A pause ends the phones' sessions, and each sends its summed gradient when it leaves.
         if run_state is RunState.PAUSED and isinstance(update, PhoneUpdate):

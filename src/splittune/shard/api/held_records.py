@@ -47,7 +47,10 @@ class RecordChecker:
             {stream: stamp.number for stream, stamp in stamps.items()},
         )
         if resumption is None:
-            await self.gate.tracker.halt_run("the store lacks a phone that was enrolled")
+            if held_receipts or stamps:
+                await self.gate.tracker.halt_run("the store lacks a phone that was enrolled")
+            # A credential is valid in all runs, so it proves no enrolment in this one.
+            raise RefusalError(RefusalCode.UNAUTHORIZED, "the first `join` of a run needs enrolment_key")
         for stream, stamp in stamps.items():
             stored_digest = resumption.version_digests[stream]
             await self.gate.tracker.confirm_version(stream, stamp.number, stamp.digest, stored_digest)
