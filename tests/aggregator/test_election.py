@@ -30,6 +30,22 @@ def test_log_without_an_aggregator_is_claimed_sooner():
     assert find_claim_time(lambda detector, now: LogTip("1", "", 5)) < 1
 
 
+@pytest.mark.parametrize("round_trip_seconds", [0.01, 0.25, 0.45])
+def test_command_on_a_slow_path_commits_before_it_is_replaced(round_trip_seconds):
+    def observe(detector, now):
+        round_trip_count = (now - 1) / round_trip_seconds
+        if round_trip_count < 0:
+            return detector.record_answer() or TIP
+        return LogTip("2", "", 5 + (round_trip_count > 7) + (round_trip_count > 10), round_trip_count > 7)
+
+    commit_time = 1 + 11 * round_trip_seconds
+    assert commit_time < find_claim_time(observe) < commit_time + 0.8 + 9 * round_trip_seconds
+
+
+def test_command_that_is_killed_before_its_first_entry_is_replaced_within_five_seconds():
+    assert find_claim_time(lambda detector, now: LogTip("2", "", 5, has_entry=False)) < 4.5
+
+
 @pytest.mark.parametrize("address", ["own", "gone"])
 def test_failed_claims_during_an_outage_do_not_delay_the_next_one(address):
     detector = FailureDetector(random.Random(0))

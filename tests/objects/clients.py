@@ -11,11 +11,11 @@ from tests.polling import wait_until
 
 
 class StoreClient(contextlib.ExitStack):
-    def __init__(self, url, index=0, *, create=True, timeout_seconds=60, **settings):
+    def __init__(self, url, index=0, *, create=True, is_command=False, timeout_seconds=60, **settings):
         super().__init__()
         self.run = self.enter_context(asyncio.Runner()).run
         settings = StoreSettings(url=url, timeout_seconds=timeout_seconds, **settings)
-        self.store = open_object_stores(settings, create=create)[index]
+        self.store = open_object_stores(settings, create=create, is_command=is_command)[index]
         self.callback(lambda: self.run(self.store.close()))
 
     def put_objects(self, names, content=b"content"):

@@ -41,6 +41,22 @@ def servers():
         yield primary, standby
 
 
+def test_only_a_command_reads_a_read_only_primary_and_only_if_no_other_can_exist(servers):
+    primary, standby = servers
+    with StoreClient(url := build_postgresql_url(standby.port, primary.port)) as client:
+        client.put_objects(["log/a"])
+    primary.run_query("ALTER DATABASE postgres SET default_transaction_read_only = on")
+    with StoreClient(url, is_command=True) as client:
+        assert (client.list_names("log/"), client.get_content("log/a")) == (["log/a"], b"content")
+        with pytest.raises(StoreUnavailableError, match="read-only"):
+            client.put_objects(["log/b"])
+    with StoreClient(url) as client, pytest.raises(StoreUnavailableError, match="read-only"):
+        client.list_names("log/")
+    standby.kill()
+    with StoreClient(url, is_command=True) as client, pytest.raises(StoreUnavailableError, match="read-only"):
+        client.list_names("log/")
+
+
 def test_tables_of_another_application_are_untouched(postgresql_server):
     url = postgresql_server.create_database()
     postgresql_server.run_query(
@@ -120,9 +136,11 @@ def test_unreplicated_write_is_not_acknowledged(fault):
             ThreadPoolExecutor() as pool,
         ):
             result = pool.submit(client.put_objects, ["log/b"])
-            ((process_id,),) = wait_until(lambda: server.run_query(SELECT_WAITERS))
+            wait_until(lambda: server.run_query(SELECT_WAITERS))
             if fault == "cancel":
-                server.run_query(f"SELECT pg_cancel_backend({process_id})")
+                # Each retry finds the row in place, and must wait for the standby again.
+                query = f"SELECT pg_cancel_backend(pid) FROM ({SELECT_WAITERS}) AS waiters"
+                wait_until(lambda: not server.run_query(query) and result.done())
             else:
                 require_standby(server, "")
             with pytest.raises((StoreUnavailableError, ConfigurationError), match="replication"):

@@ -7,6 +7,8 @@ from splittune.commitlog import LogTip
 SILENCE_TIMEOUT_SECONDS = 2.0
 GONE_TIMEOUT_SECONDS = 0.5
 """Applies instead if the last claimant is known not to lead."""
+COMMAND_CLAIM_TIMEOUT_SECONDS = 3.5
+"""A command answers no probe, and needs about seven round trips to the store for its first entry."""
 MAX_JITTER_FRACTION = 0.25
 MAX_CLOCK_STEP_SECONDS = 0.5
 """A longer gap between two observations counts as this long: this process or the store was slow."""
@@ -34,6 +36,8 @@ class FailureDetector:
         self._failed_claim_count = 0
         """Others' claims since the log last grew. On a slow store, they could fence each other forever."""
         self._epoch_time = 0.0
+        self._claim_seconds = 0.0
+        """From the last claim to its first entry. Each later entry takes less."""
         self._short_term_count = 0
         """Consecutive leaders that were deposed early. The load that silenced one also meets the next."""
 
@@ -57,7 +61,9 @@ class FailureDetector:
             if previous is None or previous.epoch != tip.epoch:
                 was_deposed = previous is not None and previous.address not in ("", self.gone_address)
                 self._short_term_count = self._short_term_count + 1 if was_deposed else 0
-                self._epoch_time, self._isolated_seconds = now, 0.0
+                self._epoch_time, self._isolated_seconds, self._claim_seconds = now, 0.0, 0.0
+            elif not previous.has_entry:
+                self._claim_seconds = min(now - self._epoch_time, COMMAND_CLAIM_TIMEOUT_SECONDS)
             if previous is None or previous.index != tip.index:
                 self._failed_claim_count = 0
             elif tip.address != own_address:
@@ -69,6 +75,9 @@ class FailureDetector:
         # `init` and operators' commands publish no address. The own one is that of a claim that has failed.
         if tip.address in ("", own_address, self.gone_address):
             timeout_seconds = GONE_TIMEOUT_SECONDS
+        if not tip.address:
+            command_seconds = self._claim_seconds if tip.has_entry else COMMAND_CLAIM_TIMEOUT_SECONDS
+            timeout_seconds = max(timeout_seconds, command_seconds)
         # One answer justifies one claim, which may fail. Probes come only once a second, so need no jitter.
         is_isolated, self._isolated_seconds = self._isolated_seconds > timeout_seconds, 0.0
         return is_isolated or self._silent_seconds > timeout_seconds * self._jitter_factor

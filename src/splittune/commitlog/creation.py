@@ -1,5 +1,6 @@
 """Creates a log. A server that finds none never does, since the store may only have lost it."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
@@ -7,7 +8,7 @@ from splittune.commitlog import quorum
 from splittune.commitlog.chain import Chain
 from splittune.commitlog.claiming import claim_epoch
 from splittune.commitlog.follower import LogFollower
-from splittune.commitlog.format import EncodedEntry, Entry
+from splittune.commitlog.format import LOG_PREFIX, EncodedEntry, Entry
 from splittune.commitlog.leader import LogLeader
 from splittune.commitlog.snapshots import find_listing_start
 from splittune.commitlog.store_set import StoreSet
@@ -39,6 +40,14 @@ async def create_log(stores: StoreSet) -> AsyncIterator[LogLeader]:
         await leader.publish()
     finally:
         await leader.close()
+
+
+async def confirm_unused_prefix(stores: StoreSet) -> None:
+    """No replica can have forgotten an object of a log that nobody has written yet, so each may count."""
+    listings = await stores.gather_results(lambda member: member.list_objects(LOG_PREFIX), stores.is_majority)
+    await asyncio.gather(
+        *(member.confirm_boot(LOG_PREFIX, item.boot_id) for member, item in listings.items())
+    )
 
 
 async def has_log(stores: StoreSet) -> bool:

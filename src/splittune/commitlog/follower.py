@@ -61,6 +61,8 @@ class LogTip(msgspec.Struct, frozen=True):
     """What the claimant of `epoch` passed to `claim`."""
     index: int
     """The index of the last entry, which may be uncommitted."""
+    has_entry: bool = True
+    """Whether the claimant has written its first entry."""
 
 
 class LogFollower(ChainReader):
@@ -104,6 +106,10 @@ class LogFollower(ChainReader):
                 break
             await asyncio.sleep(delay_seconds)
             tail_index = min(tail_index, await self._follow_log())
+        if self.chain.next_index <= tail_index and self.stores.may_await_all:
+            # A store with a failed disk lists from memory, so it may be in every first quorum.
+            with contextlib.suppress(StoreUnavailableError):
+                tail_index = min(tail_index, await self._follow_log(awaits_all=True))
         if not self.chain.position:
             raise StoreUnavailableError("the entry that completes the log's creation has not committed yet")
         return self.chain.next_index > tail_index
@@ -171,14 +177,14 @@ class LogFollower(ChainReader):
         self._has_claimed = True
         return LogLeader(self.stores, self.chain, first, collection_interval_seconds)
 
-    async def _follow_log(self) -> int:
+    async def _follow_log(self, *, awaits_all: bool = False) -> int:
         """Apply what one listing proves to be committed, and return the index of the tail."""
         assert not self._has_claimed, "the state machine belongs to the leader; create a new LogFollower"
         if not self.chain.position:
             await self._restore_state()
         # A watermark that arrives after the listing has begun may be missing from it.
         watermarks, start_after = list(self._watermarks), format_listing_start(self.chain.position)
-        view = await quorum.list_quorum(self.stores, start_after)
+        view = await (quorum.list_all if awaits_all else quorum.list_quorum)(self.stores, start_after)
         epoch = max(self.tip.epoch, view.find_highest_epoch())
         # While the store has the last applied entry and no later epoch, only `claim` spends a request on it.
         names = view.list_names()
@@ -197,7 +203,8 @@ class LogFollower(ChainReader):
 
         epoch = max(epoch, self._highest_packed_epoch)
         claim = await self._read_claim(epoch)
-        self.tip = LogTip(epoch, claim.address, max(self.tip.index, entry.index))
+        has_entry = entry.epoch == epoch or (self.tip.epoch == epoch and self.tip.has_entry)
+        self.tip = LogTip(epoch, claim.address, max(self.tip.index, entry.index), has_entry)
 
         indices = [position.index for position in watermarks]
         if claim.committed_position and is_in_chain(claim.committed_position, epoch_starts, entry.index):
@@ -284,7 +291,8 @@ async def read_tip(stores: StoreSet, *, include_packs: bool = False) -> LogTip:
     if not entry_names:
         raise _create_not_found_error(stores)
     epoch = max(view.find_highest_epoch(), parse_epoch(entry_names[-1]))
-    return LogTip(epoch, (await _read_claim(stores, epoch)).address, parse_index(entry_names[-1]))
+    address = (await _read_claim(stores, epoch)).address
+    return LogTip(epoch, address, parse_index(entry_names[-1]), parse_epoch(entry_names[-1]) == epoch)
 
 
 async def _read_claim(stores: StoreSet, epoch: str) -> Claim:

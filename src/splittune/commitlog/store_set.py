@@ -61,9 +61,18 @@ class StoreSet:
     """The independent stores that hold one log under `prefix`, which is empty or ends with `/`."""
 
     def __init__(
-        self, stores: Sequence[ObjectStore], prefix: str = "", hidden_epochs: Collection[str] = ()
+        self,
+        stores: Sequence[ObjectStore],
+        prefix: str = "",
+        hidden_epochs: Collection[str] = (),
+        *,
+        may_await_all: bool = False,
     ) -> None:
-        """Listings omit the entries, packs and snapshots of `hidden_epochs`."""
+        """Listings omit the entries, packs and snapshots of `hidden_epochs`.
+
+        With `may_await_all`, a reader prefers a decided tail to an early answer, which an election needs.
+        """
+        self.may_await_all = may_await_all
         assert stores and (not prefix or prefix.endswith("/"))
         self.members = [Member(store, prefix, hidden_epochs) for store in stores]
         self.prefix = prefix

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from splittune.commitlog import LogLeader, LogPosition, StoreSet, create_log
+from splittune.commitlog.creation import confirm_unused_prefix
 from splittune.commitlog.restart import fence_lost_epochs, restart_log, resume_history
 from splittune.commitlog.snapshots import write_snapshot
 from splittune.config.differential_privacy import DifferentialPrivacySettings
@@ -48,10 +49,15 @@ async def begin_log(stores: StoreSet) -> AsyncIterator[StateWriter]:
             await leader.write_snapshot(writer.state.cut_snapshot())
 
 
-def create_deployment(settings: StoreSettings, log_id: bytes) -> None:
-    """Create a log without runs, unless the store has that log."""
+def create_deployment(settings: StoreSettings, log_id: bytes, *, is_new_id: bool = False) -> None:
+    """Create a log without runs, unless the store has that log.
+
+    `is_new_id` states that no store has ever seen `log_id`. A majority of the members then suffices.
+    """
 
     async def create_empty_log(stores: StoreSet) -> None:
+        if is_new_id:
+            await confirm_unused_prefix(stores)
         async with begin_log(stores):
             pass
 
@@ -112,7 +118,7 @@ def _run_with_stores(
     settings: StoreSettings, log_id: bytes, use_stores: Callable[[StoreSet], Awaitable[object]]
 ) -> None:
     async def run_and_close() -> None:
-        stores = open_stores(settings, log_id, create=True)
+        stores = open_stores(settings, log_id, create=True, is_command=True)
         try:
             await use_stores(stores)
         finally:

@@ -33,7 +33,7 @@ class ObjectStore(Protocol):
     A name consists of segments of `[a-z0-9._-]`, joined by `/`. It never gets two different intact
     contents, and is never needed again after its deletion, unless `clear_tombstones` is called first.
 
-    Each operation makes one attempt with a timeout, and raises `StoreUnavailableError` if it fails. A
+    Each operation has a timeout, and raises `StoreUnavailableError` if it fails. A
     failed or cancelled operation may still take effect at any later time.
     """
 

@@ -13,15 +13,20 @@ from splittune.objects.cache import CACHE_DIRECTORY_NAME, CacheStore
 from splittune.objects.cache_directory import DirectoryCache
 from splittune.objects.directory import DirectoryStore
 from splittune.objects.interface import ObjectStore
+from splittune.objects.retrying import RetryingStore
 
 if TYPE_CHECKING:
     from splittune.objects.replica_client import ReplicaClient
 
 
-def open_object_stores(settings: StoreSettings, *, create: bool = False) -> list[ObjectStore]:
+def open_object_stores(
+    settings: StoreSettings, *, create: bool = False, is_command: bool = False
+) -> list[ObjectStore]:
     """Return one store, or the members of `splittune store`, without connecting. Use them on one event loop.
 
-    `create` lets a PUT create the directory or the table. A missing one lists as empty.
+    `create` lets a PUT create the directory or the table. A missing one lists as empty. An operator's
+    command has no failover to fall back on, so with `is_command`, it repeats a request that has timed out,
+    and reads a read-only database.
     """
     url, timeout_seconds = settings.url, settings.timeout_seconds
     match get_store_kind(url):
@@ -30,12 +35,20 @@ def open_object_stores(settings: StoreSettings, *, create: bool = False) -> list
         case StoreKind.BUCKET:
             from splittune.objects.bucket import BucketStore
 
-            return [BucketStore(url, timeout_seconds)]
+            return [
+                RetryingStore(BucketStore(url, timeout_seconds), timeout_seconds, retries_timeouts=is_command)
+            ]
         case StoreKind.POSTGRESQL:
             from splittune.objects.postgresql import PostgresqlStore
 
-            is_durable = settings.declared_durable
-            return [PostgresqlStore(url, timeout_seconds, is_declared_durable=is_durable, create=create)]
+            store = PostgresqlStore(
+                url,
+                timeout_seconds,
+                is_declared_durable=settings.declared_durable,
+                create=create,
+                accepts_read_only=is_command,
+            )
+            return [RetryingStore(store, timeout_seconds, retries_timeouts=is_command)]
         case StoreKind.REPLICAS:
             return list(open_replica_clients(url, timeout_seconds))
 

@@ -29,7 +29,7 @@ _DELETE_STATEMENT = (
 )
 # A deposed primary answers reads from old data, and a row is visible before it is replicated if its writer's
 # wait was interrupted. After this write, COMMIT waits until a standby has all that the transaction read.
-_CONFIRM_STATEMENT = _UPSERT.format("'~' || pg_backend_pid() % 4096, ''")
+_CONFIRMATION = (_UPSERT.format("'~' || pg_backend_pid() % 4096, ''"), None)
 # A pooler may drop start-up options, and may run each transaction in another session.
 _SETUP_STATEMENT = (
     "SELECT set_config('synchronous_commit', 'on', true), set_config('client_min_messages', 'warning', true)"
@@ -40,8 +40,16 @@ Statement = tuple[str, Sequence[Any] | None]
 
 
 class PostgresqlStore:
-    def __init__(self, url: str, timeout_seconds: float, *, is_declared_durable: bool, create: bool) -> None:
-        self._pool = ConnectionPool(url, timeout_seconds)
+    def __init__(
+        self,
+        url: str,
+        timeout_seconds: float,
+        *,
+        is_declared_durable: bool,
+        create: bool,
+        accepts_read_only: bool,
+    ) -> None:
+        self._pool = ConnectionPool(url, timeout_seconds, accepts_read_only=accepts_read_only)
         self._is_declared_durable = is_declared_durable
         self._may_create = create
         self._has_confirmed = False
@@ -66,7 +74,7 @@ class PostgresqlStore:
         while True:
             # Every character of a name sorts before "~".
             parameters = [names[-1] if names else max(prefix, start_after), prefix + "~", _PAGE_NAME_COUNT]
-            rows = await self._run_transaction([(query, parameters), (_CONFIRM_STATEMENT, None)]) or []
+            rows = await self._run_transaction([(query, parameters), _CONFIRMATION]) or []
             names += [name for (name,) in rows]
             if len(rows) < _PAGE_NAME_COUNT:
                 return Listing(names)
@@ -86,12 +94,14 @@ class PostgresqlStore:
         """Return the rows of the first statement, or None if the table does not exist."""
 
         async def execute_statements(connection: Connection) -> list[Any] | None:
-            if is_confirmed and not self._has_confirmed:
+            is_writable = connection not in self._pool.read_only_connections
+            if is_confirmed and is_writable and not self._has_confirmed:
                 self._require_durability(
                     *(await (await connection.execute(_SELECT_DURABILITY)).fetchall())[0]
                 )
             try:
-                return await self._execute_pipeline(connection, statements, is_confirmed)
+                selected = [item for item in statements if is_writable or item is not _CONFIRMATION]
+                return await self._execute_pipeline(connection, selected, is_confirmed and is_writable)
             except psycopg.errors.UndefinedTable:
                 await connection.execute("ROLLBACK")
                 return None

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import os
 import socket
+import weakref
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
@@ -29,6 +31,14 @@ _TERMINATE_ABANDONED_COMMITS = (
     "AND application_name = current_setting('application_name') AND wait_event = 'SyncRep' "
     "AND xact_start < clock_timestamp() - timeout AND query_start < clock_timestamp() - timeout / 2"
 )
+
+
+class _StandbyError(StoreUnavailableError):
+    pass
+
+
+class _ReadOnlyError(StoreUnavailableError):
+    pass
 
 
 def parse_url(url: str) -> dict[str, Any]:
@@ -68,7 +78,13 @@ def describe_error(error: psycopg.Error) -> str:
 
 
 class ConnectionPool:
-    def __init__(self, url: str, timeout_seconds: float) -> None:
+    def __init__(self, url: str, timeout_seconds: float, *, accepts_read_only: bool) -> None:
+        """A provider makes a primary read-only when its disk fills. `accepts_read_only` allows its use.
+
+        Nothing confirms what it answers, so every other host of `url` must answer that it is a standby.
+        """
+        self.read_only_connections = weakref.WeakSet[Connection]()
+        self._accepts_read_only = accepts_read_only
         url_parameters = parse_url(url)
         self.is_local_server = is_single_local_server(url_parameters)
         """Turns False if a proxy stands in between, since that may lead anywhere."""
@@ -168,29 +184,43 @@ class ConnectionPool:
         """Ask each server for its role. libpq would trust the role that a pooler cached before a failover."""
         attempts = await psycopg.conninfo.conninfo_attempts_async(self._parameters)
         errors = []
-        for attempt in sorted(attempts, key=lambda attempt: self._server_ranks.get(_get_server(attempt), 0)):
-            parameters: dict[str, Any] = dict(attempt)
-            async with contextlib.AsyncExitStack() as stack:
-                try:
-                    # A pooler may run each transaction in another session, which lacks prepared statements.
-                    connection = await Connection.connect(
-                        autocommit=True, prepare_threshold=None, **parameters
-                    )
-                    stack.push_async_callback(connection.close)
-                    await self._run_with_deadline(connection, self._prepare_connection)
-                except (psycopg.Error, StoreUnavailableError) as error:
-                    cause = describe_error(error) if isinstance(error, psycopg.Error) else error
-                    errors.append(f"{':'.join(_get_server(attempt))}: {cause}")
-                    continue
-                self._server_ranks = {_get_server(attempt): -1}
-                stack.pop_all()
-                return connection
+        attempts.sort(key=lambda attempt: self._server_ranks.get(_get_server(attempt), 0))
+        standby_count, read_only_attempts = 0, []
+        for attempt in attempts:
+            try:
+                return await self._open_connection(attempt, accepts_read_only=False)
+            except (psycopg.Error, StoreUnavailableError) as error:
+                cause = describe_error(error) if isinstance(error, psycopg.Error) else error
+                errors.append(f"{':'.join(_get_server(attempt))}: {cause}")
+                standby_count += isinstance(error, _StandbyError)
+                read_only_attempts += [attempt] * isinstance(error, _ReadOnlyError)
+        # One host may have several addresses.
+        read_only_servers = set(map(_get_server, read_only_attempts))
+        other_count = sum(_get_server(attempt) not in read_only_servers for attempt in attempts)
+        if self._accepts_read_only and len(read_only_servers) == 1 and standby_count == other_count:
+            return await self._open_connection(read_only_attempts[0], accepts_read_only=True)
         raise StoreUnavailableError(f"cannot connect to the store's primary: {'; '.join(errors)}")
 
-    async def _prepare_connection(self, connection: Connection) -> None:
-        cursor = await connection.execute("SELECT current_setting('transaction_read_only')")
-        if await cursor.fetchone() != ("off",):
-            raise StoreUnavailableError("the session is read-only")
+    async def _open_connection(self, attempt: Any, *, accepts_read_only: bool) -> Connection:
+        async with contextlib.AsyncExitStack() as stack:
+            # A pooler may run each transaction in another session, which lacks prepared statements.
+            connection = await Connection.connect(autocommit=True, prepare_threshold=None, **attempt)
+            stack.push_async_callback(connection.close)
+            prepare = functools.partial(self._prepare_connection, accepts_read_only=accepts_read_only)
+            await self._run_with_deadline(connection, prepare)
+            self._server_ranks = {_get_server(attempt): -1}
+            stack.pop_all()
+            return connection
+
+    async def _prepare_connection(self, connection: Connection, *, accepts_read_only: bool) -> None:
+        query = "SELECT pg_is_in_recovery(), current_setting('transaction_read_only') != 'off'"
+        ((is_standby, is_read_only),) = await (await connection.execute(query)).fetchall()
+        if is_standby:
+            raise _StandbyError("the session is read-only, since the server is a standby")
+        if is_read_only:
+            if not accepts_read_only:
+                raise _ReadOnlyError("the session is read-only")
+            self.read_only_connections.add(connection)
         if self.is_local_server:
             ((client_port,),) = await (await connection.execute("SELECT inet_client_port()")).fetchall()
             with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:

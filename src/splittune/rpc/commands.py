@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Sequence
 from typing import Any
 
-from splittune.commitlog import read_tip
+from splittune.commitlog import LogTip, read_tip
 from splittune.errors import (
     ConfigurationError,
     LedgerRollbackError,
@@ -29,11 +30,14 @@ from splittune.rpc.leader import PROBE_TIMEOUT_SECONDS, verify_leader
 from splittune.rpc.transport import Transport
 from splittune.rpc.watermark import Watermark
 
+PROBE_INTERVAL_RATIO = 5
+"""To the duration of a failed probe. Reads meanwhile use the store, unless another leader is elected."""
+
 
 class _CommandConnection(StandaloneConnection):
     def __init__(self, access: RunAccess, resources: contextlib.ExitStack, is_read_only: bool) -> None:
         super().__init__(
-            open_node(access.store, access.run_id, access.manifest, log_id=access.log_id),
+            open_node(access.store, access.run_id, access.manifest, log_id=access.log_id, is_command=True),
             self.find_remote_call,
         )
         self._access = access
@@ -41,12 +45,17 @@ class _CommandConnection(StandaloneConnection):
         self._is_read_only = is_read_only
         self._transport = Transport(access.signing_key, Watermark())
         self._leader: AggregatorContact | None = None
+        self._silent_epoch = ""
+        self._next_probe_time = 0.0
 
     async def call_operation(self, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]) -> Any:
         if self._is_read_only and operation.kind is OperationKind.COMMAND:
             raise ConfigurationError(
                 "the run's store is of an older release; start an aggregator to upgrade it"
             )
+        if operation.kind is OperationKind.COMMAND:
+            # Without a leader, a read costs nothing, but a write costs an election.
+            self._silent_epoch = ""
         return await super().call_operation(operation, run_id, args)
 
     def close(self) -> None:
@@ -61,18 +70,29 @@ class _CommandConnection(StandaloneConnection):
             with contextlib.suppress(
                 StoreUnavailableError, LedgerRollbackError, LogNotFoundError, TimeoutError
             ):
-                if address := (await read_tip(node.stores)).address:
-                    contact = aggregation.decode_address(address)
-                    async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                        await verify_leader(self._transport, node.stores, contact)
-                        with contextlib.suppress(RunNotFoundError):
-                            stored = await self._call_leader(
-                                contact, lifecycle.read_manifest, node.run_id, ()
-                            )
-                            require_manifest(node.run_id, stored, self._access.manifest)
-                    self._leader = contact
+                tip = await read_tip(node.stores)
+                is_silent = tip.epoch == self._silent_epoch and time.monotonic() < self._next_probe_time
+                if tip.address and not is_silent:
+                    await self._probe_leader(node, tip)
         leader = self._leader
         return None if leader is None else functools.partial(self._call_leader, leader)
+
+    async def _probe_leader(self, node: LedgerNode, tip: LogTip) -> None:
+        contact, start_time = aggregation.decode_address(tip.address), time.monotonic()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                await verify_leader(self._transport, node.stores, contact)
+                with contextlib.suppress(RunNotFoundError):
+                    stored = await self._call_leader(contact, lifecycle.read_manifest, node.run_id, ())
+                    require_manifest(node.run_id, stored, self._access.manifest)
+        except (StoreUnavailableError, TimeoutError):
+            now = time.monotonic()
+            self._silent_epoch, self._next_probe_time = (
+                tip.epoch,
+                now + PROBE_INTERVAL_RATIO * (now - start_time),
+            )
+            raise
+        self._leader = contact
 
     async def _call_leader(
         self, contact: AggregatorContact, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]

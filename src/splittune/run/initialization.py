@@ -234,7 +234,7 @@ def initialize_run(
     replace_file(get_partial_path(run.manifest_path), bundle.manifest_json)
     access = run.build_access(bundle)
     if previous is None:
-        create_deployment(access.store, access.log_id)
+        create_deployment(access.store, access.log_id, is_new_id=True)
     else:
         previous.directory.upgrade_store()
     with open_command_ledger(access) as ledger:

@@ -255,7 +255,9 @@ def _count_tokens(ledger: Ledger) -> int:
 
 def _open_for_copy(settings: StoreSettings, log_id: bytes, *, create: bool = False) -> StoreSet:
     timeout_seconds = max(settings.timeout_seconds, MIN_COPY_TIMEOUT_SECONDS)
-    return open_stores(dataclasses.replace(settings, timeout_seconds=timeout_seconds), log_id, create=create)
+    return open_stores(
+        dataclasses.replace(settings, timeout_seconds=timeout_seconds), log_id, create=create, is_command=True
+    )
 
 
 def _copy_log(source: StoreSettings, destination: StoreSettings, log_id: bytes) -> LogPosition:
@@ -290,7 +292,9 @@ def _read_log(
 
 def _require_response(settings: StoreSettings, log_id: bytes) -> None:
     """Report a silent store after its own timeout, instead of that of a copy."""
-    _run_and_close(lambda stores: list_quorum(stores, f"{LOG_PREFIX}z"), open_stores(settings, log_id))
+    _run_and_close(
+        lambda stores: list_quorum(stores, f"{LOG_PREFIX}z"), open_stores(settings, log_id, is_command=True)
+    )
 
 
 def _run_and_close(use_stores: Callable[[StoreSet], Awaitable[Result]], stores: StoreSet) -> Result:

@@ -74,7 +74,7 @@ def import_run(
     """
 
     async def import_and_close() -> None:
-        stores = open_stores(settings, run_id, create=True)
+        stores = open_stores(settings, run_id, create=True, is_command=True)
         try:
             if replaced_position:
                 await _replace_run(stores, run_id, contents, replaced_position)

@@ -166,7 +166,7 @@ def _query_stores(
     settings: StoreSettings, run_id: bytes, query: Callable[[StoreSet], Awaitable[Result]]
 ) -> Result:
     async def run_query() -> Result:
-        stores = open_stores(settings, run_id)
+        stores = open_stores(settings, run_id, is_command=True)
         try:
             return await query(stores)
         finally:
