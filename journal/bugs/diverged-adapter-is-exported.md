@@ -11,6 +11,9 @@
 - **Why not the store:** `evaluate` would need write access to it. The cost is that another copy of the run directory does not know the
   verdict, and then says that nothing has evaluated the adapters.
 - **Rejected, by reasoning:** judging by the training loss. It follows which languages are awake, so it would refuse good runs.
+- **Without a verdict,** 72c04c1f only warned (found by a model's review). Now the adapters are refused if the last quarter's training loss exceeds the first round's, and
+  perplexity on the bundled English text is over 25% above the start's. Each sign alone would refuse good runs in other languages. pythia-14m at a rate of 0.3 went
+  from 7.5 to 15.8 nats, and from 1,869 to 49 million. The model is loaded only after the first sign. A run that overfits, or is only slightly worse, still needs an evaluation.
 - **Tests:** `tests/cli/test_bad_adapters.py`.
 
 ## Other base weights
@@ -19,5 +22,5 @@
 - **Fix:** An export's weights carry a hash of 16 rows of each base matrix, rounded to bfloat16. Without it, the base model that the adapter
   names is hashed if the machine has it, and otherwise compared by name.
 - **Rejected: the run's model digest.** It covers `config.json` and the files' bytes, so `save_pretrained` of the same weights would be refused.
-- **Limit:** A float32 model that was converted to float16 rounds twice, and can be refused. Models that differ only in embeddings or norms pass.
+- **Limit:** A float32 model that was converted to float16 rounds twice, and can be refused. [A second hash](hub-repository-layouts.md) covers embeddings and norms.
 - **Tests:** `tests/model/test_initial_adapter.py`.

@@ -9,7 +9,10 @@ import torch
 from tokenizers import Tokenizer
 
 import splittune
+from splittune import example
 from splittune.cli.main import main
+from splittune.report import divergence
+from splittune.report.rounds import RoundHistory
 from splittune.run.directory import RunDirectory
 from tests.cluster_harness import SMALL_SETTINGS
 from tests.model.reference import load_stock_model
@@ -91,6 +94,26 @@ def test_export_warns_before_an_evaluation_and_refuses_after_it(run_path, run_cl
     assert not (tmp_path / "second").exists()
     assert not run_cli(*arguments, "--version", 0)
     assert "Worse than the run's start" in run_cli(*arguments, "--force")
+
+
+def test_unevaluated_run_is_refused_if_both_its_training_loss_and_the_example_perplexity_rose(
+    run_path, run_cli, tmp_path, monkeypatch
+):
+    """A tiny model recovers from any learning rate, so the test supplies the rising loss."""
+    shutil.rmtree(run_path / "evaluations")
+    (run_path / "summary.json").unlink()
+    history = RoundHistory(losses={0: 5.0, 1: 9.0}, mean_staleness=0)
+    monkeypatch.setattr(divergence, "summarize_rounds", lambda rounds: history)
+    monkeypatch.setattr(example, "HELD_OUT_PATH", run_path / "held_out.jsonl")
+
+    arguments = ["export", run_path, "--output-dir", tmp_path / "adapter"]
+    assert "has diverged" in run_cli(*arguments, expected_status=2)
+    assert "has diverged" in run_cli("init", tmp_path / "next", "--after", run_path, expected_status=2)
+    assert not run_cli(*arguments, "--version", 0)
+    assert "Nothing has evaluated" in run_cli(*arguments, "--force")
+    # A rising training loss alone may come from a change of the active phones' languages.
+    monkeypatch.setattr(divergence, "MAX_EXAMPLE_PERPLEXITY_RATIO", 1000)
+    assert "Nothing has evaluated" in run_cli(*arguments)
 
 
 def test_summary_of_an_earlier_release_is_an_evaluation(run_path, run_cli, tmp_path):

@@ -50,6 +50,7 @@ def run_command(arguments: argparse.Namespace) -> None:
 
     from splittune.model.export import check_export_directory
     from splittune.report.comparison import read_reported_warnings
+    from splittune.report.divergence import require_no_divergence
     from splittune.report.run_export import export_selection
     from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
     from splittune.report.version_selection import PENDING_EVALUATION_WARNING, select_version
@@ -61,9 +62,9 @@ def run_command(arguments: argparse.Namespace) -> None:
     selection.require_final_evaluation("pass --version latest to export it unevaluated")
     verdicts = list_verdicts(run, selection)
     if not arguments.force:
-        require_no_regression(
-            selection, verdicts, "Select another --version, or pass --force to export this one."
-        )
+        alternative = "Select another --version, or pass --force to export this one."
+        require_no_regression(selection, verdicts, alternative)
+        require_no_divergence(run, selection, verdicts, arguments.model, alternative)
     spec = run.bundle.inspect_model(arguments.model)
     if arguments.output_dir.resolve() == spec.directory.resolve():
         raise ConfigurationError(

@@ -83,7 +83,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     previous = None
     if path := arguments.after or arguments.deployment:
-        previous = read_previous_run(path, arguments.initial_adapter, is_continued=bool(arguments.after))
+        previous = read_previous_run(
+            path,
+            arguments.initial_adapter,
+            is_continued=bool(arguments.after),
+            model_name=options.get_model_option(arguments),
+        )
     audience = previous.directory.bundle.manifest.audience if previous and arguments.after else Audience()
     locales = audience.locales if arguments.locale is None else tuple(arguments.locale)
     audience = Audience(locales, arguments.share or audience.share)
@@ -184,9 +189,14 @@ def _require_explicit_planned_tokens(
 
 
 def read_previous_run(
-    path: Path, initial_adapter: Path | None = None, *, is_continued: bool = True
+    path: Path,
+    initial_adapter: Path | None = None,
+    *,
+    is_continued: bool = True,
+    model_name: str | None = None,
 ) -> "PreviousRun":
     from splittune.ledger.records import RunState
+    from splittune.report.divergence import require_no_divergence
     from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
     from splittune.report.version_selection import select_version
     from splittune.run.directory import RunDirectory
@@ -211,12 +221,12 @@ def read_previous_run(
                 "pass the result of `export --version latest` as --initial-adapter"
             )
             verdicts = list_verdicts(run, selection)
-            require_no_regression(
-                selection,
-                verdicts,
+            alternative = (
                 "To continue from another version, pass the result of `export --version N` as "
-                "--initial-adapter. `--reset training.learning_rate` restores the default rate.",
+                "--initial-adapter. `--reset training.learning_rate` restores the default rate."
             )
+            require_no_regression(selection, verdicts, alternative)
+            require_no_divergence(run, selection, verdicts, model_name, alternative)
             print_warnings(selection.list_warnings() + list_verdict_warnings(selection, verdicts))
             weights = selection.adapters.weights
     # The next run keeps the authority, and its own files show no trace of a leaked key.

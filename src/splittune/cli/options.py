@@ -121,6 +121,10 @@ def add_run_directory_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("run_directory", type=Path, help="directory written by `init` or `simulate`")
 
 
+def get_model_option(arguments: argparse.Namespace) -> str | None:
+    return getattr(arguments, _SETTING_PREFIX + "model.name", None)
+
+
 def add_local_model_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--model", metavar="NAME", help="where this machine has the run's base model")
 
