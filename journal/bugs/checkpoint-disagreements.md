@@ -43,7 +43,10 @@ since the document separator is a candidate too. A wrong "trained" leaves the bu
 The new checks run only for a new run. `simulate` used to select the EOS token again when it resumed, and exported that one; it
 now uses the manifest's.
 
-**Open.** `init --after` keeps an untrained token, with a warning, because the adapter and the phones' stored samples have it.
-Another model's tokenizer with a vocabulary of equal size passes. An untrained BOS embedding is not checked.
+`init --after` of 72c04c1f kept an untrained token, with a warning (found by a model's review). Phones tokenize anew for each run, so the next run now selects
+another, and builds its own package.
+
+**Open.** Another model's tokenizer with a vocabulary of equal size passes: only the loss on known text would show it, and that cannot tell it from a model of
+another language, or from a random one. An untrained BOS embedding is not checked. Both have a strict expected failure.
 
 Tests: `tests/model/test_checkpoint_disagreements.py`.

@@ -10,6 +10,7 @@ from splittune.errors import ModelError
 from splittune.model.export import export_merged_model
 from splittune.model.spec import inspect_model
 from splittune.run.directory import RunDirectory
+from splittune.run.previous_run import PreviousRun
 from tests.model.reference import compute_stock_loss, create_random_adapters, load_stock_model
 from tests.model.test_export import SAMPLES, evaluate_loss_sum
 from tests.model.test_tokenizer import END_OF_TURN, create_model, create_run
@@ -69,6 +70,26 @@ def test_stored_run_keeps_its_untrained_eos_token(tmp_path):
     edit_json_file(run.manifest_path, {"eos_token_id": 1})
     assert RunDirectory(run.path).bundle.inspect_model().eos_token_id == 1
     assert load_phone_runtime(run.phone_path).spec.eos_token_id == 1
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_next_run_replaces_an_untrained_eos_token(tmp_path, is_continued):
+    create_model("llama", tmp_path / "model")
+    replace_row(tmp_path / "model", 1)
+    run = create_run(tmp_path)
+    edit_json_file(run.manifest_path, {"eos_token_id": 1})
+    previous = PreviousRun(directory=RunDirectory(run.path), is_continued=is_continued)
+    spec = previous.inspect_model(previous.settings.model)
+    assert spec.eos_token_id == 0 and previous.read_model_files(previous.settings, spec) is None
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the EOS token's row is checked")
+def test_untrained_bos_token_is_refused(tmp_path):
+    create_model("llama", tmp_path)
+    edit_json_file(tmp_path / "config.json", {"eos_token_id": 1})
+    replace_row(tmp_path, 0)
+    with pytest.raises(ModelError):
+        inspect_directory(tmp_path)
 
 
 def test_default_token_ids_of_another_vocabulary_are_not_used(tmp_path):

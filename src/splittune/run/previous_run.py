@@ -1,7 +1,6 @@
 """What a new run takes from an existing one of its deployment."""
 
 import dataclasses
-import logging
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from splittune.config.store import StoreSettings
 from splittune.config.store_url import rebase_store_url
 from splittune.errors import ConfigurationError
 from splittune.files import compute_file_digest
-from splittune.model.boundary_tokens import find_eos_defect
+from splittune.model.boundary_tokens import find_eos_defect, select_eos_token
 from splittune.model.checkpoint import Checkpoint
 from splittune.model.spec import ModelSpec, inspect_model, load_tokenizer
 from splittune.run.certificates import read_certificate_chain
@@ -26,7 +25,13 @@ from splittune.run.directory import RunDirectory
 from splittune.run.phone_files import read_package_urls
 from splittune.run.store_copies import describe_store
 
-logger = logging.getLogger(__name__)
+
+def _replace_defective_eos(spec: ModelSpec) -> ModelSpec:
+    """Release 0.4.0 and earlier may have selected an untrained token. Phones tokenize anew for each run."""
+    checkpoint, tokenizer = Checkpoint(spec.directory, spec.architecture), load_tokenizer(spec)
+    if find_eos_defect(checkpoint, tokenizer, spec.eos_token_id) is None:
+        return spec
+    return dataclasses.replace(spec, eos_token_id=select_eos_token(spec.directory, checkpoint, tokenizer))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,7 +81,7 @@ class PreviousRun:
             is_same = (settings.name, settings.revision) == (own.name, own.revision)
             revision = bundle.manifest.model_revision if is_same else settings.revision
             spec = inspect_model(dataclasses.replace(settings, revision=revision))
-            return bundle.apply_eos_token(spec) if self.has_same_model(spec) else spec
+            return _replace_defective_eos(bundle.apply_eos_token(spec)) if self.has_same_model(spec) else spec
         values = flatten_table(dataclasses.asdict(settings))
         for name, expected in flatten_table(dataclasses.asdict(own)).items():
             if name != "name" and values[name] != expected:
@@ -84,20 +89,13 @@ class PreviousRun:
                     f"model.{name} is {values[name]!r}; after {self.directory.path} it must be {expected!r}. "
                     "For other adapters, use --deployment instead of --after"
                 )
-        spec = bundle.inspect_model(settings.name)
-        tokenizer = load_tokenizer(spec)
-        if cause := find_eos_defect(
-            Checkpoint(spec.directory, spec.architecture), tokenizer, spec.eos_token_id
-        ):
-            logger.warning(
-                "--after keeps the EOS token %r, %s; a run without --after selects another",
-                tokenizer.id_to_token(spec.eos_token_id),
-                cause,
-            )
-        return spec
+        return _replace_defective_eos(bundle.inspect_model(settings.name))
 
     def has_same_model(self, spec: ModelSpec) -> bool:
         return spec.digest.hex() == self.directory.bundle.manifest.model_digest
+
+    def _has_same_calibration_model(self, spec: ModelSpec) -> bool:
+        return self.has_same_model(spec) and self.directory.bundle.apply_eos_token(spec) == spec
 
     def _has_new_text(self, file_name: str | None, stored_digest: str) -> bool:
         """An absent file or an inherited descriptor counts as unchanged. A pipe has no digest."""
@@ -114,7 +112,7 @@ class PreviousRun:
         # The calibration averages over random adapters, so their rank and scale hardly change the profile.
         unrelated = {name: getattr(settings.model, name) for name in ("name", "lora_rank", "lora_alpha")}
         model = dataclasses.replace(self.settings.model, **unrelated)
-        is_reusable &= self.has_same_model(spec) and settings.model == model
+        is_reusable &= self._has_same_calibration_model(spec) and settings.model == model
         digest = self.directory.server_configuration.calibration_digest
         is_reusable &= not self._has_new_text(settings.codec.calibrated.calibration_file, digest)
         return {PROFILE_FILE: bundle.read_profile()} if is_reusable else {}
@@ -123,7 +121,9 @@ class PreviousRun:
         """Return the package's other files, or None if `settings` need others."""
         own = self.settings
         is_unchanged = (settings.package, settings.quantizes_weights) == (own.package, own.quantizes_weights)
-        is_unchanged &= self.has_same_model(spec) and settings.model.cut_block == own.model.cut_block
+        is_unchanged &= (
+            self._has_same_calibration_model(spec) and settings.model.cut_block == own.model.cut_block
+        )
         prior_digest = self.directory.server_configuration.prior_digest
         is_unchanged &= not self._has_new_text(settings.package.prior_file, prior_digest)
         if not (is_unchanged and self.directory.bundle.has_package):
