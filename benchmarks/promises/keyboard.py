@@ -171,6 +171,7 @@ class Slot:
             kind = "one_epoch"
         messages, deleted_messages = self._list_messages(phone_index, session_index)
         texts = [message.text for message in messages]
+        has_ids = isinstance(self, AppSlot) or phone_index % 2 == 1
         max_bytes = generator.randrange(20_000, 400_000) if kind == "max_bytes" else None
         self._write_row(
             {
@@ -182,6 +183,7 @@ class Slot:
                 "max_bytes": max_bytes,
                 "row_counts": list(map(self._count_tokens, texts)),
                 "locales": [message.locale for message in messages],
+                "has_ids": has_ids,
                 "is_app": isinstance(self, AppSlot),
             }
         )
@@ -195,7 +197,7 @@ class Slot:
             self.pending_searches[directory] = deleted_messages
         try:
             delay_seconds = generator.uniform(0.1, self.max_interruption_seconds)
-            result = self._call_api(kind, messages, directory, max_bytes, delay_seconds)
+            result = self._call_api(kind, messages if has_ids else texts, directory, max_bytes, delay_seconds)
         except splittune.SplittuneError as error:
             result = {"error": str(error), "is_retryable": error.is_retryable}
         result |= {"event": "result", "time": time.time()}
@@ -212,7 +214,7 @@ class Slot:
     def _call_api(
         self,
         kind: str,
-        messages: list[splittune.Message],
+        messages: list[splittune.Message] | list[str],
         directory: Path,
         max_bytes: int | None,
         delay_seconds: float,
@@ -240,11 +242,11 @@ class Slot:
         return splittune.withdraw_phone(self.runtime, directory)
 
     def _train_phone(
-        self, kind: str, messages: list[splittune.Message], directory: Path, **limits: Any
+        self, kind: str, messages: list[splittune.Message] | list[str], directory: Path, **limits: Any
     ) -> Row:
-        texts, max_epochs = [message.text for message in messages], 1 if kind == "one_epoch" else None
+        max_epochs = 1 if kind == "one_epoch" else None
         result = splittune.train_phone(
-            self.runtime, texts, directory, self.settings.phone, max_epochs=max_epochs, **limits
+            self.runtime, messages, directory, self.settings.phone, max_epochs=max_epochs, **limits
         )
         return asdict(result) | _summarize_history(read_rows(directory / "history.jsonl"))
 
@@ -282,7 +284,7 @@ class AppSlot(Slot):
         return splittune.withdraw_user(self.enrolment_path, directory.parent)
 
     def _train_phone(
-        self, kind: str, messages: list[splittune.Message], directory: Path, **limits: Any
+        self, kind: str, messages: list[splittune.Message] | list[str], directory: Path, **limits: Any
     ) -> Row:
         values = {"phone.epoch_interval_seconds": 1 if kind == "one_epoch" else 0}
         settings = splittune.build_settings(values, self.settings)

@@ -11,8 +11,7 @@ import argparse
 import contextlib
 import secrets
 import shutil
-import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,6 +30,7 @@ from benchmarks.promises.isolated_machine import IsolatedMachine
 from benchmarks.promises.machine import LEDGER_MACHINE, OPERATOR_MACHINE, Machine
 from benchmarks.promises.record import read_record
 from benchmarks.promises.store_faults.isolation import enter_namespaces
+from splittune.simulation.replicated_store import reserve_port_range
 
 MACHINE_COUNTS = {"store": 3, "shard": 2, "aggregator": 2, "phones": 1}
 MACHINES = [f"{role}{index}" for role, count in MACHINE_COUNTS.items() for index in range(count)]
@@ -38,14 +38,12 @@ LOCAL_FAULT_KINDS = {"power_loss": "kill", "partition": "pause", "one_way_partit
 COOL_DOWN_FACTOR = 1.05
 
 
-def find_free_addresses() -> dict[str, str]:
-    """Give each machine two consecutive ports, below the range that Linux assigns to connections."""
-    while True:
-        first_port = 12_000 + secrets.randbelow(7000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first_port, first_port + 2 * len(MACHINES)):
-                stack.enter_context(socket.create_server(("", port)))
-            return {name: f"127.0.0.1:{first_port + 2 * index}" for index, name in enumerate(MACHINES)}
+@contextlib.contextmanager
+def reserve_addresses() -> Iterator[dict[str, str]]:
+    """Give each machine two consecutive ports."""
+    with contextlib.ExitStack() as stack:
+        first_port = reserve_port_range(stack, 2 * len(MACHINES))
+        yield {name: f"127.0.0.1:{first_port + 2 * index}" for index, name in enumerate(MACHINES)}
 
 
 def run_rehearsal(directory: Path, deployment: Deployment, machine_type: type[Machine] = Machine) -> None:
@@ -112,6 +110,26 @@ def replace_external_faults(episodes: list[list[Fault]]) -> list[list[Fault]]:
     ]
 
 
+def plan_deployment(arguments: argparse.Namespace, addresses: dict[str, str]) -> Deployment:
+    episodes = plan_episodes(arguments.seed, MACHINES)
+    if arguments.store == "local":
+        episodes = remove_store_faults(episodes)
+        del addresses["store1"], addresses["store2"]
+    if not arguments.isolated:
+        episodes = replace_external_faults(episodes)
+    return Deployment(
+        seed=arguments.seed,
+        model=arguments.model,
+        addresses=addresses,
+        episodes=[] if arguments.control_of else episodes,
+        runs=plan_control_runs(arguments.control_of) if arguments.control_of else RUN_PLANS,
+        has_local_store=arguments.store == "local",
+        slot_count=arguments.slots,
+        in_flight_token_count=3000,
+        round_token_count=1024,
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directory", type=Path)
@@ -133,24 +151,12 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.isolated:
         enter_namespaces()
-    episodes, addresses = plan_episodes(arguments.seed, MACHINES), find_free_addresses()
-    if arguments.store == "local":
-        episodes = remove_store_faults(episodes)
-        del addresses["store1"], addresses["store2"]
-    if not arguments.isolated:
-        episodes = replace_external_faults(episodes)
-    deployment = Deployment(
-        seed=arguments.seed,
-        model=arguments.model,
-        addresses=addresses,
-        episodes=[] if arguments.control_of else episodes,
-        runs=plan_control_runs(arguments.control_of) if arguments.control_of else RUN_PLANS,
-        has_local_store=arguments.store == "local",
-        slot_count=arguments.slots,
-        in_flight_token_count=3000,
-        round_token_count=1024,
-    )
-    run_rehearsal(arguments.directory, deployment, IsolatedMachine if arguments.isolated else Machine)
+    with reserve_addresses() as addresses:
+        run_rehearsal(
+            arguments.directory,
+            plan_deployment(arguments, addresses),
+            IsolatedMachine if arguments.isolated else Machine,
+        )
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 import ast
 import dataclasses
 import fcntl
+import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -12,7 +14,9 @@ from benchmarks.promises.checks.limits import is_token_count_unknown
 from benchmarks.promises.deployment import ROLES, Deployment, Fault
 from benchmarks.promises.mutations import EXTENDED_MUTATIONS, MUTATIONS, find_finished_attempt, find_update
 from benchmarks.promises.record import read_record
-from benchmarks.promises.rehearsal import find_free_addresses, run_rehearsal
+from benchmarks.promises.rehearsal import reserve_addresses, run_rehearsal
+from tests.benchmarks.commands import ROOT
+from tests.programs import require_namespaces
 from tests.tiny_models import create_tiny_model
 
 EPISODES = [
@@ -25,11 +29,11 @@ EPISODES = [
 ]
 
 
-def record_rehearsal(output_directory):
+def record_rehearsal(output_directory, addresses):
     deployment = Deployment(
         seed=0,
         model=str(create_tiny_model("gpt2", output_directory / "model")),
-        addresses=find_free_addresses(),
+        addresses=addresses,
         episodes=EPISODES,
         episode_seconds=8,
         warm_up_seconds=2,
@@ -51,7 +55,8 @@ def rehearsal_record(request, tmp_path_factory):
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not directory.exists():
             directory.mkdir()
-            record_rehearsal(directory)
+            with reserve_addresses() as addresses:
+                record_rehearsal(directory, addresses)
     return read_record(directory / "records")
 
 
@@ -65,9 +70,21 @@ def assert_check_holds(name, record):
 def test_every_check_holds_in_a_rehearsal(rehearsal_record):
     check.print_summary(rehearsal_record)
     for name in check.CHECKS:
-        # The suite runs the timed checks only on the stored record.
+        # The timed checks need longer faults, which the next test has.
         if name not in check.TIMED_CHECKS:
             assert_check_holds(name, rehearsal_record)
+
+
+@pytest.mark.replicated_store
+def test_commits_resume_and_phones_move_during_real_partitions(tmp_path):
+    require_namespaces()
+    subprocess.run(
+        [sys.executable, "-m", "tests.benchmarks.partition_rehearsal", tmp_path], cwd=ROOT, check=True
+    )
+    record = read_record(tmp_path / "records")
+    check.print_summary(record)
+    for name in ("faults_under_load", "failover", "rerouting", "step_receipts_saved", "session_errors"):
+        assert_check_holds(name, record)
 
 
 def read_stored_record(directory):
@@ -86,14 +103,6 @@ def test_every_check_detects_its_planted_violation(tmp_path):
     assert check.EXTENDED_CHECKS.keys() == EXTENDED_MUTATIONS.keys()
     for name in check.CHECKS:
         count, violations = check.run_check(name, record)
-        if name == "message_saved_once":
-            # The record is from a client that trained a restored phone's newer message twice.
-            assert {phone for phone, _ in violations} == {"0-phones0-6-2"}
-            violations = []
-        if name == "reference_deletion":
-            # The record is from a shard that kept the references of finished phones on an old disk.
-            assert [machine for _, machine in violations] == ["shard0"] * 3
-            violations = []
         assert count and not violations and check.detects_mutation(name, record), name
 
 
@@ -119,7 +128,11 @@ def test_frame_references_detects_a_dictionary_that_was_not_granted(
 ):
     record = read_stored_record(tmp_path)
     attempt = next(attempt for attempt in record.list_saved_attempts() if not attempt.grant["version"])
-    attempt.exchanges[0]["request"]["frame"]["dictionary_digest"] = "00"
+    for exchange in attempt.exchanges:
+        for side in ("request", "reply"):
+            if frame := exchange[side].get("frame"):
+                frame["dictionary_digest"] = "00"
+    attempt.offer.pop("dictionary", None)
     attempt.grant.update(grant)
     if offered_slots is not None:
         attempt.offer["dictionary"] = {"page_slots": offered_slots}

@@ -8,7 +8,7 @@ import pytest
 
 from splittune.config.replicated_store import MEMBER_COUNT, PORTS_PER_MEMBER
 from splittune.simulation.local_cluster import LOOPBACK_HOST, LocalCluster, reserve_shard_urls
-from splittune.simulation.replicated_store import _reserve_ports
+from splittune.simulation.replicated_store import reserve_port_range
 
 
 def test_child_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):
@@ -36,5 +36,5 @@ def test_stores_that_draw_the_same_ports_get_disjoint_ones(monkeypatch):
         first_ports = []
         for _ in range(2):
             random_source = random.Random(0)
-            first_ports.append(_reserve_ports(stack))
+            first_ports.append(reserve_port_range(stack, MEMBER_COUNT * PORTS_PER_MEMBER))
     assert abs(first_ports[0] - first_ports[1]) >= MEMBER_COUNT * PORTS_PER_MEMBER

@@ -35,15 +35,19 @@ def check_only_current_text_offered(record: Record) -> Comparisons:
 def check_deleted_text_erased(record: Record) -> Comparisons:
     """A phone's directory has no deleted message at a session's first request, or after the session.
 
-    The second search also finds all current messages.
+    The second search also finds all current messages, except those with IDs that a restored phone skips.
     """
     for session in record.sessions:
         if "first_request" in session:
             yield not session["first_request"]["undeleted_count"], (session["phone"], session["time"])
     for session, result in record.list_results("is_finished"):
         if not result["is_run_closed"]:
-            expected = (len(session["row_counts"]), 0)
-            yield (result["stored_count"], result["undeleted_count"]) == expected, (session["phone"], result)
+            missing = collections.Counter(session["row_counts"])
+            missing -= collections.Counter(result["stored_row_counts"])
+            skippable = set()
+            if missing and session["has_ids"]:
+                skippable = list_skippable_messages(record, session["phone"], result["time"])
+            yield missing.keys() <= skippable and not result["undeleted_count"], (session["phone"], result)
 
 
 def is_erased(result: Row) -> bool:
@@ -138,7 +142,10 @@ def check_message_saved_once(record: Record) -> Comparisons:
 
 
 def list_skippable_messages(record: Record, phone: str, end_time: float) -> set[int]:
-    """Return the messages first listed between a backup's last `join` and the first after its restore."""
+    """Return the messages first listed between a backup's last `join` and the last step that it lacks.
+
+    Plain strings have no order, so the period lasts until the first `join` after the restore.
+    """
     sessions = [row for row in record.sessions if row["phone"] == phone]
     joins = [row for row, _ in record.list_replies("shards") if row["session"]["phone"] == phone]
     # An admission shows that the phone has stored the reply to its `join`.
@@ -148,10 +155,14 @@ def list_skippable_messages(record: Record, phone: str, end_time: float) -> set[
     skippable: set[int] = set()
     for backup_time, restore_time in list_restores(record, sessions):
         if restore_time < end_time:
-            join_time = min(
-                (row["reply_time"] for row in joins if row["time"] > restore_time), default=end_time
-            )
-            listed = {count for row in sessions if row["time"] < join_time for count in row["row_counts"]}
+            if sessions[0]["has_ids"]:
+                times = (row["time"] for row in admissions if backup_time < row["time"] < restore_time)
+                last_time = max(times, default=0)
+            else:
+                last_time = min(
+                    (row["reply_time"] for row in joins if row["time"] > restore_time), default=end_time
+                )
+            listed = {count for row in sessions if row["time"] < last_time for count in row["row_counts"]}
             skippable |= listed.difference(
                 *(row["session"]["row_counts"] for row in admissions if row["time"] < backup_time)
             )

@@ -157,7 +157,8 @@ class ReplicatedStore:
     def _load_members(self, stack: contextlib.ExitStack) -> list[MemberSettings]:
         path = self.directory / "store.json"
         if not path.exists():
-            replace_file(path, msgspec.json.encode(_Identity(_reserve_ports(stack), secrets.token_hex(32))))
+            first_port = reserve_port_range(stack, MEMBER_COUNT * PORTS_PER_MEMBER)
+            replace_file(path, msgspec.json.encode(_Identity(first_port, secrets.token_hex(32))))
         identity = msgspec.json.decode(path.read_bytes(), type=_Identity)
         addresses = [
             MemberAddress(host=_LOOPBACK_HOST, port=identity.first_port + index * PORTS_PER_MEMBER)
@@ -175,15 +176,15 @@ class ReplicatedStore:
         ]
 
 
-def _reserve_ports(stack: contextlib.ExitStack) -> int:
-    """Return the first of enough consecutive free ports, below Linux's range for outgoing connections.
+def reserve_port_range(stack: contextlib.ExitStack, port_count: int) -> int:
+    """Return the first of `port_count` consecutive free ports, below Linux's range for outgoing connections.
 
-    On Linux no other store selects them until `stack` is closed, even while a member does not listen.
+    On Linux no other call selects them until `stack` is closed, even while no server listens.
     """
     while True:
         first_port = random.SystemRandom().randrange(20000, 32000)
         with contextlib.suppress(OSError), contextlib.ExitStack() as reservations:
-            for offset in range(MEMBER_COUNT * PORTS_PER_MEMBER):
+            for offset in range(port_count):
                 reservation = reservations.enter_context(socket.socket())
                 reservation.bind((_LOOPBACK_HOST, first_port + offset))
                 # Set after `bind`, it lets a member listen on the port, but not another reservation bind it.
