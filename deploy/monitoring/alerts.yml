@@ -40,6 +40,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The store has lost an object that the run needs, and the run has stopped."}
+      - alert: SplittuneDeletionsFail
+        expr: sum(increase(splittune_aggregator_failed_deletions_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The store does not delete obsolete objects, such as sums of gradients."}
       - alert: SplittuneLeaderChanges
         expr: sum(increase(splittune_aggregator_elections_won_total[15m])) > 5
         labels: {severity: warning}

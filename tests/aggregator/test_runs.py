@@ -109,13 +109,15 @@ def test_servers_drop_an_archived_run_and_an_operator_still_reads_it(access, led
     run_with_servers(access, scenario)
 
 
-@pytest.mark.parametrize("failing_stage", ["load", "round"])
+@pytest.mark.parametrize("failing_stage", ["load", "permission", "round"])
 def test_run_whose_rounds_fail_leaves_the_others_alone(access, ledger, failing_stage):
     def load_run(header):
         if b"failing" not in header.manifest:
             return bind_committers(TRAINING, OPTIMIZERS, quantize)
         if failing_stage == "load":
             raise ModelError("the checkpoint is missing")
+        if failing_stage == "permission":
+            raise PermissionError(13, "Permission denied")
         return bind_committers(TRAINING, dict.fromkeys(Stream), quantize)
 
     async def scenario(servers):
@@ -126,6 +128,18 @@ def test_run_whose_rounds_fail_leaves_the_others_alone(access, ledger, failing_s
         await wait_for_condition(lambda: leader.collect_metrics()[f"run_failed@{b'failing'.hex()}"])
         await train_round(servers, RUN_ID)
         assert leader.leadership and leader.collect_metrics()["elections_won_total"] == 1
+
+    run_with_servers(access, scenario, 0)
+
+
+def test_run_without_updates_is_sealed_although_its_model_does_not_load(access, ledger):
+    def load_run(header):
+        raise ModelError("the checkpoint is missing")
+
+    async def scenario(servers):
+        await servers.start_aggregators(load_run=load_run)
+        await asyncio.to_thread(ledger.set_run_state, RunState.DRAINING)
+        await asyncio.to_thread(wait_until, lambda: ledger.read_status().state is RunState.SEALED)
 
     run_with_servers(access, scenario, 0)
 

@@ -2,23 +2,33 @@
 
 import asyncio
 import contextlib
+import dataclasses
 
 import pytest
 
 from splittune.commitlog.follower import LogFollower
 from splittune.config.store_url import get_store_directory
-from splittune.errors import RefusalCode, RefusalError
+from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
 from splittune.ledger.client import Ledger
+from splittune.ledger.operations import lifecycle
 from splittune.ledger.records import RunState
 from splittune.protocol.aggregation import ShardReport
 from splittune.rpc.commands import open_command_ledger
 from splittune.rpc.watermark import Watermark
+from splittune.run.store_copies import back_up_run
 from splittune.shard.api.deployment_service import DeploymentService
 from splittune.shard.deployment_tracker import DeploymentTracker
 from tests.aggregator.local_servers import create_access, run_with_servers, wait_for_condition
 from tests.aggregator.test_server import build_steps_submission, count_damage_reports, read_status
 from tests.cluster_harness import list_files
-from tests.ledger.fixtures import RUN_ID, copy_store, delete_partial_packs
+from tests.ledger.fixtures import (
+    RUN_ID,
+    add_small_run,
+    build_receipt,
+    copy_store,
+    delete_partial_packs,
+    seal_small_run,
+)
 
 
 @pytest.fixture
@@ -316,3 +326,56 @@ def test_shard_repeats_an_old_copys_revocations_in_the_intact_store(access, tmp_
         assert await servers.store.call_ledger(Ledger.is_phone_revoked, b"phone-0")
 
     run_with_servers(access, scenario)
+
+
+def test_deletion_of_a_run_with_a_lost_blob_never_blocks_another_run(access):
+    def delete_and_read_view(state):
+        state.lost_names.add(state.runs[RUN_ID].list_blob_names()[0])
+        lifecycle.delete_run(state.runs[RUN_ID])
+        return lifecycle.read_view(state.runs[b"intact"])
+
+    with open_command_ledger(access) as ledger:
+        add_small_run(ledger, b"intact")
+        seal_small_run(ledger)
+        view = ledger.connection.run_coroutine(ledger.connection.node.call(delete_and_read_view))
+    assert view.run_state is RunState.OPEN
+
+
+def test_only_aggregator_fills_the_gap_that_it_leaves_in_a_backup(access, tmp_path, monkeypatch):
+    """Its scrubber would also do so, if it came before the leader's next commit."""
+    monkeypatch.setattr("splittune.commitlog.scrubber.Scrubber.run", lambda _: asyncio.Event().wait())
+    directory = get_store_directory(access.store.url)
+
+    async def scenario(servers):
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        backup = dataclasses.replace(access.store, url=f"file:{tmp_path}/backup")
+        await asyncio.to_thread(back_up_run, access, backup)
+        for index in range(4):
+            await servers.store.call_ledger(Ledger.announce_next_run, str(index))
+        directory.rename(tmp_path / "lost")
+        (tmp_path / "backup").rename(directory)
+        (server,) = servers.tasks
+        await wait_for_condition(lambda: server.collect_metrics()["elections_won_total"] == 2)
+        assert await servers.aggregators.commit_submission(build_steps_submission([1])) == [build_receipt()]
+
+    run_with_servers(access, scenario, optimizers={})
+    with open_command_ledger(access) as ledger:
+        assert ledger.read_status().update_count == 2
+
+
+def test_deletions_that_fail_are_logged_once_and_counted(access, monkeypatch, caplog):
+    async def refuse_deletion(*arguments):
+        raise StoreUnavailableError("NotImplemented")
+
+    async def scenario(servers):
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        server = servers.get_leader()
+        await wait_for_condition(lambda: not server._node.leader.is_collection_restricted)
+        monkeypatch.setattr("splittune.objects.directory.DirectoryStore.delete_objects", refuse_deletion)
+        await server._node.write_blobs([b"garbage"])
+        for _ in range(2):
+            assert not await server._node.leader.collect_garbage(immediately=True)
+        assert server.collect_metrics()["failed_deletions_total"] >= 2
+
+    run_with_servers(access, scenario)
+    assert caplog.text.count("NotImplemented") == 1

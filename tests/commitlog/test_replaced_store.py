@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from splittune.commitlog import LogFollower, create_log, read_blob, write_blob
+from splittune.commitlog.claiming import claim_epoch
 from splittune.commitlog.format import format_claim_name
 from splittune.commitlog.restart import fence_lost_epochs
 from splittune.errors import LedgerRollbackError, SplittuneError, StoreUnavailableError
@@ -360,3 +361,31 @@ async def test_recovery_records_the_missing_blobs_of_rewritten_entries(
     # An aggregator would replace a claimant that searches many blobs before its first entry.
     later_names = requests[requests.index(PREFIX + format_claim_name(leader.position.epoch)) :]
     assert any("blobs/" in name for name in later_names) == is_scrubbed_during_claim
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@on_virtual_clock
+async def test_commits_survive_the_loss_of_a_claim_before_its_first_entry(replica_count, monkeypatch):
+    network, state = Network(replica_count), RecordList()
+
+    async def claim_and_lose_epoch(stores, *arguments):
+        result = await claim_epoch(stores, *arguments)
+        for replica in network.replicas:
+            replica.disk.files.pop(PREFIX + format_claim_name(result[0]), None)
+            replica.restart()
+        await commit_blobs(leader, state, 2)
+        return result
+
+    # The first leader does not list the log while the claim exists.
+    monkeypatch.setattr("splittune.commitlog.leader.IDLE_CHECK_INTERVAL_SECONDS", 3600)
+    async with create_log(network.connect()) as creator:
+        pass
+    leader = await LogFollower(creator.stores).claim("", None)
+    await asyncio.sleep(1)
+    monkeypatch.setattr("splittune.commitlog.follower.claim_epoch", claim_and_lose_epoch)
+    with pytest.raises(LedgerRollbackError):
+        await LogFollower(network.connect()).claim("", None)
+    await leader.close()
+    loaded = RecordList()
+    await LogFollower(network.connect(), loaded).catch_up()
+    assert len(loaded.records) == 2 and loaded.records == state.records

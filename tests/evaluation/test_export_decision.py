@@ -82,3 +82,9 @@ def test_export_waits_if_few_phones_compared_the_final_candidate_with_an_earlier
         for candidate_index, loss in ((0, 4.0), (2, 3.05), (3, 3.05)):
             ledger.save_evaluation_report(create_report(phone_index, candidate_index, loss, b"new text"))
     assert select_version(ledger, EvaluationSettings()).awaits_evaluation
+
+
+def test_archived_run_awaits_no_evaluation(ledger):
+    save_losses(ledger, [[4.0] * 21, [3.0] * 21, *[create_noisy_regression(11)[:11]] * 2])
+    ledger.archive_run()
+    assert not select_version(ledger, EvaluationSettings()).awaits_evaluation

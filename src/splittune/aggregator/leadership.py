@@ -33,6 +33,8 @@ from splittune.protocol.aggregation import AggregatorContact, AggregatorRenewal,
 from splittune.rpc.watermark import LedgerPosition, Watermark
 
 TICK_SECONDS = 0.25
+MAX_RENEWAL_GAP_SECONDS = 1.5
+"""A shard renews its lease more often than this."""
 LEASE_KEY_PREFIX = "lease/"
 
 logger = logging.getLogger(__name__)
@@ -48,7 +50,10 @@ class Leadership:
         lease_seconds: float,
         watermark: Watermark,
         list_served_runs: Callable[[], Mapping[bytes, ServedRun]],
+        has_rival: bool,
     ) -> None:
+        """`has_rival` is set if another aggregator has deposed this one, and may be unable to reach it."""
+        self._has_rival = has_rival
         self.contact_time = time.monotonic()
         """When the store last confirmed this leader."""
         self.fleet = Fleet(lease_seconds, time.monotonic())
@@ -81,13 +86,16 @@ class Leadership:
         return any(run.has_lost_object for run in list(self._runs))
 
     async def run(self, stall_timeout_seconds: float) -> None:
-        """Raise once this process no longer leads, and its threads have ended.
+        """Raise once this process no longer leads, and its threads have ended or hang.
 
         If its rounds stall for `stall_timeout_seconds`, it leaves the log to another aggregator.
         """
         try:
             await run_until_first_ends(
-                self._node.run_leader(), self._tick_periodically(), self._watch_runs(stall_timeout_seconds)
+                self._node.run_leader(),
+                self._tick_periodically(),
+                self._watch_runs(stall_timeout_seconds),
+                self._write_heartbeats(),
             )
         finally:
             for task in self._runs.values():
@@ -217,9 +225,9 @@ class Leadership:
         committers = run.served.committers
         await run.wait_for_threads()
         del self._runs[run]
-        self.max_stall_seconds = max(
-            [self.max_stall_seconds, *(item.max_stall_seconds for item in committers)]
-        )
+        for item in committers:
+            stall_seconds = max(item.max_stall_seconds, time.monotonic() - item.progress_time)
+            self.max_stall_seconds = max(self.max_stall_seconds, stall_seconds)
 
     async def _tick_periodically(self) -> NoReturn:
         while True:
@@ -234,6 +242,18 @@ class Leadership:
             except StoreUnavailableError:
                 pass
             await asyncio.sleep(TICK_SECONDS)
+
+    async def _write_heartbeats(self) -> None:
+        """A follower that cannot reach this leader deposes it unless the log grows."""
+        leader, index = self._node.leader, -1
+        while leader and self._has_rival:
+            is_alone = len(self.fleet.list_aggregators()) == 1
+            is_reached = self.fleet.get_shard_silence_seconds() < MAX_RENEWAL_GAP_SECONDS
+            if is_alone and is_reached and leader.position.index == index:
+                leader.submit_empty_entry()
+            index = leader.position.index
+            await asyncio.sleep(TICK_SECONDS)
+        await asyncio.Future()
 
     def _expire_leases(self, state: LedgerState) -> None:
         self.fleet.renew_aggregator(self._contact, time.monotonic())

@@ -6,7 +6,7 @@ import logging
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import msgspec
 
@@ -15,6 +15,7 @@ from splittune.aggregator.served_run import ServedRun
 from splittune.errors import ObjectLostError, RunNotFoundError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations import deployment
+from splittune.ledger.operations.lifecycle import seal_run
 from splittune.ledger.records import AdapterVersion, RunState, ShardLease, Stream
 from splittune.ledger.run_state import RunLedger
 from splittune.ledger.state import LedgerState
@@ -22,6 +23,8 @@ from splittune.ledger.vectors import DamagedWeightsError
 
 RETRY_SECONDS = 0.25
 FAILURE_RETRY_SECONDS = 30.0
+THREAD_TIMEOUT_SECONDS = 5.0
+THREAD_POLL_SECONDS = 0.01
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +43,7 @@ class RunLeadership:
             msgspec.msgpack.decode(saved, type=SavedHints) if saved else None, time.time()
         )
         self._executor = ThreadPoolExecutor(len(Stream), "rounds")
+        self._futures: list[Future[None]] = []
 
     @property
     def has_lost_object(self) -> bool:
@@ -61,11 +65,18 @@ class RunLeadership:
                     self.served.has_failed = False
 
     async def wait_for_threads(self) -> None:
-        await asyncio.to_thread(self._executor.shutdown)
+        """A thread that hangs is abandoned. The ledger refuses its round if that is out of date."""
+        self._executor.shutdown(wait=False)
+        deadline = time.monotonic() + THREAD_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and not all(future.done() for future in self._futures):
+            await asyncio.sleep(THREAD_POLL_SECONDS)
         self.served.remove_committers()
 
     def record_contact(self, state: LedgerState) -> None:
         """Call it whenever the store has confirmed the leader."""
+        if self.served.has_failed:
+            # No committer does it, and only a run that has ended can be deleted.
+            seal_run(self._state)
         lifecycle = self._state.run.lifecycle
         if lifecycle.state is RunState.HALTED and not self._has_logged_halt:
             logger.error("ledger_rollback: %s (run %s)", lifecycle.halt_reason, self._ledger.run_id.hex())
@@ -108,9 +119,8 @@ class RunLeadership:
         )
         stop = threading.Event()
         try:
-            await asyncio.gather(
-                *(loop.run_in_executor(self._executor, item.run, stop) for item in served.committers)
-            )
+            self._futures = [self._executor.submit(item.run, stop) for item in served.committers]
+            await asyncio.gather(*map(asyncio.wrap_future, self._futures))
         finally:
             stop.set()
         # The run has ended, or has no committers.

@@ -90,8 +90,10 @@ class ServedRun:
             try:
                 self.create_committers.set_result(await asyncio.to_thread(load_run, header))
                 self.has_failed = False
-            except (SplittuneError, ValueError) as error:
-                logger.error("cannot compute the rounds of run %s: %s", self.run_id.hex(), error)
+            except Exception as error:
+                is_bug = not isinstance(error, SplittuneError | ValueError | OSError)
+                message = "cannot compute the rounds of run %s: %s"
+                logger.error(message, self.run_id.hex(), error, exc_info=is_bug)
                 self.has_failed = True
                 await asyncio.sleep(LOAD_RETRY_SECONDS)
         await asyncio.Future()

@@ -15,6 +15,8 @@ from splittune.aggregator.following import Following
 from splittune.aggregator.leadership import Leadership
 from splittune.aggregator.resumption import Resumption
 from splittune.aggregator.served_run import LoadRun, ServedRun
+from splittune.commitlog.chain import Chain
+from splittune.commitlog.restart import fill_gap
 from splittune.errors import (
     HistoryChangedError,
     LedgerRollbackError,
@@ -103,6 +105,8 @@ class AggregatorServer:
         self._resumption = Resumption(self._stores, watermark)
         self._loss: Exception | None = None
         """Why the log cannot be loaded, if it is missing or damaged."""
+        self._rolled_back_chain: Chain | None = None
+        """What this process had committed when it found the store replaced, until the log loads again."""
         self._stall_timeout_seconds = MIN_STALL_TIMEOUT_SECONDS
         self._election_count = 0
 
@@ -128,6 +132,7 @@ class AggregatorServer:
             **metrics,
             "demand_phones": leadership.fleet.count_phones() if leadership else 0,
             "elections_won_total": self._election_count,
+            "failed_deletions_total": leader.failed_deletion_count if (leader := self._node.leader) else 0,
             "is_standby": float(leadership is None),
             "store_contact": float(self.has_store_contact()),
             "store_damaged": float(self._loss is not None or has_lost_object),
@@ -165,11 +170,11 @@ class AggregatorServer:
         while True:
             try:
                 await self._node.catch_up()
-                self._loss, last_failure = None, ""
+                self._loss, self._rolled_back_chain, last_failure = None, None, ""
                 await self._following.wait_for_failure(self._node, contact)
-                address = aggregation.encode_address(contact)
-                await self._node.claim_leadership(address, self._node.follower.tip.epoch)
-                await self._lead(contact)
+                address, tip = aggregation.encode_address(contact), self._node.follower.tip
+                await self._node.claim_leadership(address, tip.epoch)
+                await self._lead(contact, bool(self._election_count) and tip.address not in ("", address))
             except NotLeaderError as error:
                 logger.info("the aggregator follows: %s", error)
                 continue
@@ -184,21 +189,28 @@ class AggregatorServer:
                     self._connection.node = self._create_node()
                     self._drop_runs(set(self._runs))
                 elif is_loss:
+                    with contextlib.suppress(StoreUnavailableError, LedgerRollbackError):
+                        if chain := self._rolled_back_chain:
+                            await fill_gap(self._stores, chain)
+                            self._rolled_back_chain = None
                     with contextlib.suppress(StoreUnavailableError):
                         if await self._node.follower.is_behind_snapshot():
                             self._connection.node = self._create_node()
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _lead(self, contact: AggregatorContact) -> None:
-        node = self._node
+    async def _lead(self, contact: AggregatorContact, has_rival: bool) -> None:
+        node, leader = self._node, self._node.leader
         lease_seconds = self._access.store.lease_seconds
-        leadership = Leadership(node, contact, lease_seconds, self._watermark, self._update_runs)
+        leadership = Leadership(node, contact, lease_seconds, self._watermark, self._update_runs, has_rival)
         logger.info("the aggregator leads from entry %d", node.position.index)
         self._election_count += 1
         self.leadership = leadership
         self._is_leading.set()
         try:
             await leadership.run(self._stall_timeout_seconds)
+        except LedgerRollbackError:
+            self._rolled_back_chain = leader.chain if leader else None
+            raise
         finally:
             self.leadership = None
             self._is_leading.clear()

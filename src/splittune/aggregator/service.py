@@ -153,7 +153,8 @@ class Aggregator:
         pace = RoundPace(self._clock())
         has_failed = False
         while not self._has_run_ended and not stop.is_set():
-            self._record_progress()
+            if not has_failed or self.has_lost_object:
+                self._record_progress()
             self._has_new_groups.clear()
             version_numbers = dict(self._version_numbers)
             try:
@@ -168,7 +169,10 @@ class Aggregator:
                 has_failed = True
                 self._metrics["store_errors_total"] += 1
                 self._advance_idle_clock(is_suspended=True)
-                stop.wait(RETRY_SECONDS * random.uniform(0.5, 1.5))
+                # Only the attempts count as a stall. One that fails at once would do so on any aggregator.
+                delay_seconds = RETRY_SECONDS * random.uniform(0.5, 1.5)
+                self.progress_time += delay_seconds
+                stop.wait(delay_seconds)
                 continue
             has_failed = self.has_lost_object = False
             if self._version_numbers != version_numbers:

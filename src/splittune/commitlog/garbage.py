@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+import math
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -31,11 +33,18 @@ if TYPE_CHECKING:
 
 PACKING_INTERVAL_SECONDS = 0.5
 
+WARNING_INTERVAL_SECONDS = 600.0
+
+logger = logging.getLogger(__name__)
+
 Inventory = dict[Member, set[str]]
 
 
 class GarbageCollector:
     def __init__(self, leader: "LogLeader") -> None:
+        self.failed_deletion_count = 0
+        """Of objects, each once for every attempt."""
+        self._warning_time = -math.inf
         self._leader = leader
         self._stores = leader.stores
         self._chain = leader.chain
@@ -142,11 +151,20 @@ class GarbageCollector:
                 if names := inventory[member] & garbage_names:
                     for required_name in sorted(required_names):
                         await member.delete_objects(names, required_name)
-            except StoreUnavailableError:
+            except StoreUnavailableError as error:
+                self._record_failed_deletion(len(names), error)
                 return False
             return True
 
         return all(await asyncio.gather(*map(delete_from_member, inventory)))
+
+    def _record_failed_deletion(self, object_count: int, error: StoreUnavailableError) -> None:
+        self.failed_deletion_count += object_count
+        if (now := asyncio.get_running_loop().time()) > self._warning_time + WARNING_INTERVAL_SECONDS:
+            self._warning_time = now
+            logger.warning(
+                "the store keeps %d obsolete objects, such as gradient sums: %s", object_count, error
+            )
 
 
 async def _list_inventory(stores: StoreSet, prefix: str) -> Inventory:

@@ -88,6 +88,10 @@ class LogLeader(ChainReader):
         return is_due and not (self._snapshot_lock.locked() or self.chain.has_packing_backlog)
 
     @property
+    def failed_deletion_count(self) -> int:
+        return self._collector.failed_deletion_count
+
+    @property
     def blob_floor_index(self) -> int:
         """The committed floor."""
         return self._head.entry.blob_floor_index
@@ -125,9 +129,12 @@ class LogLeader(ChainReader):
         batch.header_changes |= header_changes
         self._has_work.set()
 
+    def submit_empty_entry(self) -> None:
+        self.submit_changes(blob_floor_index=self._submitted_blob_floor_index)
+
     async def raise_blob_floor(self, index: int) -> None:
         self._submitted_blob_floor_index = max(self._submitted_blob_floor_index, index)
-        self.submit_changes(blob_floor_index=self._submitted_blob_floor_index)
+        self.submit_empty_entry()
         await self.commit()
 
     def check_blob(self, name: str) -> None:

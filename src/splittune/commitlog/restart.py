@@ -79,6 +79,16 @@ async def restart_log(
     return LogLeader(stores, follower.chain, first, None)
 
 
+async def fill_gap(stores: StoreSet, chain: Chain) -> None:
+    """Write again the entries that a leader's store has lost, and record which of their blobs are lost too.
+
+    `chain` is that of the leader, which left a gap when it wrote its last entry into an older copy.
+    """
+    follower = LogFollower(stores)
+    follower.chain = chain.copy()
+    await (await follower.claim("", None)).close()
+
+
 async def resume_history(
     stores: StoreSet, state_machine: StateMachine, watermarks: Collection[LogPosition]
 ) -> LogLeader | None:

@@ -223,16 +223,6 @@ class LedgerReader:
         """Return the rounds that applied updates: all but round 0."""
         return list(self.iterate_rounds(stream, 1))
 
-    def list_lost_segments(self) -> list[str]:
-        """Read every blob of archived histories, and return the names of the lost ones."""
-        lost_names = set()
-        for name in self.call(phones.list_segments):
-            try:
-                self._read_blob(name)
-            except ObjectLostError:
-                lost_names.add(name)
-        return sorted(lost_names.intersection(self.call(phones.list_segments)))
-
     def iterate_phone_rows(self) -> Iterator[PhoneRows]:
         """Read the log since the run's start, and yield the updates of each phone, all as of one position."""
         records = self.connection.iterate_records(self.call(lifecycle.read_first_log_index))

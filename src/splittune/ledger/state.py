@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from splittune.commitlog.format import PACK_PREFIX
 from splittune.errors import ConfigurationError, RunNotFoundError
 from splittune.ledger import events, format_5
 from splittune.ledger.deployment_state import DeploymentState, DeploymentSummary
@@ -66,9 +67,7 @@ class LedgerState:
         return found
 
     def list_lost_log_objects(self) -> set[str]:
-        """Return the lost objects that belong to no run and no file: those with the log's entries."""
-        names = (name for run in self.runs.values() for name in run.list_blob_names())
-        return self.lost_names.difference(names, self.deployment.summary.file_parts.values())
+        return {name for name in self.lost_names if name.startswith(PACK_PREFIX)}
 
     def add_blobs(self, *names: str) -> None:
         """Keep blobs from garbage collection. It may raise, so it must precede the operation's events."""

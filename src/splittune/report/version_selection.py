@@ -79,6 +79,8 @@ def select_version(
     awaits_evaluation = (
         request == "best"
         and status.state is RunState.SEALED
+        # No shard takes reports for it.
+        and not status.is_archived
         and federated.latest is not None
         and not federated.is_export_decided(
             federated.find_result(status.version_number, status.phone_stream.version_number),

@@ -11,6 +11,7 @@ from typing import Any
 
 from splittune.commitlog import StoreSet, read_blob, read_tip
 from splittune.errors import (
+    ConfigurationError,
     LedgerRollbackError,
     LogNotFoundError,
     ObjectLostError,
@@ -215,6 +216,11 @@ class LeaderClient:
                             await verify_leader(self.transport, stores, contact)
                         return contact
                 except (StoreUnavailableError, LedgerRollbackError, LogNotFoundError) as error:
+                    self._record_failure(error)
+                except ConfigurationError as error:
+                    # To a store that was just opened, a loss of durability looks like a wrong setting.
+                    if self.leader is None:
+                        raise
                     self._record_failure(error)
                 except TimeoutError:
                     pass

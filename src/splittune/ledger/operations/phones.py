@@ -201,9 +201,3 @@ def read_traffic(state: RunLedger) -> list[PhoneTraffic]:
         for _, phone in state.phones.phones.items()
         if phone.traffic
     ]
-
-
-@scan
-def list_segments(state: RunLedger) -> list[str]:
-    """Return the names of the blobs that hold archived histories."""
-    return [segment.blob_name for segment in state.run.phones.segments.values()]

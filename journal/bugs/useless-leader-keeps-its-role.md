@@ -1,0 +1,18 @@
+# A leader that committed no rounds kept its role, and one that worked lost it
+
+Found by a model's review of 72c04c1f.
+
+| How it showed | Cause | Fix | Cost |
+| --- | --- | --- | --- |
+| A leader whose uploads all timed out never resigned | Each failed attempt counted as progress | The failed attempts' time adds up to the stall. The pauses between them do not, since a full disk fails at once on every aggregator. | A leader with a follower also resigns once the whole store has hung for 10 s |
+| A leader that resigned over a hung round never followed again | It waited for that thread without a limit | It abandons the thread after 5 s. The ledger refuses an outdated round. | The thread stays |
+| Two idle aggregators that reached the store, but not each other, took turns every 2 to 3 s. With a dead shard, no step was admitted. | Only a reply or a new entry showed a follower that the leader worked | A leader that another has deposed before writes an empty entry twice a second, while shards reach it and no follower does | Those entries, until a follower returns |
+| All shards exited if the leader failed while PostgreSQL had no synchronous standby | Each search opens the store anew, and a new connection takes that for a wrong setting | It is an outage once the client has had a leader | |
+
+Heartbeats from every leader lost: they would cost an idle bucket 170,000 writes a day, and protect a leader that no shard reaches. They would also have halted every backup, before [watermarks ignored such entries](watermark-halts-intact-store.md).
+
+## Open
+
+If the leader and a shard die together, the new leader grants no share until that shard's restarted lease expires, which takes 5 s. A shorter inherited lease would expire the living shards of a large fleet while they reconnect. It was not tried.
+
+Tests: `tests/aggregator/test_useless_leader.py`, with an expected failure for the open case.

@@ -1,0 +1,93 @@
+"""A leader that commits no rounds gives way, and one that serves the shards stays."""
+
+import asyncio
+import dataclasses
+import threading
+from unittest import mock
+
+import pytest
+
+from splittune.aggregator.fleet import Fleet
+from splittune.aggregator.service import Aggregator
+from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.protocol.aggregation import RunReport, ShardReport
+from tests.aggregator.local_servers import LEASE, create_access, run_with_servers, wait_for_condition
+from tests.aggregator.test_isolated_leader import hold_lease
+from tests.aggregator.test_runs import commit_steps
+from tests.ledger.fixtures import RUN_ID
+
+
+@pytest.fixture
+def access(tmp_path):
+    return create_access(tmp_path)
+
+
+@pytest.mark.parametrize("fault", ["timeouts", "hang"])
+def test_leader_whose_round_does_not_commit_becomes_a_follower(access, monkeypatch, fault):
+    monkeypatch.setattr("splittune.aggregator.server.MIN_STALL_TIMEOUT_SECONDS", 2.0)
+    commit_round, is_released = Aggregator._commit_round, threading.Event()
+
+    async def scenario(servers):
+        faulty = servers.get_leader()
+
+        def fail_on_first_leader(aggregator, *arguments):
+            if aggregator._ledger.connection.node is not faulty._node:
+                return commit_round(aggregator, *arguments)
+            is_released.wait(0.5 if fault == "timeouts" else None)
+            raise StoreUnavailableError("the upload has timed out")
+
+        monkeypatch.setattr(Aggregator, "_commit_round", fail_on_first_leader)
+        try:
+            await commit_steps(servers, RUN_ID)
+            await wait_for_condition(lambda: faulty.leadership is None and faulty._node.has_state)
+        finally:
+            is_released.set()
+
+    run_with_servers(access, scenario, 2)
+
+
+def test_search_for_a_leader_outlasts_a_store_that_has_lost_its_durability(access, monkeypatch):
+    async def scenario(servers):
+        await servers.stop_all_aggregators()
+        read_tip = mock.AsyncMock(side_effect=ConfigurationError("the store has fsync = off"))
+        with mock.patch("splittune.rpc.leader.read_tip", read_tip):
+            renewal = asyncio.create_task(servers.renew_lease())
+            await wait_for_condition(lambda: read_tip.call_count > 1 or renewal.done())
+        servers.launch_aggregator()
+        assert (await renewal).lease_number
+
+    run_with_servers(access, scenario)
+
+
+def test_idle_leader_that_its_follower_cannot_reach_keeps_extending_the_log(access, monkeypatch):
+    """A follower deposes no leader whose log grows."""
+    monkeypatch.setattr("splittune.aggregator.retry_hints.RetryHints.record_contact", lambda *_: None)
+    monkeypatch.setattr("splittune.commitlog.leader.GarbageCollector.collect_periodically", wait_forever)
+    monkeypatch.setattr("splittune.aggregator.following.Following._renew_periodically", wait_forever)
+
+    async def scenario(servers):
+        servers.launch_aggregator()
+        async with hold_lease(access, "a", 1):
+            await wait_for_condition(lambda: count_entries_of_leader(servers) > 4)
+
+    def count_entries_of_leader(servers):
+        chains = [server._node.leader.chain for server in servers.tasks if server._node.leader]
+        return max((chain.next_index - chain.epoch_starts[-1][0] for chain in chains), default=0)
+
+    run_with_servers(access, scenario)
+
+
+async def wait_forever(*arguments):
+    await asyncio.Event().wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader restarts a dead shard's lease")
+def test_new_leader_grants_shares_within_three_seconds_although_a_shard_died_with_its_predecessor():
+    fleet = Fleet(lease_seconds=5, now=0)
+    for shard_id in ("a", "dead"):
+        fleet.add_shard(dataclasses.replace(LEASE, shard_id=shard_id), 1, is_inherited=True)
+    for second in range(4):
+        report = ShardReport(shard_id="a", sequence_number=second, runs={RUN_ID: RunReport()})
+        fleet.record_report(report, second)
+        fleet.expire_leases(second)
+    assert fleet.grant_shares(report)
