@@ -82,6 +82,15 @@ def run_enrolled_phone(phone, enrolment_path, data_path, rows):
     return run_command("phone", enrolment_path, "--data", data_path, "--state-dir", phone.directory)
 
 
+def test_deleted_row_is_erased_without_the_package_or_a_server(phone, tmp_path):
+    data_path, enrolment_path = tmp_path / "data.csv", tmp_path / "enrolment.json"
+    phone.train(["keep this", "delete that one"], max_bytes=0)
+    enrolment = json.loads(phone.harness.run.enrolment_path.read_text())
+    enrolment_path.write_text(json.dumps(enrolment | {"enrolment_secret": "retired"}))
+    assert "cannot download" in run_enrolled_phone(phone, enrolment_path, data_path, "ann,keep this\n").stderr
+    assert (phone.has_text_on_disk("keep this"), phone.has_text_on_disk("delete that one")) == (True, False)
+
+
 def test_erasure_of_all_text_is_logged_with_an_enrolment_file(phone, tmp_path):
     for rows in ("ann,hello there\n", ""):
         result = run_enrolled_phone(phone, phone.harness.run.enrolment_path, tmp_path / "data.csv", rows)

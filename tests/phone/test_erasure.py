@@ -6,7 +6,7 @@ import sqlite3
 
 import pytest
 
-from splittune import erase_deleted_messages, withdraw_phone
+from splittune import Message, erase_deleted_messages, withdraw_phone
 from splittune.errors import ConfigurationError, PhoneStorageError
 from splittune.phone.state.files import DATABASE_FILE_NAME, JOURNAL_FILE_NAME, MARKER_FILE_NAME
 
@@ -57,6 +57,17 @@ def test_files_of_a_replaced_run_still_erase(phone, has_runtime):
     else:
         erase_deleted_messages(phone.harness.run.enrolment_path, [KEPT], phone.directory)
     assert not phone.has_text_on_disk(DELETED)
+
+
+def test_phone_trains_again_after_damage_to_both_its_database_and_its_marker(phone):
+    phone.train([Message(1, DELETED)])
+    for name in (DATABASE_FILE_NAME, MARKER_FILE_NAME):
+        with (phone.directory / name).open("r+b") as file:
+            file.write(bytes(512))
+    with pytest.raises(PhoneStorageError, match="call again"):
+        phone.train([])
+    assert not phone.list_trained_texts([Message(1, DELETED)])
+    assert phone.list_trained_texts([Message(2, KEPT)]) == {KEPT} and not phone.has_text_on_disk(DELETED)
 
 
 def test_read_only_database_is_not_taken_for_a_corrupt_one(phone, monkeypatch):

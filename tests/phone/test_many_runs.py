@@ -113,6 +113,14 @@ def test_command_trains_only_on_the_rows_of_its_runs_locale(deployment, tmp_path
     assert count_samples(run)[0] == initial_count + 2
 
 
+def test_train_phone_gives_no_message_to_a_run_whose_share_excludes_the_phone(deployment, phone):
+    run = add_run(deployment[0], "tiny-share", audience=Audience(share=(0.0, 1e-12)))
+    result = splittune.train_phone(PhoneRuntime(run.bundle), ["see you"], phone.directory)
+    assert (result.is_finished, result.untrained_message_indexes) == (True, (0,))
+    # The first run has left no phrase filter.
+    assert phone.list_trained_texts(["see you"]) == {"see you"}
+
+
 def test_deletion_and_withdrawal_span_all_runs(deployment, phone):
     phone.run_app(MESSAGES)
     phone_id = phone.phone_id

@@ -9,11 +9,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from splittune.config.audience import Audience
 from splittune.config.simulation import FleetSettings
 from splittune.errors import ConfigurationError
 from splittune.phone.state.files import Marker, write_marker
 from splittune.simulation.assignment import assign_phones
 from splittune.simulation.simulated_phone import PhoneKey
+from tests.upgrade.test_phone_state import encode_record
 
 CORPUS = {
     user: [f"{user} é{index}" for index in range(count)]
@@ -24,10 +26,11 @@ RELEASED_CASES = json.loads(Path(__file__).with_name("assignments-0.4.0.json").r
 PART_COUNT = 2
 
 
-def create_bundle(run_number=0, format_version=3):
+def create_bundle(run_number=0, format_version=3, locales=()):
     run_ids = [bytes([number + 1]) * 16 for number in range(run_number + 1)]
     previous_runs = [run_id.hex() for run_id in run_ids[:-1]]
     manifest = SimpleNamespace(
+        audience=Audience(locales),
         format_version=format_version,
         previous_runs=previous_runs,
         run_id=run_ids[-1].hex(),
@@ -191,6 +194,22 @@ def test_directory_of_an_unrelated_run_is_refused_before_its_conversion(tmp_path
     with pytest.raises(ConfigurationError, match="belongs to another run"):
         read_phone_messages(tmp_path, CORPUS)
     assert not read_files(tmp_path)
+
+
+def test_directory_of_another_locales_run_is_refused(tmp_path):
+    """The phones would erase the first run's rows, and train them again at its next start."""
+    assign_phones(tmp_path, create_bundle(locales=("pt",)), FleetSettings(), CORPUS)
+    with pytest.raises(ConfigurationError, match="separate --state-dir"):
+        assign_phones(tmp_path, create_bundle(1, locales=("en",)), FleetSettings(), CORPUS)
+
+
+def test_phone_whose_user_was_removed_under_release_0_3_0_is_erased(tmp_path):
+    bundle = create_bundle(format_version=2)
+    for name in ("000000", "000001", "100234"):
+        (tmp_path / name).mkdir()
+        snapshot = encode_record({"run_id": bundle.run_id, "secret": bytes(32)})
+        (tmp_path / name / "snapshot.msgpack").write_bytes(snapshot)
+    assert assign_phones(tmp_path, bundle, FleetSettings(), {"a": ["a"]})[0].removed_keys == [PhoneKey(1)]
 
 
 def test_deleted_file_is_refused(tmp_path):

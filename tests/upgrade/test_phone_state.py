@@ -7,14 +7,22 @@ formats, to reach states that those runs do not have.
 import hmac
 import json
 import shutil
+import struct
 import tarfile
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from splittune import Message, load_phone_runtime, read_phone_run_id, train_phone, withdraw_phone
-from splittune.errors import ConfigurationError, DataError, PhoneStorageError
+from splittune import (
+    Message,
+    erase_deleted_messages,
+    load_phone_runtime,
+    read_phone_run_id,
+    train_phone,
+    withdraw_phone,
+)
+from splittune.errors import DataError, PhoneStorageError
 from splittune.phone.data.batches import build_samples, group_samples
 from splittune.phone.history import CommitEvent
 from splittune.phone.state.phone_state import open_database_state
@@ -141,14 +149,70 @@ def test_message_of_format_1_keeps_its_batch_and_gains_its_truncated_tokens(phon
 
 
 @pytest.mark.parametrize("sample", [[], [0, -1, 1], [0, 2**40, 1]])
-def test_damaged_sample_of_format_1_is_reported_as_corruption(phone, sample):
+def test_snapshot_of_format_1_with_a_damaged_sample_is_erased(phone, sample):
     snapshot = {"format_version": 1, "run_id": phone.harness.run.bundle.run_id, "secret": bytes(32)}
     phone.directory.mkdir(parents=True)
     (phone.directory / "snapshot.msgpack").write_bytes(
         msgspec.msgpack.encode(snapshot | {"batches": [[sample]]})
     )
-    with pytest.raises(ConfigurationError, match="is corrupt"):
-        phone.train(None)
+    assert phone.train(None).planned_step_count == 0
+    assert b"batches" not in (phone.directory / "snapshot.msgpack").read_bytes()
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_damaged_snapshot_is_erased_without_a_package_and_the_phone_trains_again(
+    phone, tmp_path, has_progress
+):
+    key = write_format_2(phone, [encode_messages(phone, KEPT, DELETED)], sent_count=1)
+    path = phone.directory / "snapshot.msgpack"
+    if has_progress:
+        (phone.directory / "progress.msgpack").write_bytes(encode_record({}, decode_record(path)["secret"]))
+    path.write_bytes(path.read_bytes()[:-1])
+    erase_deleted_messages(tmp_path / "missing", [], phone.directory)
+    assert not phone.has_text_on_disk(DELETED) and not phone.list_trained_texts([Message(1, KEPT)])
+    assert phone.list_trained_texts([Message(2, "a new one")]) == {"a new one"}
+    assert (phone.phone_id == derive_phone_id(key)) == has_progress
+
+
+def test_counts_of_a_batch_that_0_4_0_has_not_sent_are_dropped(phone):
+    def encode_counts(counts):
+        return struct.pack(f"<{len(counts)}I{len(counts)}H", *counts, *counts.values())
+
+    shares = [{1: 1, 2: 1}, {2: 2, 3: 1}]
+    write_format_2(
+        phone,
+        [encode_messages(phone, text) for text in (KEPT, DELETED)],
+        sent_count=1,
+        phrase_counts=encode_counts({1: 1, 2: 3, 3: 1}),
+        batch_counts={
+            bytes([index] * 16): {"phrase_counts": encode_counts(share)} for index, share in enumerate(shares)
+        },
+    )
+    phone.train([KEPT], max_bytes=0)
+    with phone.edit_state() as state:
+        assert state.run.read_count_tables() == [encode_counts(shares[0])]
+
+
+@pytest.mark.parametrize("position", [0, 200])
+def test_edit_of_a_sent_message_at_the_upgrade_repeats_no_token(phone, position):
+    text = " ".join(create_messages(12))[:240]
+    (token_ids,) = encode_messages(phone, text)
+    write_format_2(phone, [[token_ids[:128]], [token_ids[128:]]], sent_count=2)
+    messages = [Message(1, f"{text[:position]}!{text[position:]}"), Message(2, KEPT)]
+    # An unchanged first part keeps its batch, and so its remaining epochs.
+    assert phone.list_trained_texts(messages) == {KEPT, *([text[:128]] if position else [])}
+
+
+def test_backup_from_before_the_upgrade_repeats_no_message_in_the_next_run(tmp_path):
+    with start_own_harness(tmp_path) as harness:
+        phone = AppPhone(harness, tmp_path / "app")
+        write_format_2(phone, [encode_messages(phone, MESSAGES[0].text)])
+        shutil.copytree(phone.directory, tmp_path / "backup")
+        assert phone.run_app(MESSAGES[:2]) == get_texts(*MESSAGES[:2])
+        harness.seal_run()
+        start_next_run(harness, "second")
+        shutil.copytree(tmp_path / "backup", phone.directory, dirs_exist_ok=True)
+        assert phone.run_app(MESSAGES) == get_texts(MESSAGES[2])
 
 
 def test_parts_that_0_4_0_added_to_a_truncated_message_are_recognized(phone):
@@ -179,6 +243,7 @@ def test_import_on_full_storage_is_repeated_and_no_deleted_message_is_trained(ph
     write_format_2(phone, [encode_messages(phone, KEPT, DELETED)])
     with pytest.raises(PhoneStorageError), limit_writes(8192):
         phone.train([KEPT])
+    assert phone.has_text_on_disk(KEPT) and not phone.has_text_on_disk(DELETED)
     with pytest.raises(DataError, match="pass the current messages"):
         phone.train(None)
     assert phone.list_trained_texts([KEPT]) == {KEPT} and not phone.has_text_on_disk(DELETED)

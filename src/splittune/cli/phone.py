@@ -94,21 +94,22 @@ def _build_owner_error(arguments: argparse.Namespace, owner: str) -> DataError:
 def _erase_deleted_rows(
     arguments: argparse.Namespace, user: str, messages_by_user: "Corpus", directory: Path
 ) -> None:
-    """Erase, unless the state is another user's, or unrelated to the run of the package in `directory`."""
+    """Erase, unless the state is another user's, or unrelated to the run of the package in `directory`.
+
+    Only an old format, or a `--user` with neither rows nor a record, needs that package.
+    """
     from splittune.phone.data.batches import encode_message, encode_messages
     from splittune.phone.runtime import TextRuntime
-    from splittune.phone.session.erasure import erase_unlisted_messages, has_stored_state
+    from splittune.phone.session.erasure import erase_unlisted_messages, find_bundle, has_stored_state
     from splittune.phone.session.opening import open_state
     from splittune.phone.state.files import FAILED_ERASURE_FILE_NAME, USER_FILE_NAME
-    from splittune.phone.storage import report_storage_errors
     from splittune.protocol.manifest import read_phone_bundle
 
     state_directory: Path = arguments.state_dir
     if not has_stored_state(state_directory):
         return
-    with report_storage_errors(directory):
-        bundle = read_phone_bundle(directory)
-    load_runtime = functools.cache(lambda: TextRuntime(bundle, arguments.model))
+    bundle = find_bundle(directory)
+    load_runtime = functools.cache(lambda: TextRuntime(read_phone_bundle(directory), arguments.model))
     records = (state_directory / name for name in (USER_FILE_NAME, FAILED_ERASURE_FILE_NAME))
     if user not in messages_by_user and not any(map(Path.exists, records)):
         # Without rows or a record of `user`, another user with most stored tokens shows a mistyped `--user`.
@@ -134,7 +135,7 @@ def _erase_deleted_rows(
 def _prepare_package(
     arguments: argparse.Namespace, erase_rows: Callable[[Path], None], timeout_seconds: float, link: "Link"
 ) -> Path:
-    """Return the package's directory. Call `erase_rows` as soon as any package's tokenizer is available."""
+    """Return the package's directory. Call `erase_rows` first, and again if it needed the package."""
     from splittune.phone.download import download_phone_package
     from splittune.phone.session.erasure import require_directory_of_deployment
     from splittune.protocol.enrolment_file import read_enrolment_file

@@ -25,6 +25,7 @@ from splittune.simulation.corpus import Corpus
 from splittune.simulation.population import MISSING_INDEX, Population, Segment, divide_messages
 from splittune.simulation.simulated_phone import PhoneKey, list_phone_keys
 from splittune.upgrade.fleet_assignment import Division, list_old_files, read_old_division
+from splittune.upgrade.phone_state import has_intact_snapshot
 
 ASSIGNMENT_FORMAT_VERSION = 2
 _DIGEST_BYTES = 8
@@ -52,6 +53,8 @@ class _StoredAssignment(msgspec.Struct, kw_only=True):
     shares: dict[str, list[_Share]]
     """By user digest, as is `removed_users`."""
     removed_users: list[str] = []
+    locales: tuple[str, ...] = ()
+    """Of the runs' audience. The phones hold only those rows, and would erase another audience's."""
 
 
 @dataclass(frozen=True)
@@ -132,6 +135,11 @@ class _AssignmentFile:
         keys = list_phone_keys(directory)
         self._existing_keys = {key.index: key for key in keys if key.is_evaluating == is_evaluating}
         self._stored = self._read_stored() if self._path.exists() else self._create_stored(bundle)
+        if self._stored.locales != (locales := bundle.manifest.audience.locales):
+            raise ConfigurationError(
+                f"the run is for {' '.join(locales) or 'all locales'}, but the fleet in {directory} is for "
+                f"{' '.join(self._stored.locales) or 'all locales'}; pass a separate --state-dir"
+            )
         own_directories = [
             key.get_directory(directory)
             for index, key in self._existing_keys.items()
@@ -215,14 +223,19 @@ class _AssignmentFile:
                 for segment in segments:
                     division.setdefault(segment.user, {})[index] = segment.indexes
         part_keys = {index: index for ranges in division.values() for index in ranges}
-        if self._is_evaluating:
-            # Unlike a number alone, such a directory's name shows that it is the fleet's.
-            part_keys |= {index: index for index in self._existing_keys}
+        # A number alone may be another program's name. Release 0.3.0 kept no record of removed users.
+        part_keys |= {
+            index: index
+            for index, key in self._existing_keys.items()
+            if key.is_evaluating
+            or ((path := key.get_directory(self._directory)).name[0] == "0" and has_intact_snapshot(path))
+        }
         return _StoredAssignment(
             run_id=self._run_id,
             night_count=settings.nights,
             mean_messages_per_phone=settings.mean_messages_per_phone,
             part_keys=part_keys,
+            locales=bundle.manifest.audience.locales,
             shares={user: self._create_shares(user, ranges) for user, ranges in division.items()},
         )
 

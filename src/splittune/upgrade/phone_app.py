@@ -19,7 +19,7 @@ from splittune.phone.state.records import MessageRecord
 from splittune.phone.storage import lock_phone_directory
 from splittune.protocol.manifest import read_phone_bundle
 from splittune.upgrade.phone_messages import match_imported_text
-from splittune.upgrade.phone_state import import_phone_state, read_old_identity
+from splittune.upgrade.phone_state import has_intact_snapshot, import_phone_state
 
 _EARLIER_RUN_FILE_NAMES = ("used-times", "cutoff-time")
 _CURRENT_RUN_FILE_NAMES = ("next-used-times", "sent-times", "next-cutoff-time")
@@ -45,7 +45,7 @@ def import_app_directory(
         run = runs.get(read_phone_run_id(directory / "state") or "") or next(iter(runs.values()))
         return TextRuntime(client.download_package(run))
 
-    if read_old_identity(directory / "state"):
+    if has_intact_snapshot(directory / "state"):
         # A download must not hold the directory's lock.
         load_runtime()
     else:
@@ -70,7 +70,7 @@ def _import_times(
     if not any((directory / name).exists() for name in names):
         return
     with lock_phone_directory(state_directory):
-        import_phone_state(state_directory, load_runtime, None)
+        import_phone_state(state_directory, load_runtime, None, parse_messages(messages))
         with open_database_state(state_directory) as state:
             listed = state.messages.list_messages(parse_messages(messages))
 

@@ -4,6 +4,8 @@ import contextlib
 import hmac
 import secrets
 import struct
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -39,11 +41,17 @@ class OldBatch(msgspec.Struct, kw_only=True):
     filter_hashes: bytes = b""
 
 
+class OldBatchCounts(msgspec.Struct, kw_only=True):
+    phrase_counts: bytes
+
+
 class OldSnapshot(msgspec.Struct, kw_only=True):
     run_id: bytes
     secret: bytes
     batches: list[OldBatch] = []
     phrase_counts: bytes = b""
+    batch_counts: dict[bytes, OldBatchCounts] = {}
+    """Each batch's share of `phrase_counts`, until it was acknowledged. Only release 0.4.0 has them."""
     phrase_filter: bytes = b""
     has_earlier_phrases: bool = False
     has_deleted_messages: bool = False
@@ -149,6 +157,21 @@ def decode_snapshot(data: bytes, runtime: TextRuntime) -> OldSnapshot | None:
         )
         snapshot.batches.append(batch)
     return snapshot
+
+
+def subtract_phrase_counts(table: bytes, subtracted_tables: Iterable[bytes]) -> bytes:
+    """A table has ascending hashes of 4 bytes, then their counts of 2 bytes."""
+
+    def decode_table(content: bytes) -> Counter[int]:
+        entry_count = len(content) // 6
+        values = struct.unpack(f"<{entry_count}I{entry_count}H", content)
+        return Counter(dict(zip(values[:entry_count], values[entry_count:], strict=True)))
+
+    counts = decode_table(table)
+    for other in subtracted_tables:
+        counts.subtract(decode_table(other))
+    counts = +counts
+    return struct.pack(f"<{len(counts)}I{len(counts)}H", *counts, *counts.values())
 
 
 def read_progress(directory: Path, run_id: bytes, secret: bytes) -> OldProgress | None:

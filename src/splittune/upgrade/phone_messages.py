@@ -1,8 +1,8 @@
 """Assigns imported tokens to the first list of messages, since earlier releases stored no identity of one."""
 
 import secrets
-from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from splittune.phone.data.batches import encode_message
@@ -13,12 +13,35 @@ from splittune.phone.state.messages import ListedMessage
 from splittune.phone.state.phone_state import PhoneState
 from splittune.phone.state.records import MessageRecord
 
+_SHINGLE_LENGTH = 12
+
 
 class _Part(NamedTuple):
     batch_id: bytes
     segment: Segment
     token_ids: tuple[int, ...]
     """Those that the segment's text has today."""
+
+
+class _SimilarTexts:
+    def __init__(self, texts: Iterable[str]) -> None:
+        self._shingle_counts: list[int] = []
+        self._indexes: defaultdict[str, list[int]] = defaultdict(list)
+        for index, shingles in enumerate(map(_list_shingles, texts)):
+            self._shingle_counts.append(len(shingles))
+            for shingle in shingles:
+                self._indexes[shingle].append(index)
+
+    def has_text_within(self, text: str) -> bool:
+        """Return whether `text` has at least half of the shingles of one of the texts."""
+        counts = Counter(
+            index for shingle in _list_shingles(text) for index in self._indexes.get(shingle, ())
+        )
+        return any(2 * count >= self._shingle_counts[index] for index, count in counts.items())
+
+
+def _list_shingles(text: str) -> set[str]:
+    return {text[start : start + _SHINGLE_LENGTH] for start in range(len(text) - _SHINGLE_LENGTH + 1)}
 
 
 def match_imported_text(
@@ -82,10 +105,25 @@ def match_imported_text(
         is_last = part.token_ids[-1] == runtime.spec.eos_token_id
         if not part.segment.message_key and (is_last or len(part.segment.token_ids) == max_length):
             leftovers[part.token_ids[:2]].append(part)
+    ends = {
+        key: assign_parts(key, record, found, token_ids)
+        for key, record, token_ids in unmatched
+        if (found := _take_prefix(token_ids, leftovers))
+    }
+    # Earlier releases stored no ID, so only the text shows that a message is an edit of a sent one.
+    sent_texts = _SimilarTexts(
+        runtime.tokenizer.decode(part.segment.token_ids)
+        for part in parts
+        if not part.segment.message_key and run.batches[part.batch_id].may_be_trained
+    )
     remainders = []
     for key, record, token_ids in unmatched:
-        if found := _take_prefix(token_ids, leftovers):
-            remainders.append((key, token_ids, [(0, assign_parts(key, record, found, token_ids))]))
+        remainder = runtime.tokenizer.decode(token_ids[ends.get(key, 0) :])
+        is_sent = record.has_id and sent_texts.has_text_within(remainder)
+        if key in ends and not is_sent:
+            remainders.append((key, token_ids, [(0, ends[key])]))
+        elif key not in ends and is_sent:
+            state.messages.mark_trained(key)
     for chain in (chain for copies in chains.values() for chain in copies):
         if deleted := [part for part in chain if not part.segment.message_key]:
             assign_parts(secrets.token_bytes(12), MessageRecord(False, b"deleted"), deleted, [])

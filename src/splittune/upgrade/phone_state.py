@@ -4,15 +4,17 @@ The marker that replaces the old snapshot commits the import, so an interrupted 
 """
 
 import contextlib
+import logging
+import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from splittune.errors import ConfigurationError, DataError, PhoneStorageError, RefusalCode
-from splittune.phone.data.dataset import Segment, list_samples
+from splittune.errors import DataError, PhoneStorageError, RefusalCode
+from splittune.phone.data.dataset import ParsedMessage, Segment, list_samples
 from splittune.phone.history import HISTORY_FILE_NAME, CommitEvent, JoinEvent, RefusalEvent, read_history
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state import files
@@ -23,6 +25,7 @@ from splittune.phone.state.run import PhoneRun
 from splittune.phone.state.withdrawals import PendingWithdrawal, write_withdrawal
 from splittune.protocol.manifest import PhoneBundle
 from splittune.upgrade import phone_formats as formats
+from splittune.upgrade.phone_erasure import erase_in_snapshot
 
 _RECORD_SIGNATURE = rb"[\x80-\x8f]\xaeformat_version..(checksum|run_id|enrolment)"
 _RECORD_FILE_NAMES = (formats.PROGRESS_FILE_NAME, formats.ADAPTERS_FILE_NAME)
@@ -30,30 +33,53 @@ _OWN_FILE_NAMES = (formats.REDO_FILE_NAME, formats.SENT_BATCHES_FILE_NAME)
 _IDENTITY_PATTERN = re.compile(rb"run_id\xc4\x10(.{16}).*?secret\xc4\x20(.{32})", re.DOTALL)
 """The first fields of a snapshot, in both formats."""
 
+logger = logging.getLogger(__name__)
+
 
 def import_phone_state(
-    directory: Path, load_runtime: Callable[[], TextRuntime], bundle: PhoneBundle | None
+    directory: Path,
+    load_runtime: Callable[[], TextRuntime],
+    bundle: PhoneBundle | None,
+    messages: Sequence[ParsedMessage] | None,
 ) -> None:
-    """Do nothing to a directory of the current format. With `bundle`, refuse that of an unrelated run."""
+    """Do nothing to a directory of the current format. With `bundle`, refuse that of an unrelated run.
+
+    If the conversion fails for lack of space, the text that `messages` lacks is erased before it raises.
+    """
     convert_withdrawals(directory)
     if (data := _read_old_snapshot(directory)) is not None:
         identity = read_old_identity(directory)
         if bundle and identity and identity.has_identity:
             require_same_deployment(identity.deployment_id, bundle, directory)
-        runtime = load_runtime()
-        if (snapshot := formats.decode_snapshot(data, runtime)) is None:
-            raise ConfigurationError(
-                f"{directory / formats.SNAPSHOT_FILE_NAME} is corrupt, or not a phone's snapshot; "
-                "move that file away to join as a new phone"
-            )
-        require_same_deployment(snapshot.run_id, runtime.bundle, directory)
-        try:
-            _write_database(directory, snapshot, runtime)
-        except (PhoneStorageError, OSError):
-            # Full storage must not keep deleted text. Only the references can be rebuilt.
-            files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
-            _write_database(directory, snapshot, runtime)
+        snapshot = None
+        if has_intact_snapshot(directory):
+            runtime = load_runtime()
+            require_same_deployment(identity.deployment_id if identity else b"", runtime.bundle, directory)
+            snapshot = formats.decode_snapshot(data, runtime)
+        if snapshot is None:
+            _discard_snapshot(directory, data, has_identity=bool(identity and identity.has_identity))
+        else:
+            try:
+                _write_database(directory, snapshot, runtime)
+            except (PhoneStorageError, OSError):
+                # Only the references can be rebuilt.
+                files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
+                try:
+                    _write_database(directory, snapshot, runtime)
+                except (PhoneStorageError, OSError):
+                    _delete_database(directory)
+                    if messages is not None:
+                        erase_in_snapshot(directory, data, [message.text for message in messages], runtime)
+                    raise
     delete_old_files(directory)
+
+
+def has_intact_snapshot(directory: Path) -> bool:
+    """If so, the conversion needs a package. Format 1 has no checksum."""
+    data = _read_old_snapshot(directory) or b""
+    return formats.read_format_version(data) == 1 or bool(
+        formats.decode_record(data, formats.OldSnapshot, b"", may_be_pending=True)
+    )
 
 
 def require_intended_erasure(directory: Path) -> None:
@@ -122,9 +148,33 @@ def _read_old_snapshot(directory: Path) -> bytes | None:
     return path.read_bytes() if marker or not (directory / files.DATABASE_FILE_NAME).exists() else None
 
 
-def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: TextRuntime) -> None:
+def _delete_database(directory: Path) -> None:
     for path in directory.glob(f"{files.DATABASE_FILE_NAME}*"):
         path.unlink()
+
+
+def _derive_message_secret(secret: bytes) -> bytes:
+    """A backup of the snapshot gets the same one again, and so can read the phone's later checkpoints."""
+    return Identity(secret=secret).derive_key(b"messages")
+
+
+def _discard_snapshot(directory: Path, data: bytes, *, has_identity: bool) -> None:
+    """Erase a corrupt snapshot or marker. The phone then continues as one that has lost its database."""
+    logger.warning("%s was corrupt, and is erased", directory / formats.SNAPSHOT_FILE_NAME)
+    _delete_database(directory)
+    files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
+    if has_identity and (match := _IDENTITY_PATTERN.search(data)):
+        marker = files.Marker(
+            run_id=match[1], secret=match[2], message_secret=_derive_message_secret(match[2])
+        )
+        files.write_marker(directory, marker)
+    else:
+        os.truncate(directory / formats.SNAPSHOT_FILE_NAME, 0)
+        (directory / formats.SNAPSHOT_FILE_NAME).replace(directory / files.LOST_DATABASE_FILE_NAME)
+
+
+def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: TextRuntime) -> None:
+    _delete_database(directory)
     if not snapshot.phrase_counts:
         # The batches get new marks, on which their references depend.
         files.delete_nested_files(directory / files.REFERENCES_DIRECTORY_NAME)
@@ -154,6 +204,7 @@ def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: Tex
     with contextlib.closing(Database(directory)) as database:
         state = PhoneState(directory, database)
         state.identity.secret, state.identity.lost_id_count = snapshot.secret, 0
+        state.identity.message_secret = _derive_message_secret(snapshot.secret)
         state.identity.former_role = (
             "train" if "train" in roles else "evaluate" if "evaluate" in roles else "auto"
         )
@@ -162,9 +213,17 @@ def _write_database(directory: Path, snapshot: formats.OldSnapshot, runtime: Tex
         database.stage_record("adapters", snapshot.run_id, adapters)
         run = state.start_run(snapshot.run_id, runtime.bundle)
         _fill_record(run.record, snapshot, progress, sent_ids, history_ids)
+        # Those releases counted a batch at `join`. This one counts it when it is sent.
+        sent_ids = {key for key, batch in run.batches.items() if batch.may_be_trained}
+        unsent_counts = {key: item for key, item in snapshot.batch_counts.items() if key not in sent_ids}
+        counts = snapshot.phrase_counts if sent_ids else b""
+        counts = formats.subtract_phrase_counts(
+            counts, (item.phrase_counts for item in unsent_counts.values())
+        )
         for batch in snapshot.batches:
-            _stage_batch(run, batch, keeps_marks=is_current and bool(snapshot.phrase_counts))
-        tables = {0: snapshot.phrase_counts} if snapshot.phrase_counts else {}
+            is_counted = bool(counts) and batch.batch_id not in unsent_counts
+            _stage_batch(run, batch, keeps_marks=is_current and is_counted)
+        tables = {0: counts} if counts else {}
         run.commit_marks({}, tables, len(tables), snapshot.phrase_filter)
         state.write_marker()
 

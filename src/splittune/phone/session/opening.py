@@ -69,7 +69,7 @@ def open_state(
         ):
             if not has_held_phone(directory):
                 require_no_foreign_paths(directory)
-            import_phone_state(directory, load_runtime, bundle)
+            import_phone_state(directory, load_runtime, bundle, messages)
             state = stack.enter_context(open_database_state(directory))
             if bundle is not None:
                 require_same_deployment(state.identity.deployment_id, bundle, directory)

@@ -32,6 +32,7 @@ from splittune.phone.step.marking import PhraseMarker
 from splittune.phone.step.plan import StepPlan
 from splittune.phone.storage import report_storage_errors
 from splittune.phone.workers import Workers, use_default_arithmetic
+from splittune.protocol.phone_ids import derive_phone_id
 from splittune.references.pages import list_page_ids
 from splittune.upgrade.phone_state import require_intended_erasure
 
@@ -144,10 +145,13 @@ def train_phone(
                 if run.record.audience == audience:
                     state.close_run(run, has_ended=run.run_id.hex() in bundle.manifest.previous_runs)
         is_matching = functools.cache(audience.accepts_locale)
+        is_in_share = audience.includes_phone(derive_phone_id(state.identity.enrolment_key))
+        if not is_in_share:
+            logger.warning("the run is only for %s, so this phone does not train in it", audience)
         return run_session(
             state,
             runtime,
-            [item for item in state.listed_messages or () if is_matching(item.locale)],
+            [item for item in state.listed_messages or () if is_in_share and is_matching(item.locale)],
             options,
         )
 

@@ -75,7 +75,8 @@ class PhraseMarker:
         counts = PhraseCounts(self._keys[0], run.read_count_tables())
         # Only a plain string can be a message of an earlier run.
         has_strings = any(batches[batch_id].has_strings for batch_id in batch_ids)
-        phrase_filter = PhraseFilter(self._keys[1], self._state.read_filter()) if has_strings else None
+        content = self._state.read_filter() if has_strings else b""
+        phrase_filter = PhraseFilter(self._keys[1], content) if content else None
         counter = self._build_counter(counts, phrase_filter)
         changed_texts = {}
         for batch_id in batch_ids:
