@@ -17,6 +17,7 @@ import pytest
 
 import splittune
 from splittune import Message
+from splittune.codec.weights.package import PackageTensors
 from splittune.config.audience import Audience
 from splittune.errors import ConfigurationError, FrameError, ModelError, PhoneStorageError
 from splittune.ledger.records import RunState
@@ -392,6 +393,45 @@ def test_stop_ends_the_load_of_a_runtime_after_its_current_stage(phone, monkeypa
     assert call_app(phone, [ENGLISH]).training.is_finished
 
 
+def test_stop_ends_the_load_of_a_runtime_after_its_current_tensor(phone, monkeypatch):
+    stop_event, open_tensor, names = threading.Event(), PackageTensors.open_tensor, []
+
+    def open_and_stop(tensors, name):
+        names.append(name)
+        stop_event.set()
+        return open_tensor(tensors, name)
+
+    monkeypatch.setattr(PackageTensors, "open_tensor", open_and_stop)
+    assert call_app(phone, [ENGLISH], stop_event=stop_event).training is None and len(names) == 1
+
+
+def test_call_without_a_session_reports_the_stored_progress(tmp_path):
+    with start_own_harness(tmp_path) as harness:
+        phone = AppPhone(harness, tmp_path / "app")
+        assert call_app(phone, []).training.is_finished
+        call_app(phone, MESSAGES)
+        result = call_app(phone, [*MESSAGES[1:], Message(4, "new")], max_bytes=0).training
+        assert (result.acknowledged_step_count, result.deleted_message_count) == (EPOCH_COUNT, 1)
+        assert (result.is_finished, result.untrained_message_indexes, result.uplink_bytes) == (False, (2,), 0)
+        harness.seal_run()
+        assert all(call_app(phone, MESSAGES[1:]).training.is_run_closed for _ in range(2))
+
+
+def test_evaluating_phone_keeps_a_closed_run_that_has_no_shard_yet(deployment, phone, monkeypatch):
+    list_runs = DeploymentClient.list_runs
+
+    def list_closed_runs(*arguments, **options):
+        reply = list_runs(*arguments, **options)
+        runs = [msgspec.structs.replace(run, state="closed", shards=()) for run in reply.runs]
+        return msgspec.structs.replace(reply, runs=tuple(runs))
+
+    assert call_app(
+        phone, [ENGLISH], splittune.build_settings({"phone.role": "evaluate"})
+    ).training.is_evaluating
+    monkeypatch.setattr(DeploymentClient, "list_runs", list_closed_runs)
+    assert call_app(phone, [ENGLISH]).next_call_seconds == 900 and phone.has_text_on_disk(ENGLISH.text)
+
+
 def test_call_can_fall_back_to_a_shard_that_was_down_at_its_start(deployment, tmp_path):
     enrolment = read_enrolment_file(deployment[0].run.enrolment_path)
     down_url = "https://127.0.0.1:1"
@@ -399,7 +439,6 @@ def test_call_can_fall_back_to_a_shard_that_was_down_at_its_start(deployment, tm
         directory=tmp_path,
         enrolment=msgspec.structs.replace(enrolment, shard_urls=(*enrolment.shard_urls, down_url)),
         link=Link(),
-        max_bytes=None,
         stop_event=None,
         timeout_seconds=180,
     )

@@ -32,6 +32,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):
+        if self.path == "/early":
+            self.wfile.write(RAW_REPLIES["/close"])
+            self.close_connection = True
+            return
         body = self.rfile.read(int(self.headers["Content-Length"]))
         self.server.requests.append((self.path, self.client_address, dict(self.headers)))
         if self.path in RAW_REPLIES:
@@ -280,6 +284,62 @@ def test_certificate_that_is_not_yet_valid_points_to_the_clock(tmp_path, monkeyp
         pytest.raises(CertificateError, match="this device's clock shows 2"),
     ):
         post_request(connection)
+
+
+def test_address_with_a_foreign_certificate_does_not_hide_the_next(tmp_path, monkeypatch):
+    for name in ("stale", "current"):
+        (tmp_path / name).mkdir()
+    with (
+        start_server(tmp_path / "stale", ["other.test"]) as stale,
+        start_server(tmp_path / "current") as current,
+    ):
+        resolve_to(monkeypatch, [stale.server_address, current.server_address])
+        # Under load, the second address could otherwise win the first race.
+        monkeypatch.setattr("splittune.phone.client.dialing.ATTEMPT_DELAY_SECONDS", 600)
+        with contextlib.closing(create_connection(443)) as connection:
+            assert post_request(connection) == (200, b"body")
+
+
+def test_reply_that_precedes_the_end_of_its_upload_is_read(connection):
+    assert post_request(connection, "/early", bytes(64 << 20)) == (200, b"12345")
+    assert post_request(connection) == (200, b"body")
+
+
+@pytest.mark.parametrize("max_bytes", [100, 3000, 30_000])
+def test_concurrent_connections_share_the_limit_of_their_link(server, max_bytes):
+    def post_until_limit(_):
+        with (
+            contextlib.closing(create_connection(server.server_port, link)) as connection,
+            pytest.raises(ByteLimitError),
+        ):
+            for _ in range(max_bytes):
+                post_request(connection, body=bytes(1000))
+
+    link = Link(max_bytes)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(post_until_limit, range(3)))
+    assert link.uplink_bytes + link.downlink_bytes <= max_bytes
+
+
+@pytest.mark.parametrize("max_total_bytes", [10, 200, 20_000])
+def test_error_page_of_a_proxy_is_not_read_past_max_total_bytes(
+    monkeypatch, silent_listener, max_total_bytes
+):
+    def refuse_tunnel():
+        with contextlib.suppress(OSError), silent_listener.accept()[0] as peer:
+            peer.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 40000\r\n\r\n" + bytes(40_000))
+            while peer.recv(1000):
+                pass
+
+    monkeypatch.setattr(
+        "urllib.request.getproxies", lambda: {"https": f"http://127.0.0.1:{silent_listener.getsockname()[1]}"}
+    )
+    monkeypatch.setattr("urllib.request.proxy_bypass", lambda host: False)
+    threading.Thread(target=refuse_tunnel, daemon=True).start()
+    connection = Connection("https://shard.test", create_client_context(AUTHORITY[0]), Link(), 30)
+    with pytest.raises((ByteLimitError, ShardUnreachableError)):
+        post_request(connection, max_total_bytes=max_total_bytes)
+    assert connection.total_bytes <= max_total_bytes
 
 
 def test_tls_1_2_is_refused(server, connection):

@@ -122,6 +122,16 @@ def test_returning_evaluating_user_enrols_again(fleet_harness):
     assert read_stored_text(fleet_harness, "evaluating-000000") == "cy"
 
 
+def test_revoked_evaluating_user_returns_as_the_same_phone(fleet_harness):
+    run_evaluating_fleet(fleet_harness, ["ann"], ["cy"])
+    fleet_harness.ledger.revoke_phone(read_phone_id(fleet_harness, "evaluating-000000"))
+    for users in ([], ["cy"]):
+        path = write_users(fleet_harness.phones_directory.with_name("eval-data.csv"), users)
+        result = run_training_fleet(fleet_harness, ["ann"], "--eval-data", path, "--replace-users")
+        assert not list(fleet_harness.phones_directory.glob("evaluating-000000/splittune-withdrawn"))
+    assert "evaluating phone 0 is revoked" in result.stderr
+
+
 def test_unassigned_directory_with_a_numeric_name_is_not_erased(fleet_harness):
     train_phone(fleet_harness.runtime, ["bob"], fleet_harness.phones_directory / "100234")
     run_training_fleet(fleet_harness, ["ann"]).check_returncode()

@@ -9,6 +9,7 @@ import json
 import shutil
 import struct
 import tarfile
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -58,6 +59,11 @@ def encode_record(content, key=b""):
 def decode_record(path):
     fields = msgspec.msgpack.decode(path.read_bytes())
     return msgspec.msgpack.decode(fields["content"]) if "content" in fields else fields
+
+
+def decode_counts(table):
+    values = struct.unpack(f"<{len(table) // 6}I{len(table) // 6}H", table)
+    return Counter(dict(zip(values[: len(table) // 6], values[len(table) // 6 :], strict=True)))
 
 
 def write_format_2(phone, segment_lists, *, sent_count=0, **fields):
@@ -118,11 +124,24 @@ def test_directories_of_a_release_keep_their_batches_progress_marks_and_filter(
             }
             assert saved_counts == progress.get("saved_epoch_counts", {})
             assert state.read_filter() == snapshot.get("phrase_filter", b"")
-            assert b"".join(state.run.read_count_tables()) == snapshot.get("phrase_counts", b"")
+            unsent_shares = {
+                key: share["phrase_counts"]
+                for key, share in snapshot.get("batch_counts", {}).items()
+                if not batches[key].may_be_trained
+            }
+            expected_counts = decode_counts(snapshot.get("phrase_counts", b""))
+            expected_counts -= sum(map(decode_counts, unsent_shares.values()), Counter())
+            has_sent = any(batch.may_be_trained for batch in batches.values())
+            assert decode_counts(b"".join(state.run.read_count_tables())) == (
+                expected_counts if has_sent else {}
+            )
         if release >= "0_3_0":
             assert [
                 list(map(list, batch.layout.repetitions)) for batch in read_marked_batches(directory, runtime)
-            ] == [batch["repetitions"] for batch in snapshot["batches"]]
+            ] == [
+                batch["repetitions"] if has_sent and batch["batch_id"] not in unsent_shares else []
+                for batch in snapshot["batches"]
+            ]
         assert release < "0_4_0" or snapshot["phrase_filter"]
         assert {path.name for path in directory.glob("*.msgpack")} == {"snapshot.msgpack"}
 

@@ -24,19 +24,21 @@ from splittune.errors import (
 )
 from splittune.phone.arguments import parse_path, require_methods
 from splittune.phone.client.shard_order import list_shard_urls
-from splittune.phone.client.stopping import CallStoppedError, StopEvent, raise_if_stopped
+from splittune.phone.client.stopping import CallStoppedError, StopEvent, raise_if_stopped, require_limit
 from splittune.phone.client.transport import Link
 from splittune.phone.data.dataset import Message, parse_messages
-from splittune.phone.deployment_client import DeploymentClient, find_deployment, select_enrolment
+from splittune.phone.deployment_client import DeploymentClient, find_deployment
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.observer import ProgressObserver
 from splittune.phone.runtime import PhoneRuntime
 from splittune.phone.session.opening import has_held_phone, open_state
 from splittune.phone.session.trainer import PhoneResult, SessionOptions, run_session
 from splittune.phone.session.withdrawal import withdraw_identity
+from splittune.phone.state.checkpoint import record_lost_ids
 from splittune.phone.state.messages import ListedMessage
 from splittune.phone.state.phone_state import PhoneState, is_same_deployment
 from splittune.phone.storage import report_storage_errors
+from splittune.phone.stored_enrolment import select_enrolment
 from splittune.processes import share_one_heap
 from splittune.protocol.phone_ids import derive_phone_id
 from splittune.protocol.refusals import REFUSAL_RULES
@@ -53,13 +55,10 @@ logger = logging.getLogger(__name__)
 class SessionResult:
     runs: dict[str, PhoneResult]
     """Of this call's sessions in their order, by run ID."""
+    training: PhoneResult | None
+    """The last of `runs`, or without a session the stored progress. None until the package is loaded."""
     next_call_seconds: float
     """When the app should call again."""
-
-    @property
-    def training(self) -> PhoneResult | None:
-        """The last of `runs`."""
-        return next(reversed(self.runs.values()), None)
 
 
 def run_phone_session(
@@ -87,16 +86,19 @@ def run_phone_session(
     require_methods("stop_event", stop_event, "is_set", "wait")
     require_methods("fetch_enrolment_token", fetch_enrolment_token, "__call__")
     shipped_path, directory = parse_path("enrolment_path", enrolment_path), _parse_app_directory(directory)
+    require_limit("max_bytes", max_bytes)
     options = SessionOptions(
         settings=settings.phone,
         max_bytes=max_bytes,
         stop_event=stop_event,
         observer=observer,
         enrolment_token=None,
-        link=Link(),
+        link=Link(max_bytes),
         hooks=hooks or PhoneHooks(),
         epoch_interval_seconds=settings.phone.epoch_interval_seconds,
     )
+
+    has_started_loading = False
 
     @functools.cache
     def get_client() -> DeploymentClient:
@@ -104,13 +106,13 @@ def run_phone_session(
             directory=directory,
             enrolment=select_enrolment(shipped_path, directory),
             link=options.link,
-            max_bytes=max_bytes,
             stop_event=stop_event,
             timeout_seconds=options.settings.offline_timeout_seconds,
         )
 
     def train_in_run(state: PhoneState, run: ListedRun, new_messages: list[ListedMessage]) -> PhoneResult:
-        client = get_client()
+        nonlocal has_started_loading
+        client, has_started_loading = get_client(), True
         raise_if_stopped(stop_event)
         bundle = client.download_package(run)
         # An ended session's reference cycles, such as its exceptions' tracebacks, still hold its runtime.
@@ -122,24 +124,35 @@ def run_phone_session(
             )
         token = _fetch_optional_token(fetch_enrolment_token)
         run_options = dataclasses.replace(
-            options, max_bytes=client.unspent_bytes, enrolment_token=token, listed_urls=list_shard_urls(run)
+            options,
+            max_bytes=client.link.unspent_bytes,
+            enrolment_token=token,
+            listed_urls=list_shard_urls(run),
         )
-        return run_session(state, runtime, new_messages, run_options)
+        result = run_session(state, runtime, new_messages, run_options)
+        announced_url = client.listing.next_run_url if client.listing else None
+        return dataclasses.replace(result, next_run_url=result.next_run_url or announced_url)
 
     # The threads of the first requests would leave their arenas to the session.
     share_one_heap()
     results: dict[str, PhoneResult] = {}
+    training, delays = None, [RETRY_DELAY_SECONDS]
     with report_storage_errors(directory), contextlib.suppress(CallStoppedError, ByteLimitError):
         load_runtime = import_app_directory(directory, messages, get_client)
         with open_state(directory / "state", parsed_messages, load_runtime) as state:
             if state.database.is_empty:
                 # The phone's ID selects its runs.
                 state.database.commit()
-            delays = [IDLE_DELAY_SECONDS, *_visit_runs(state, get_client(), train_in_run, results)]
+            client, is_complete = get_client(), False
+            with contextlib.suppress(CallStoppedError, ByteLimitError):
+                delays = [IDLE_DELAY_SECONDS, *_visit_runs(state, client, train_in_run, results)]
+                is_complete = True
             if options.epoch_interval_seconds and not all(result.is_finished for result in results.values()):
                 delays.append(options.epoch_interval_seconds)
-            return SessionResult(runs=results, next_call_seconds=min(delays))
-    return SessionResult(runs=results, next_call_seconds=RETRY_DELAY_SECONDS)
+            if not (results or has_started_loading) and (is_complete or state.run):
+                training = _summarize_state(state, client, has_work=min(delays) < IDLE_DELAY_SECONDS)
+    training = next(reversed(results.values()), training)
+    return SessionResult(runs=results, training=training, next_call_seconds=min(delays))
 
 
 def withdraw_user(enrolment_path: str | Path, directory: str | Path) -> bool:
@@ -163,11 +176,8 @@ def _visit_runs(
 
     A run's error leaves the others alone. It is raised if no open run had a session.
     """
-    open_runs = [run for run in state.runs.values() if not run.record.is_text_erased]
-    known_urls = [shard.url for run in open_runs for shard in run.progress.shards[:1]]
-    held_runs = {run_id: state.has_text(run_id) for run_id in state.runs}
     try:
-        listing = client.list_runs(state.identity, known_urls, held_runs)
+        listing = client.list_runs(state)
     except RefusalError as refusal:
         if not REFUSAL_RULES[refusal.code].is_temporary:
             raise
@@ -213,14 +223,18 @@ def _visit_runs(
         if result.retry_after_seconds is not None:
             yield result.retry_after_seconds
         if result.is_run_closed and run.state != "closed":
-            listing = client.list_runs(state.identity, known_urls)
+            listing = client.list_runs(state, may_be_stale=False)
     # An evaluating phone keeps a closed run until it has scored the last version.
     has_ended = all(
         run.state == "halted" or (run.state == "closed" and run not in assignments) for run in listing.runs
     )
-    if has_ended and listing.next_run_url and client.follow_announcement(listing.next_run_url):
-        yield from _visit_runs(state, client, train_in_run, results)
-        return
+    if has_ended and listing.next_run_url:
+        if state.identity.deployment_id and not any(run.state == "halted" for run in listing.runs):
+            # The next deployment cannot tell a restored phone what it has sent to this one.
+            record_lost_ids(state, client.fetch_checkpoint(state))
+        if client.follow_announcement(listing.next_run_url):
+            yield from _visit_runs(state, client, train_in_run, results)
+            return
     if errors and all(result.is_run_closed for result in results.values()):
         raise errors[-1]
     for cause in errors:
@@ -238,9 +252,10 @@ def _assign_messages(
     assignments: dict[ListedRun, list[ListedMessage]] = {}
     for held in list(state.runs.values()):
         run = runs_by_id.get(held.run_id)
+        # An evaluating phone waits for a shard to score the last version, until the run is archived.
         if (
             run is None
-            or (run.state == "closed" and not run.shards)
+            or (run.state == "closed" and not run.shards and not held.progress.is_evaluating)
             or (run.state == "halted" and select_run(next(iter(run.audience.locales), "")))
         ):
             state.close_run(held, has_ended=run is None or run.state == "closed")
@@ -255,6 +270,32 @@ def _assign_messages(
         if may_be_new and (run := select_run(message.locale)):
             assignments.setdefault(run, []).append(message)
     return assignments
+
+
+def _summarize_state(state: PhoneState, client: DeploymentClient, *, has_work: bool) -> PhoneResult:
+    """For a call without a session. `has_work` says that a run may still take steps or messages."""
+    run, listing = state.run, client.listing
+    is_run_closed = bool(run and run.record.is_text_erased) or bool(
+        listing and all(item.state == "closed" for item in listing.runs)
+    )
+    is_evaluating = bool(run and run.progress.is_evaluating)
+    saved_count = run.saved_step_count if run else 0
+    untrained_indexes = state.list_untrained_indexes(is_run_closed)
+    is_idle = not (
+        untrained_indexes or is_evaluating or (run and (run.remaining_step_count or run.read_sums()))
+    )
+    return PhoneResult(
+        acknowledged_step_count=saved_count,
+        planned_step_count=saved_count + run.remaining_step_count if run and not is_evaluating else 0,
+        is_finished=is_run_closed or is_idle or not has_work,
+        uplink_bytes=client.link.uplink_bytes,
+        downlink_bytes=client.link.downlink_bytes,
+        is_run_closed=is_run_closed,
+        next_run_url=listing.next_run_url if listing else None,
+        deleted_message_count=state.deleted_message_count,
+        is_evaluating=is_evaluating,
+        untrained_message_indexes=untrained_indexes,
+    )
 
 
 def _parse_app_directory(value: object) -> Path:

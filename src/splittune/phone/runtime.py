@@ -22,7 +22,7 @@ from splittune.model.checkpoint_files import (
 from splittune.model.phone.matrices import select_matrix_options
 from splittune.model.phone.model import NumpyPhoneModel
 from splittune.model.spec import ModelSpec, build_model_spec, flag_boundary_tokens, load_tokenizer
-from splittune.model.tensor_files import TensorFiles
+from splittune.model.tensor_files import RowSource, TensorFiles
 from splittune.phone.arguments import parse_path
 from splittune.phone.client.stopping import StopEvent, raise_if_stopped
 from splittune.phone.client.transport import create_client_context
@@ -76,7 +76,7 @@ class PhoneRuntime(TextRuntime):
         decoded_directory: str | Path | None = None,
         stop_event: StopEvent | None = None,
     ) -> None:
-        """Raises CallStoppedError between two stages of the load once `stop_event` is set."""
+        """Raises CallStoppedError between two stages or tensors of the load once `stop_event` is set."""
         raise_if_stopped(stop_event)
         super().__init__(bundle, model_name)
         raise_if_stopped(stop_event)
@@ -87,10 +87,16 @@ class PhoneRuntime(TextRuntime):
         directory = (
             None if expands_weights else Path(decoded_directory or bundle.directory / DECODED_DIRECTORY_NAME)
         )
+
+        class StoppableTensors(PackageTensors):
+            def open_tensor(self, name: str) -> RowSource:
+                raise_if_stopped(stop_event)
+                return super().open_tensor(name)
+
         weights: TensorFiles
         products: Products
         if bundle.has_package:
-            weights = PackageTensors(bundle.files, self.spec.architecture, directory)
+            weights = StoppableTensors(bundle.files, self.spec.architecture, directory)
             products = StoredProducts(weights.decoded_directory, bundle.manifest.profile_digest, options)
         else:
             weights = TensorFiles(list_weight_files(self.spec.directory), self.spec.architecture)

@@ -121,7 +121,11 @@ def decode_manifest(manifest_json: bytes) -> RunManifest:
 
 def extract_certificates(pem: str) -> str:
     """An operator's PEM file may also hold comments, and private keys, which must never reach a phone."""
-    return "".join(f"{match[0]}\n" for match in _CERTIFICATE_PATTERN.finditer(pem))
+    return "".join(split_certificates(pem))
+
+
+def split_certificates(pem: str) -> list[str]:
+    return [f"{match[0]}\n" for match in _CERTIFICATE_PATTERN.finditer(pem)]
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -3,7 +3,7 @@
 from typing import Literal
 
 from splittune.config.audience import Audience
-from splittune.protocol.messages import PATH_PREFIX, Bytes16, Bytes32, Message, ShardAddress
+from splittune.protocol.messages import PATH_PREFIX, Bytes16, Bytes32, Message, SealedCheckpoint, ShardAddress
 
 DEPLOYMENT_REQUEST_NAMES = ("ping", "runs", "withdraw", "admin")
 """Every other request belongs to one run."""
@@ -42,6 +42,8 @@ class RunsReply(Message, frozen=True):
     """Location of another deployment's enrolment file, if the operator has announced one."""
     credential: str | None = None
     """Set if `enrolment_key` is that of an enrolled phone that is not revoked, and that may need it."""
+    checkpoint: SealedCheckpoint = b""
+    """Set with `enrolment_key` and `next_run_url`, since the phone may leave without another `join`."""
 
 
 class RunDescription(Message, frozen=True):

@@ -18,7 +18,9 @@ from splittune.config.simulation import FleetSettings
 from splittune.errors import RefusalCode, RefusalError, SplittuneError
 from splittune.model.batch import build_token_batch
 from splittune.phone.runtime import PhoneRuntime
+from splittune.phone.session.erasure import read_phone_run_id
 from splittune.phone.session.opening import has_held_phone
+from splittune.phone.session.trainer import train_phone
 from splittune.phone.session.withdrawal import withdraw_phone
 from splittune.processes import release_free_memory
 from splittune.simulation.arrivals import ArrivalQueue, NightlyQueue, draw_first_nights
@@ -45,6 +47,10 @@ FINAL_EVALUATION_DELAY_SECONDS = 1.0
 WARM_UP_MESSAGES = ("See you soon.", "I am on my way home now, and I will call you later.", "Thanks!")
 
 logger = logging.getLogger(__name__)
+
+
+def _is_revocation(error: RefusalError) -> bool:
+    return error.code is RefusalCode.UNAUTHORIZED and "revoked" in error.detail
 
 
 class Fleet:
@@ -127,8 +133,7 @@ class Fleet:
         """Runs in a worker process."""
         directory = key.get_directory(self._directory)
         if key.is_evaluating and key.index not in self._evaluating_population.phone_indexes:
-            if has_held_phone(directory):
-                withdraw_phone(self._runtime, directory)
+            self._withdraw_phone(key, directory)
             return SessionOutcome(SessionEnd.WITHDRAWN)
         phone = SimulatedPhone(
             key=key,
@@ -144,10 +149,24 @@ class Fleet:
         try:
             return phone.run_session()
         except RefusalError as error:
-            if error.code is not RefusalCode.UNAUTHORIZED or "revoked" not in error.detail:
+            if not _is_revocation(error):
                 raise
             logger.warning("%s is revoked, and leaves the run", key)
             return SessionOutcome(SessionEnd.ABANDONED)
+
+    def _withdraw_phone(self, key: PhoneKey, directory: Path) -> None:
+        """Leave the run's quorum. A revoked phone keeps its identity, or it would return unrevoked."""
+        run_id = read_phone_run_id(directory)
+        if run_id == self._runtime.bundle.manifest.run_id:
+            try:
+                train_phone(self._runtime, None, directory, self._select_phone_settings(key))
+            except RefusalError as error:
+                if _is_revocation(error):
+                    return
+                raise
+        elif run_id or not has_held_phone(directory):
+            return
+        withdraw_phone(self._runtime, directory)
 
     def _select_computation_count(self, key: PhoneKey) -> int:
         """With spare cores, a phone with much of the text gets several slots, or it would finish alone."""

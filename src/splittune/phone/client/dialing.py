@@ -23,6 +23,7 @@ ATTEMPT_DELAY_SECONDS = 0.25
 MIN_TUNNEL_TIMEOUT_SECONDS = 0.1
 TUNNEL_TIMEOUT_SECONDS = 20.0
 """A proxy resolves the name before it answers, and a resolver waits 5 s for each of up to three servers."""
+_TUNNEL_READ_BYTES = 256
 
 Address = tuple[socket.AddressFamily, Any]
 """An address family and a socket address."""
@@ -39,11 +40,13 @@ def open_socket(
     tunnel_timeout_seconds: float = TUNNEL_TIMEOUT_SECONDS,
     address_cache: AddressCache | None = None,
     add_bytes: Callable[[int, int], None] = lambda uplink_bytes, downlink_bytes: None,
+    claim_bytes: Callable[[int], None] = lambda byte_count: None,
 ) -> socket.socket:
     """Connect to `host`, through the proxy of `scheme` unless `NO_PROXY` excludes it. Raises OSError.
 
     `timeout_seconds` applies to each address, and not to name resolution, which has the system's timeouts,
-    or to a proxy's answer. `add_bytes` receives the bytes exchanged with a proxy. Only HTTPS is tunnelled.
+    or to a proxy's answer. `claim_bytes` precedes each exchange with a proxy, and `add_bytes` follows it.
+    Only HTTPS is tunnelled.
     """
     address_cache = {} if address_cache is None else address_cache
     proxy = find_proxy(scheme, host, port)
@@ -55,7 +58,8 @@ def open_socket(
             connected.settimeout(
                 min(max(tunnel_timeout_seconds, MIN_TUNNEL_TIMEOUT_SECONDS), TUNNEL_TIMEOUT_SECONDS)
             )
-            _open_tunnel(connected, proxy, f"[{host}]:{port}" if ":" in host else f"{host}:{port}", add_bytes)
+            target = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+            _open_tunnel(connected, proxy, target, add_bytes, claim_bytes)
     except BaseException:
         connected.close()
         raise
@@ -120,11 +124,13 @@ def _open_tunnel(
     proxy: urllib.parse.SplitResult,
     target: str,
     add_bytes: Callable[[int, int], None],
+    claim_bytes: Callable[[int], None],
 ) -> None:
     lines = [f"CONNECT {target} HTTP/1.1", f"Host: {target}", f"User-Agent: {USER_AGENT}"]
     if authorization := format_proxy_authorization(proxy):
         lines.append(f"Proxy-Authorization: {authorization}")
     request = "\r\n".join([*lines, "", ""]).encode()
+    claim_bytes(len(request))
     connected.sendall(request)
     add_bytes(len(request), 0)
     deadline = time.monotonic() + (connected.gettimeout() or TUNNEL_TIMEOUT_SECONDS)
@@ -132,7 +138,9 @@ def _open_tunnel(
     def receive(max_bytes: int) -> bytes:
         if time.monotonic() > deadline:
             raise TimeoutError("timed out")
-        data = connected.recv(max_bytes)
+        # Small reads leave most of an error page unread.
+        claim_bytes(byte_count := len(connected.recv(min(max_bytes, _TUNNEL_READ_BYTES), socket.MSG_PEEK)))
+        data = connected.recv(byte_count)
         add_bytes(0, len(data))
         return data
 

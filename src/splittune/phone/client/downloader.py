@@ -11,6 +11,7 @@ from typing import BinaryIO, TypeVar
 
 from splittune.codec.weights.package_files import FileEntry
 from splittune.errors import CertificateError, DownloadError
+from splittune.phone.client.byte_budget import RECORD_OVERHEAD_DIVISOR
 from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.stopping import CallStoppedError, StopEvent, wait_for_future
@@ -20,6 +21,8 @@ from splittune.threads import start_thread
 
 _RETRY_DELAY_RANGE_SECONDS = (0.2, 30.0)
 _SILENCE_RANGE_SECONDS = (1.0, 20.0)
+_REQUEST_OVERHEAD_BYTES = 8192
+"""The HTTP heads, and a handshake with a public certificate chain."""
 _SILENCE_FRACTION = 0.25
 """Of `timeout_seconds`, after which a silent server leaves the remaining time to the others."""
 
@@ -113,9 +116,13 @@ class Downloader:
         source: FileSource,
     ) -> None:
         def append_range(file: BinaryIO) -> None:
-            if self.downloaded_bytes >= self._max_bytes:
+            max_bytes = self._max_bytes - self.downloaded_bytes
+            if (wire_bytes := self._link.unspent_bytes) is not None:
+                # A TLS record that the limit cuts would be lost whole.
+                max_bytes = wire_bytes - wire_bytes // RECORD_OVERHEAD_DIVISOR - _REQUEST_OVERHEAD_BYTES
+            if max_bytes <= 0:
                 raise CallStoppedError
-            chunks = source.read_range(entry, file.tell(), self._max_bytes - self.downloaded_bytes)
+            chunks = source.read_range(entry, file.tell(), max_bytes)
             while item := self._run_request(lambda: next(chunks, None)):
                 offset, chunk = item
                 self.downloaded_bytes += len(chunk)

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import functools
 import random
-import sys
 import time
 from collections.abc import Sequence
 
@@ -35,15 +34,15 @@ def send_hedged_request(
     *,
     token: str,
     stop_event: StopEvent | None = None,
-    max_bytes: int | None = None,
+    start_time: float | None = None,
 ) -> MessageType:
     """Ask the shards in turn until one answers. Raises the last error if none may within `TIMEOUT_SECONDS`.
 
-    The requests overlap, because a slow proxy cannot be distinguished from an unreachable shard.
+    That time counts from `start_time`, if given. The requests overlap, because a slow proxy cannot be
+    distinguished from an unreachable shard.
     """
     ssl_context = create_client_context(authority_pem)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    end_bytes = sys.maxsize if max_bytes is None else link.uplink_bytes + link.downlink_bytes + max_bytes
+    deadline = (start_time or time.monotonic()) + TIMEOUT_SECONDS
 
     def post_request(connection: Connection) -> MessageType:
         connection.tunnel_timeout_seconds = deadline - time.monotonic()
@@ -54,21 +53,20 @@ def send_hedged_request(
                 authorization=f"Bearer {token}",
                 timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
                 max_reply_bytes=MAX_REPLY_BYTES,
-                max_total_bytes=end_bytes - link.uplink_bytes - link.downlink_bytes,
             )
         return decode_reply(status, body, reply_type)
 
     due_times = dict.fromkeys(urls, 0.0)
     """Of the URLs that have no open request."""
     requests: dict[concurrent.futures.Future[MessageType], Connection] = {}
-    start_time, failure_count = 0.0, 0
+    hedge_time, failure_count = 0.0, 0
     failure: Exception = ShardUnreachableError("no shard is listed")
     try:
         while True:
-            next_time = max(start_time, min(due_times.values(), default=deadline))
+            next_time = max(hedge_time, min(due_times.values(), default=deadline))
             if not requests and next_time >= deadline:
                 raise failure
-            if max_bytes == 0 or (stop_event and stop_event.is_set()):
+            if link.unspent_bytes == 0 or (stop_event and stop_event.is_set()):
                 raise CallStoppedError
             if next_time <= time.monotonic() and next_time < deadline:
                 del due_times[url := min(due_times, key=due_times.__getitem__)]
@@ -76,7 +74,7 @@ def send_hedged_request(
                 # `abort` does not interrupt a name lookup or a proxy, which must not delay an exit.
                 job = functools.partial(post_request, connection)
                 requests[start_thread(job, "phone-request", is_daemon=True)] = connection
-                start_time = time.monotonic() + HEDGE_DELAY_SECONDS
+                hedge_time = time.monotonic() + HEDGE_DELAY_SECONDS
             if not requests:
                 time.sleep(STOP_POLL_SECONDS)
             for future in concurrent.futures.wait(requests, STOP_POLL_SECONDS, "FIRST_COMPLETED").done:
@@ -90,7 +88,7 @@ def send_hedged_request(
                     if not isinstance(error, CertificateError):
                         due_times[url] = time.monotonic() + getattr(error, "retry_after_seconds", 0.0)
                     delay_seconds = random.uniform(0.5, 1) * min(0.2 * failure_count, MAX_RETRY_DELAY_SECONDS)
-                    start_time, failure = time.monotonic() + delay_seconds, error
+                    hedge_time, failure = time.monotonic() + delay_seconds, error
                     failure_count += 1
     finally:
         for connection in requests.values():

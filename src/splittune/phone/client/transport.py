@@ -55,12 +55,22 @@ class HandshakeError(ShardUnreachableError):
 class Link:
     """Ciphertext counters shared by one phone's connections. A throttle overrides the `wait_` methods."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_bytes: int | None = None) -> None:
+        self.unspent_bytes = max_bytes
+        """What all connections together may still send and receive."""
         self.uplink_bytes = 0
         self.downlink_bytes = 0
         self.address_cache: AddressCache = {}
         self.bulk_upload_lock = threading.Lock()
         self._lock = threading.Lock()
+
+    def claim_bytes(self, byte_count: int) -> None:
+        """Call before a transfer. Raises ByteLimitError if it would exceed `max_bytes`."""
+        if self.unspent_bytes is not None:
+            with self._lock:
+                if byte_count > self.unspent_bytes:
+                    raise ByteLimitError("the call's requests and replies exceed max_bytes")
+                self.unspent_bytes -= byte_count
 
     def add_bytes(self, uplink_bytes: int, downlink_bytes: int) -> None:
         with self._lock:
@@ -156,6 +166,7 @@ class _MeteredSocket(socket.socket):
         unsent = memoryview(data)
         if unsent:
             self._require_bytes(len(unsent))
+            self._link.claim_bytes(len(unsent))
             self._link.wait_for_upload(len(unsent))
             self._is_awaiting_reply = True
         while unsent:
@@ -168,7 +179,12 @@ class _MeteredSocket(socket.socket):
         self._require_bytes(1)
         if self.renewal_seconds is not None:
             self.deadline = time.monotonic() + self.renewal_seconds
-        data = self._call_before_deadline(super().recv, min(size, self.remaining_bytes))
+        size, receive = min(size, self.remaining_bytes), super().recv
+        if self._link.unspent_bytes is not None:
+            # A claim that preceded the data would withhold bytes from concurrent requests.
+            size = len(self._call_before_deadline(lambda count: receive(count, socket.MSG_PEEK), size))
+            self._link.claim_bytes(size)
+        data = self._call_before_deadline(receive, size)
         self.remaining_bytes -= len(data)
         self._add_bytes(0, len(data))
         if self._is_awaiting_reply:
@@ -289,27 +305,22 @@ class HttpConnection:
         error_type: type[ShardUnreachableError] = HandshakeError
         try:
             self._set_in_request(True)
-            if not self.is_open:
-                self._connect_socket()
-            assert self._socket is not None
-            deadline = time.monotonic() + timeout_seconds
-            self._socket.renewal_seconds = None
-            self._socket.remaining_bytes = end_bytes - self.total_bytes
-            if self._stream is None:
-                self._socket.deadline = min(deadline, time.monotonic() + self._connect_timeout_seconds)
-                self._stream = SSLTransport(
-                    self._socket, self._ssl_context, self._host, suppress_ragged_eofs=False
-                )
+            deadline = self._open_stream(timeout_seconds, end_bytes)
+            assert self._socket is not None and self._stream is not None
             error_type = ShardUnreachableError
             self._socket.deadline = deadline
             # Probes on an idle connection would cost bytes and keep the radio on.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            self._send_request(head, body, on_progress)
+            is_sent = False
+            # A server may refuse a request, and close the connection, before it has read the body.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                self._send_request(head, body, on_progress)
+                is_sent = True
             response = HttpReply(self._stream.recv)  # type: ignore[arg-type]
             self._is_direct = "date" not in response.headers
             yield response
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-            if not response.allows_reuse():
+            if not (is_sent and response.allows_reuse()):
                 self.close()
         except BaseException as error:
             # Also after an interrupt: the next request must never read this request's reply.
@@ -376,7 +387,36 @@ class HttpConnection:
             raise ConfigurationError("the request path and the credential must be printable ASCII")
         return "\r\n".join([*lines, "", ""]).encode()
 
-    def _connect_socket(self) -> None:
+    def _open_stream(self, timeout_seconds: float, end_bytes: int) -> float:
+        """Return the request's deadline. An address with an invalid certificate does not hide the others."""
+        refused_addresses = []
+        while True:
+            if not self.is_open:
+                self._connect_socket(end_bytes)
+            assert self._socket is not None
+            deadline = time.monotonic() + timeout_seconds
+            self._socket.renewal_seconds = None
+            self._socket.remaining_bytes = end_bytes - self.total_bytes
+            try:
+                if self._stream is None:
+                    self._socket.deadline = min(deadline, time.monotonic() + self._connect_timeout_seconds)
+                    self._stream = SSLTransport(
+                        self._socket, self._ssl_context, self._host, suppress_ragged_eofs=False
+                    )
+                return deadline
+            except ssl.SSLCertVerificationError:
+                address = self._peer_address
+                if address in refused_addresses or not demote_address(self._link.address_cache, address):
+                    raise
+                refused_addresses.append(address)
+                self.close()
+
+    def _connect_socket(self, end_bytes: int) -> None:
+        def claim_bytes(byte_count: int) -> None:
+            if self.total_bytes + byte_count > end_bytes:
+                raise ByteLimitError("the proxy's tunnel exceeds max_total_bytes")
+            self._link.claim_bytes(byte_count)
+
         self.close()
         self._peer_address = None
         connected = open_socket(
@@ -387,6 +427,7 @@ class HttpConnection:
             tunnel_timeout_seconds=self.tunnel_timeout_seconds,
             address_cache=self._link.address_cache,
             add_bytes=self._add_bytes,
+            claim_bytes=claim_bytes,
         )
         with self._close_lock:
             self._socket = _MeteredSocket(connected, self._link, self._add_bytes)

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -71,6 +72,7 @@ def withdraw_identity(load_bundle: Callable[[bytes], PhoneBundle], directory: Pa
             _erase_phone(directory)
         is_confirmed = True
         for path, pending in read_withdrawals(directory).items():
+            start_time = time.monotonic()
             bundle = load_bundle(pending.deployment_id)
             try:
                 if not pending.has_identity:
@@ -88,6 +90,7 @@ def withdraw_identity(load_bundle: Callable[[bytes], PhoneBundle], directory: Pa
                     request,
                     WithdrawReply,
                     token=bundle.enrolment_secret,
+                    start_time=start_time,
                 )
             except (ConfigurationError, RefusalError, ShardUnreachableError) as error:
                 logger.warning("no server has confirmed the withdrawal of %s: %s", directory, error)

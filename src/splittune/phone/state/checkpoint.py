@@ -44,7 +44,7 @@ def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
 def record_join_checkpoint(state: PhoneState, sealed: bytes, joined_run: PhoneRun) -> None:
     digest = compute_enrolment_digest(state.identity.deployment_id, state.identity.enrolment_key)
     state.resolve_unconfirmed_batches(digest, int.from_bytes(sealed[:4]), is_last=True)
-    _record_lost_ids(state, sealed, joined_run)
+    record_lost_ids(state, sealed, joined_run)
 
 
 def record_withdrawal_checkpoint(
@@ -52,10 +52,10 @@ def record_withdrawal_checkpoint(
 ) -> None:
     digest = compute_enrolment_digest(withdrawal.deployment_id, withdrawal.enrolment_key)
     state.resolve_unconfirmed_batches(digest, int.from_bytes(sealed[:4]), is_last=False)
-    _record_lost_ids(state, sealed, joined_run)
+    record_lost_ids(state, sealed, joined_run)
 
 
-def _record_lost_ids(state: PhoneState, sealed: bytes, joined_run: PhoneRun | None) -> None:
+def record_lost_ids(state: PhoneState, sealed: bytes, joined_run: PhoneRun | None = None) -> None:
     """Commit how many IDs a restore has lost, if any. Call after the listed steps are recorded."""
     identity, header = state.identity, sealed[:4]
     if int.from_bytes(header) <= identity.sent_batch_count:

@@ -55,6 +55,9 @@ class DeploymentService:
         credential = None
         if phone_id is not None and is_member and phone_id not in tracker.revoked_phone_ids:
             credential = self.keyring.signer.issue_credential(phone_id)
+        checkpoint = b""
+        if phone_id is not None and tracker.view.next_run_url and not tracker.halt_reason:
+            checkpoint = await tracker.store.call_ledger(Ledger.read_checkpoint, phone_id)
         runs = tuple(
             ListedRun(
                 run_id,
@@ -65,7 +68,7 @@ class DeploymentService:
             )
             for run_id, view in tracker.runs.items()
         )
-        return RunsReply(runs, tracker.view.next_run_url or None, credential)
+        return RunsReply(runs, tracker.view.next_run_url or None, credential, checkpoint)
 
     async def withdraw_phone(self, phone_id: bytes) -> WithdrawReply:
         """Also succeeds for a phone that is already revoked, or whose enrolment never arrived."""

@@ -1,0 +1,140 @@
+"""An app's phone finds its deployment after a move, a damaged enrolment file or a change of authority."""
+
+import contextlib
+import functools
+import http.server
+import json
+import shutil
+import threading
+
+import pytest
+
+import splittune
+from splittune.errors import ShardUnreachableError
+from splittune.phone import deployment_client
+from splittune.phone.client.transport import Link
+from splittune.phone.deployment_client import update_authorities
+from splittune.run.certificates import create_authority
+from tests.phone.test_keyboard_app import (
+    ALL_EPOCHS,
+    FIRST,
+    MESSAGES,
+    SECOND,
+    AppPhone,
+    get_texts,
+    start_own_harness,
+)
+
+
+@pytest.fixture(scope="module")
+def harness(tmp_path_factory):
+    with start_own_harness(tmp_path_factory.mktemp("run")) as harness:
+        yield harness
+
+
+@pytest.fixture
+def phone(harness, tmp_path):
+    return AppPhone(harness, tmp_path / "app")
+
+
+@contextlib.contextmanager
+def serve_file(path):
+    """Yield the file's URL."""
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=path.parent)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/{path.name}"
+        finally:
+            server.shutdown()
+
+
+def remove_address(monkeypatch, removed_url):
+    """Fail every request of the app's calls to a host of that name, without the usual 30 s of retries."""
+    send_request = deployment_client.send_hedged_request
+
+    def send_to_other_urls(urls, *arguments, **options):
+        if removed_url in urls and not any("localhost" in url for url in urls):
+            raise ShardUnreachableError("the address is gone")
+        return send_request([url for url in urls if url != removed_url], *arguments, **options)
+
+    for module in ("deployment_client", "session.withdrawal"):
+        monkeypatch.setattr(f"splittune.phone.{module}.send_hedged_request", send_to_other_urls)
+
+
+@pytest.mark.parametrize("withdraws", [False, True])
+def test_phone_follows_a_stored_announcement_once_the_old_address_is_gone(
+    phone, tmp_path, monkeypatch, withdraws
+):
+    harness, path = phone.harness, tmp_path / "moved.json"
+    enrolment = json.loads(harness.run.enrolment_path.read_text())
+    (old_url,) = enrolment["shard_urls"]
+    path.write_text(json.dumps(enrolment | {"shard_urls": [old_url.replace("127.0.0.1", "localhost")]}))
+    with serve_file(path) as url:
+        harness.ledger.announce_next_run(url)
+        result = splittune.run_phone_session(
+            harness.run.enrolment_path, [FIRST], phone.app.directory, ALL_EPOCHS
+        )
+        assert result.training.next_run_url == url
+        remove_address(monkeypatch, old_url)
+        if withdraws:
+            assert phone.app.withdraw_user()
+        else:
+            assert phone.run_app([FIRST, SECOND]) == get_texts(SECOND)
+            (phone.app.directory / "current-enrolment.json").unlink()
+            assert phone.run_app(MESSAGES) == get_texts(MESSAGES[2])
+
+
+@pytest.mark.parametrize("name", ["enrolment_secret", "authority_pem"])
+def test_current_enrolment_file_with_a_flipped_bit_is_replaced(phone, name):
+    phone.run_app([FIRST])
+    path = phone.app.directory / "current-enrolment.json"
+    content = path.read_text()
+    value = json.loads(content)[name]
+    index = next(
+        index for index in range(len(value) // 2, len(value)) if value[index] in "bcdefghijklmnopqrstuvwxy"
+    )
+    damaged = value[:index] + chr(ord(value[index]) ^ 1) + value[index + 1 :]
+    path.write_text(json.dumps(json.loads(content) | {name: damaged}))
+
+    assert phone.run_app([FIRST, SECOND]) == get_texts(SECOND)
+    assert path.read_text() == content and phone.app.withdraw_user()
+
+
+@pytest.mark.parametrize(
+    ("trusted", "described", "expected"),
+    [("o", "on", "on"), ("on", "o", "on"), ("on", "n", "n"), ("n", "on", "n"), ("n", "o", "n")],
+)
+def test_description_adds_a_new_authority_and_never_restores_the_old_one(trusted, described, expected):
+    authorities = {name: create_authority()[0] for name in "on"}
+    trusted, described, expected = (
+        "".join(map(authorities.get, item)) for item in (trusted, described, expected)
+    )
+    assert update_authorities(trusted, described) == expected
+
+
+def test_download_and_requests_of_a_call_stay_within_max_bytes(phone, monkeypatch):
+    links, add_bytes = set(), Link.add_bytes
+    monkeypatch.setattr(Link, "add_bytes", lambda link, *counts: links.add(link) or add_bytes(link, *counts))
+    stored_bytes = []
+    for max_bytes in (1000, 30_000, 30_000):
+        links.clear()
+        phone.run_app([FIRST], max_bytes=max_bytes)
+        assert sum(link.uplink_bytes + link.downlink_bytes for link in links) <= max_bytes
+        stored_bytes.append(sum(path.stat().st_size for path in phone.package_directory.glob("files/*")))
+    assert stored_bytes[0] < stored_bytes[1] < stored_bytes[2]
+
+
+def test_restored_phone_repeats_no_message_in_an_announced_deployment(tmp_path):
+    with start_own_harness(tmp_path / "old") as old, start_own_harness(tmp_path / "new") as new:
+        phone = AppPhone(old, tmp_path / "app")
+        phone.run_app([FIRST])
+        shutil.copytree(phone.directory, tmp_path / "backup")
+        phone.run_app([FIRST, SECOND])
+        old.seal_run()
+        old.ledger.archive_run()
+        shutil.rmtree(phone.directory)
+        shutil.move(tmp_path / "backup", phone.directory)
+        with serve_file(new.run.enrolment_path) as url:
+            old.ledger.announce_next_run(url)
+            assert phone.run_app(MESSAGES) == get_texts(MESSAGES[2])
