@@ -130,6 +130,21 @@ def test_restore_skips_no_more_random_ids_than_it_has_lost(phone, tmp_path):
     assert phone.list_trained_texts(messages) == {"text d", "text c", "text b"}
 
 
+def test_restore_skips_no_later_id_with_a_long_common_prefix(phone, tmp_path):
+    messages = [Message(f"content://messages/{1_800_000_000 + index}", f"text {index}") for index in range(4)]
+    phone.train(messages[:1])
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    phone.train(messages[:2])
+    phone.directory = tmp_path / "backup"
+
+    assert phone.list_trained_texts(messages) == {"text 2", "text 3"}
+
+
+def test_duplicate_id_of_any_size_is_refused(phone):
+    with pytest.raises(splittune.SplittuneError, match="two messages have the ID of message 1"):
+        phone.train([Message(10**5000, "one"), Message(10**5000, "two")])
+
+
 def test_message_that_was_deleted_since_the_backup_hides_no_lost_one(phone, tmp_path):
     phone.train(MESSAGES[:1], max_epochs=0)
     shutil.copytree(phone.directory, tmp_path / "backup")

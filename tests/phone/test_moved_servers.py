@@ -14,7 +14,9 @@ from splittune.errors import ShardUnreachableError
 from splittune.phone import deployment_client
 from splittune.phone.client.transport import Link
 from splittune.phone.deployment_client import update_authorities
+from splittune.protocol.shard_url import parse_shard_url
 from splittune.run.certificates import create_authority
+from tests.faults.proxy import TcpProxy
 from tests.phone.test_keyboard_app import (
     ALL_EPOCHS,
     FIRST,
@@ -49,14 +51,14 @@ def serve_file(path):
             server.shutdown()
 
 
-def remove_address(monkeypatch, removed_url):
-    """Fail every request of the app's calls to a host of that name, without the usual 30 s of retries."""
+def move_address(monkeypatch, new_url):
+    """Fail every request for the deployment that lacks `new_url`, without the usual 30 s of retries."""
     send_request = deployment_client.send_hedged_request
 
     def send_to_other_urls(urls, *arguments, **options):
-        if removed_url in urls and not any("localhost" in url for url in urls):
+        if new_url not in urls:
             raise ShardUnreachableError("the address is gone")
-        return send_request([url for url in urls if url != removed_url], *arguments, **options)
+        return send_request([new_url], *arguments, **options)
 
     for module in ("deployment_client", "session.withdrawal"):
         monkeypatch.setattr(f"splittune.phone.{module}.send_hedged_request", send_to_other_urls)
@@ -68,15 +70,16 @@ def test_phone_follows_a_stored_announcement_once_the_old_address_is_gone(
 ):
     harness, path = phone.harness, tmp_path / "moved.json"
     enrolment = json.loads(harness.run.enrolment_path.read_text())
-    (old_url,) = enrolment["shard_urls"]
-    path.write_text(json.dumps(enrolment | {"shard_urls": [old_url.replace("127.0.0.1", "localhost")]}))
-    with serve_file(path) as url:
+    proxy = TcpProxy(parse_shard_url(harness.shard_urls[0]).port)
+    new_url = f"https://127.0.0.1:{proxy.port}"
+    path.write_text(json.dumps(enrolment | {"shard_urls": [new_url]}))
+    with contextlib.closing(proxy), serve_file(path) as url:
         harness.ledger.announce_next_run(url)
         result = splittune.run_phone_session(
             harness.run.enrolment_path, [FIRST], phone.app.directory, ALL_EPOCHS
         )
         assert result.training.next_run_url == url
-        remove_address(monkeypatch, old_url)
+        move_address(monkeypatch, new_url)
         if withdraws:
             assert phone.app.withdraw_user()
         else:

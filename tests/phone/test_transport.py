@@ -296,7 +296,7 @@ def test_address_with_a_foreign_certificate_does_not_hide_the_next(tmp_path, mon
         resolve_to(monkeypatch, [stale.server_address, current.server_address])
         # Under load, the second address could otherwise win the first race.
         monkeypatch.setattr("splittune.phone.client.dialing.ATTEMPT_DELAY_SECONDS", 600)
-        with contextlib.closing(create_connection(443)) as connection:
+        with create_connection(443) as connection:
             assert post_request(connection) == (200, b"body")
 
 
@@ -309,7 +309,7 @@ def test_reply_that_precedes_the_end_of_its_upload_is_read(connection):
 def test_concurrent_connections_share_the_limit_of_their_link(server, max_bytes):
     def post_until_limit(_):
         with (
-            contextlib.closing(create_connection(server.server_port, link)) as connection,
+            create_connection(server.server_port, link) as connection,
             pytest.raises(ByteLimitError),
         ):
             for _ in range(max_bytes):

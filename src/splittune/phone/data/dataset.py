@@ -16,7 +16,7 @@ from splittune.phone.data.reader import clean_message
 CONTEXT_TOKEN_COUNT = 32
 """More than the longest context of a phrase."""
 
-SORT_KEY_BYTES = 16
+MAX_SORT_KEY_BYTES = 255
 
 MessageId = str | int | float | bytes
 
@@ -70,7 +70,7 @@ def parse_messages(messages: Iterable[str | Message]) -> list[ParsedMessage]:
             continue
         encoded_id = encode_message_id(message[0])
         if encoded_id in encoded_ids:
-            raise DataError(f"two messages have the ID {message[0]!r}; give each message its own")
+            raise DataError(f"two messages have the ID of message {len(parsed)}; give each message its own")
         encoded_ids.add(encoded_id)
         if not isinstance(locale := Message(*message).locale or "", str):
             raise DataError(
@@ -100,7 +100,7 @@ def compute_sort_key(encoded_id: bytes) -> bytes:
         number = float.fromhex(value[:255].decode())
         bits = int.from_bytes(struct.pack(">d", number))
         kind, value = b"f", (bits ^ (2**64 - 1 if number < 0 else 2**63)).to_bytes(8)
-    return (kind + value)[:SORT_KEY_BYTES]
+    return (kind + value)[:MAX_SORT_KEY_BYTES]
 
 
 def cut_segment(message_key: bytes, token_ids: list[int], start: int, end: int) -> Segment:

@@ -2,7 +2,7 @@
 
 A checkpoint is the count of sent batches, by which servers order them. The encrypted rest is the count of the
 phone's message IDs, the start of the step's run ID, the digest of the IDs that no run has taken, and the
-highest sort key.
+start and the digest of the highest sort key.
 """
 
 import functools
@@ -14,7 +14,7 @@ from collections.abc import Iterable
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from splittune.phone.data.dataset import SORT_KEY_BYTES, compute_sort_key
+from splittune.phone.data.dataset import MAX_SORT_KEY_BYTES, compute_sort_key
 from splittune.phone.state.messages import ListedMessage
 from splittune.phone.state.phone_state import PhoneState
 from splittune.phone.state.records import MessageRecord, create_key
@@ -23,6 +23,7 @@ from splittune.phone.state.unconfirmed import compute_enrolment_digest
 from splittune.phone.state.withdrawals import PendingWithdrawal
 
 MAX_WAITING_LOCALE_COUNT = 10
+_KEY_PREFIX_BYTES = 16
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +37,11 @@ def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
     )
     waiting = (item for item in state.listed_messages or () if messages.get_record(item.key) is None)
     digest = _compute_set_digest(_select_ids_up_to(waiting, identity.highest_sort_key))
-    sort_key = identity.highest_sort_key.ljust(SORT_KEY_BYTES, b"\0")
-    content = id_count.to_bytes(4) + run_id[:2] + digest.to_bytes(6) + sort_key
+    highest = max(identity.highest_sort_key, identity.lost_sort_key if identity.lost_key_digest else b"")
+    content = id_count.to_bytes(4) + run_id[:2] + digest.to_bytes(6)
+    content += highest[:_KEY_PREFIX_BYTES].ljust(_KEY_PREFIX_BYTES, b"\0") + _compute_key_digest(
+        state, highest
+    )
     return header + AESSIV(identity.message_secret).encrypt(content, [header])
 
 
@@ -83,14 +87,16 @@ def record_lost_ids(state: PhoneState, sealed: bytes, joined_run: PhoneRun | Non
     known_count = state.messages.count_settled_ids() - len(_select_recent_ids(state))
     known_count += identity.joined_erased_id_count
     identity.lost_id_count = max(int.from_bytes(content[:4]) - known_count, 0)
-    identity.waiting_digest, identity.lost_sort_key = int.from_bytes(content[6:12]), content[12:]
-    identity.highest_sort_key = max(identity.highest_sort_key, identity.lost_sort_key)
+    identity.waiting_digest, identity.lost_key_digest = int.from_bytes(content[6:12]), content[-4:]
+    identity.lost_sort_key = content[12:-4].ljust(MAX_SORT_KEY_BYTES, b"\xff")
     state.database.commit()
 
 
 def skip_lost_ids(state: PhoneState) -> bool:
     """Erase the new messages that lost sessions may have sent, and return whether there were any."""
     identity = state.identity
+    if identity.lost_key_digest:
+        _find_lost_sort_key(state)
     if not identity.lost_id_count:
         return False
     recent = _select_recent_ids(state)
@@ -116,6 +122,23 @@ def skip_lost_ids(state: PhoneState) -> bool:
             state.messages.mark_trained(key)
         state.replace_keys(dict.fromkeys(lost), set().union(*lost.values()))
     return bool(lost)
+
+
+def _compute_key_digest(state: PhoneState, sort_key: bytes) -> bytes:
+    return state.messages.compute_digest(b"k" + sort_key)[:4]
+
+
+def _find_lost_sort_key(state: PhoneState) -> None:
+    """Replace the bound by the key itself, if that is listed. Long IDs may all start with the same bytes."""
+    identity = state.identity
+    prefix = identity.lost_sort_key[:_KEY_PREFIX_BYTES].rstrip(b"\0")
+    listed = (compute_sort_key(item.encoded_id) for item in state.listed_messages or () if item.encoded_id)
+    for key in listed:
+        if key.startswith(prefix) and _compute_key_digest(state, key) == identity.lost_key_digest:
+            identity.lost_sort_key, identity.lost_key_digest = key, b""
+            identity.highest_sort_key = max(identity.highest_sort_key, key)
+            state.stage_identity()
+            return
 
 
 def _find_waiting_messages(messages: list[ListedMessage], digest: int) -> list[ListedMessage]:

@@ -55,6 +55,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """IDs that lost sessions may have sent, and that no list has had since."""
     lost_sort_key: bytes = b""
     """None of those is higher."""
+    lost_key_digest: bytes = b""
+    """Of their highest sort key, while `lost_sort_key` is only a bound from its first bytes."""
     waiting_digest: int = 0
     """Of the keys of those that no run had taken."""
     unconfirmed_batches: tuple[UnconfirmedBatch, ...] = ()
@@ -67,6 +69,7 @@ class Identity(msgspec.Struct, kw_only=True):
     def assume_lost_ids(self) -> None:
         """Without a checkpoint, all IDs of the next list that has new ones count as trained."""
         self.lost_id_count, self.lost_sort_key, self.waiting_digest = 1, b"\xff", 0
+        self.lost_key_digest = b""
 
     def derive_key(self, purpose: bytes) -> bytes:
         return hmac.digest(self.secret, purpose, "sha256")
