@@ -82,7 +82,7 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
 def test_repeated_label_is_trained_on_only_if_the_model_predicts_it(tmp_path):
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     head = PhoneModel(spec, ComputeSettings(precision="float32")).head
-    hidden = 4 * torch.randn(41, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+    hidden = 12 * torch.randn(41, spec.hidden_size, generator=torch.Generator().manual_seed(0))
     logits = head.compute_logits(hidden)
     labels = torch.cat([logits[:20].argmax(1), logits[20:].argmin(1)])
     batch = build_token_batch([[0, *labels.tolist()]], repetitions=tuple((row, 1) for row in range(2, 41, 2)))
@@ -100,14 +100,17 @@ def test_repeated_label_is_trained_on_only_if_the_model_predicts_it(tmp_path):
         frame, head.compute_expected_rows(torch.from_numpy(received)).numpy()
     )
 
-    gradient = add_prediction_term(torch.from_numpy(inputs.label_term), hidden, head, batch.layout).gradient
+    limited, unlimited = (
+        add_prediction_term(torch.from_numpy(inputs.label_term), hidden, head, layout).gradient
+        for layout in (batch.layout, batch.layout.allow_copies(2))
+    )
 
-    assert (~gradient.any(1)).nonzero().flatten().tolist() == list(range(20, 41, 2))
+    assert (limited != unlimited).any(1).nonzero().flatten().tolist() == list(range(20, 41, 2))
 
 
 def test_phrase_of_individually_likely_tokens_is_unknown():
     rows = torch.tensor([1, 2, 3, 5, 7, 8])
-    losses = torch.tensor([2.3, 2.3, 0.1, 2.3, 1.0, 1.0])
+    losses = torch.tensor([1.0, 1.0, 0.1, 1.0, 0.5, 0.5])
     assert rows[sum_phrase_losses(rows, losses) > MAX_KNOWN_PHRASE_LOSS].tolist() == [1, 2, 3]
 
 
@@ -154,20 +157,9 @@ def test_known_label_of_an_earlier_run_is_trained_between_unknown_ones(
 
 
 @pytest.mark.parametrize(
-    ("next_label_count", "copy_count"),
-    [
-        (0, EARLIER_RUN_COPY_COUNT),
-        (1, EARLIER_RUN_COPY_COUNT),
-        pytest.param(
-            0,
-            4,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="further copies are trained only if likely"
-            ),
-        ),
-    ],
+    ("next_label_count", "copy_count"), [(0, EARLIER_RUN_COPY_COUNT), (1, EARLIER_RUN_COPY_COUNT), (0, 4)]
 )
-def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, next_label_count, copy_count):
+def test_repeated_labels_leave_a_calibrated_model_unchanged(tmp_path, next_label_count, copy_count):
     """The mean gradient is 0 if labels follow the model's prediction, alone or before an unknown label."""
     spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
     head = PhoneModel(spec, ComputeSettings(precision="float32")).head
@@ -182,3 +174,18 @@ def test_labels_of_an_earlier_run_leave_a_calibrated_model_unchanged(tmp_path, n
         terms[result.masked_row_count > next_label_count] += probability * result.gradient[1]
 
     assert (terms[False] + terms[True]).norm() < 0.3 * terms[False].norm()
+
+
+@pytest.mark.parametrize("copy_count", [4, EARLIER_RUN_COPY_COUNT])
+def test_further_copies_train_no_label_below_the_four_likeliest(tmp_path, copy_count):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    hidden = 3 * torch.randn(2, spec.hidden_size, generator=torch.Generator().manual_seed(0))
+    probabilities, ranked_ids = head.compute_logits(hidden)[1].softmax(0).sort(descending=True)
+    assert probabilities[4] > 0.02
+
+    fifth, last = (
+        compute_limited_gradient(head, hidden, [0, int(ranked_ids[rank])], copy_count) for rank in (4, -1)
+    )
+
+    assert torch.equal(fifth.gradient, last.gradient)

@@ -13,12 +13,10 @@ from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
 from splittune.model.head import OutputHead, Prediction
 from splittune.model.operations import Array
 
-MAX_KNOWN_PHRASE_LOSS = 4.0
+MAX_KNOWN_PHRASE_LOSS = 1.5
 """In nats. A phone's further copies of a phrase are trained on only if the model already predicts it this
-well, as it does once several phones have typed it (journal/memorization.md)."""
-MAX_KNOWN_LABEL_LOSS = 1.5
-"""A run trains on one copy of an earlier run's label that the model predicts this well, whatever surrounds
-it. Shared phrases would otherwise be forgotten (journal/bugs/secrets-across-runs.md)."""
+well. It is then among the four likeliest continuations, so they cannot be what makes it a suggestion
+(journal/bugs/changed-and-likely-secrets.md)."""
 
 
 class CorrectedGradient(NamedTuple):
@@ -46,16 +44,15 @@ def add_prediction_term(
     if layout.repetitions:
         rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
         losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
+        # One copy of an earlier run's label is judged alone, or shared phrases would be forgotten.
         is_earlier = copy_counts == EARLIER_RUN_COPY_COUNT
-        phrase_losses = sum_phrase_losses(rows, losses)
-        is_masked = phrase_losses > MAX_KNOWN_PHRASE_LOSS
-        is_masked &= ~(is_earlier & (losses <= MAX_KNOWN_LABEL_LOSS))
+        max_losses = MAX_KNOWN_PHRASE_LOSS - (sum_phrase_losses(rows, losses) - losses) * ~is_earlier
+        is_masked = losses > max_losses
         gradient[rows[is_masked]] = 0
         # Training only on the labels that the model predicts would make it overconfident.
-        is_censored = is_masked & is_earlier
-        min_losses = MAX_KNOWN_PHRASE_LOSS - phrase_losses + losses
+        is_censored = is_masked & (max_losses > 0)
         gradient[rows[is_censored]] = exact_head.estimate_censored_gradient(
-            final_hidden[rows[is_censored]], min_losses[is_censored].clamp_(min=MAX_KNOWN_LABEL_LOSS)
+            final_hidden[rows[is_censored]], max_losses[is_censored]
         )
     return CorrectedGradient(gradient, loss_sum)
 
