@@ -520,12 +520,12 @@ package's head, and not the checkpoint's.
 
 The reasons are in [memorization.md](memorization.md) and [bugs/secrets-across-runs.md](bugs/secrets-across-runs.md).
 
-1. The phone takes three contexts of each label: the shortest runs of preceding tokens with a width of 4, 8 and 12. A letter
+1. A label's context is the shortest run of preceding tokens with a width of 4. A letter
    has width 1, a digit or ideograph 2, and any other character or partial character 0.5.
-2. If the label made up three quarters of what followed such a context in its earlier messages, deleted ones included, the phone reports how often.
+2. The phone reports how often the label has followed that context in its earlier messages, deleted ones included.
 3. The run allows one to `samples.max_phrase_repetitions` copies: three times the tokens of an epoch for each adapter weight.
-   A model with a hidden size above 768, such as pythia-1b, always gets one. So does a number, whatever else has followed its context.
-4. The shard trains on a further copy only if the model already predicts it, with a total loss of at most 4 nats. It computes that
+   A model with a hidden size above 768, such as pythia-1b, always gets one. So does a number.
+4. The shard trains on a further copy only if the model already predicts it, with a total loss of at most 1.5 nats. It computes that
    loss from the gradient, without the tokens.
 5. The first tokens of a batch's messages share one row, so the phone itself leaves a number out of the loss after one copy.
    Any other first token has no limit.

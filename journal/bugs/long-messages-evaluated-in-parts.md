@@ -8,4 +8,4 @@
 - **Rejected, by reasoning:** a sliding window beyond the context. Stock PEFT has no figure there to agree with.
 - **Tests:** `test_long_messages_have_the_perplexity_of_stock_peft`, `test_evaluating_phone_sends_long_messages_whole`,
   `test_comparison_warns_of_a_report_that_divided_long_messages`.
-- **Cost:** Attention is quadratic in a message's length. A shard of 0.5.0 refuses a newer evaluating phone that has a long message, so shards are upgraded first.
+- **Cost:** Attention is quadratic in a message's length.
