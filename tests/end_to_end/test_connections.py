@@ -11,7 +11,7 @@ import pytest
 
 from splittune.codec.frames import get_max_frame_bytes
 from splittune.processes import raise_open_file_limit
-from splittune.protocol.messages import MAX_SMALL_MESSAGE_BYTES
+from splittune.protocol.messages import MAX_SMALL_MESSAGE_BYTES, PATH_PREFIX
 from splittune.protocol.runs import build_request_path
 from splittune.protocol.shard_url import parse_shard_url
 from splittune.shard.api.request_reader import MESSAGE_BUDGET_BYTES
@@ -30,7 +30,7 @@ def harness(tmp_path, request):
 def test_malformed_request_is_not_quoted_in_the_log(harness):
     host, port = parse_shard_url(harness.shard_urls[0])[:2]
     secret = harness.run.bundle.enrolment_secret
-    request = f"POST /v4/join HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {secret}\n\r\n\r\n"
+    request = f"POST {PATH_PREFIX}/join HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {secret}\n\r\n\r\n"
     with harness.runtime.ssl_context.wrap_socket(
         socket.create_connection((host, port)), server_hostname=host
     ) as connection:

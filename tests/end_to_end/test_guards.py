@@ -54,7 +54,7 @@ def test_each_endpoint_needs_its_own_credential(phone, harness):
 
 
 @pytest.mark.parametrize("path", ["discover", "forward/0011223344556677"])
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", range(1, messages.PROTOCOL_VERSION))
 def test_old_protocol_is_refused_with_a_code_that_stops_its_clients(phone, path, version):
     with pytest.raises(RefusalError, match=rf"unauthorized: .*protocol {version}.*upgrade the client"):
         phone.send_request(path, messages.Message(), prefix=f"/v{version}")
@@ -89,7 +89,9 @@ def test_unsigned_claims_cannot_halt_the_run(phone, harness):
 def test_phone_does_not_trust_another_authority(harness):
     connection = Connection(harness.shard_urls[0], create_client_context(create_authority()[0]), Link(), 30)
     with pytest.raises(ShardUnreachableError, match="unable to get local issuer certificate"):
-        connection.post("/v4/ping", b"", authorization="", timeout_seconds=30, max_reply_bytes=100)
+        connection.post(
+            f"{messages.PATH_PREFIX}/ping", b"", authorization="", timeout_seconds=30, max_reply_bytes=100
+        )
 
 
 @pytest.mark.parametrize(

@@ -14,12 +14,13 @@ from splittune.phone.client.byte_budget import ByteBudget
 from splittune.phone.client.transport import Connection, Link, create_client_context
 from splittune.phone.session.shard_selection import ShardSelector
 from splittune.phone.workers import Workers
-from splittune.protocol.messages import JoinReply, Message, ShardAddress, encode_message
+from splittune.protocol.messages import PATH_PREFIX, JoinReply, Message, ShardAddress, encode_message
 from tests.phone.test_dialing import resolve_to
 from tests.phone.test_transport import AUTHORITY, start_server
 
 SHARDS = [ShardAddress(str(index), f"https://shard-{index}.test") for index in range(6)]
 HINT_SECONDS = 0.5
+PING_PATH = f"{PATH_PREFIX}/ping"
 PENDING_REQUEST_COUNT = 4
 
 
@@ -66,7 +67,7 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
 
         def post(self, path, body, **options):
             paths.append(path)
-            (may_answer_probe if path == "/v4/ping" else may_answer_requests).wait(60)
+            (may_answer_probe if path == PING_PATH else may_answer_requests).wait(60)
             if not answers_probe:
                 raise ShardUnreachableError(f"no reply to {path}")
             return 200, encode_message(Message())
@@ -88,13 +89,13 @@ def test_pending_requests_share_one_probe_in_each_interval(monkeypatch, answers_
     monkeypatch.setattr(shard_client, "Connection", SilentConnection)
     monkeypatch.setattr(shard_client, "LIVENESS_INTERVAL_SECONDS", 3600.0)
     outcomes = run_with_client(send_requests)
-    assert paths.count("/v4/ping") == 1
-    expected = Message() if answers_probe else ShardUnreachableError("no reply to /v4/ping")
+    assert paths.count(PING_PATH) == 1
+    expected = Message() if answers_probe else ShardUnreachableError(f"no reply to {PING_PATH}")
     assert list(map(repr, outcomes)) == [repr(expected)] * PENDING_REQUEST_COUNT
 
 
 @pytest.mark.parametrize("path", ["check", "join", "leave"])
-@pytest.mark.parametrize(("max_bytes", "message"), [(30_000, "/v4/ping"), (8_000, "no bytes for a probe")])
+@pytest.mark.parametrize(("max_bytes", "message"), [(30_000, PING_PATH), (8_000, "no bytes for a probe")])
 def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path, max_bytes, message):
     is_finished = threading.Event()
 
@@ -102,7 +103,7 @@ def test_byte_limit_does_not_keep_a_request_on_a_silent_shard(monkeypatch, path,
         silent_seconds = 7200.0
 
         def post(self, path, body, **options):
-            if path != "/v4/ping":
+            if path != PING_PATH:
                 is_finished.wait(60)
             raise ShardUnreachableError(f"no reply to {path}")
 

@@ -10,7 +10,7 @@ import pytest
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError
 from splittune.phone.client import shard_client
 from splittune.phone.client.transport import Connection, HandshakeError
-from splittune.protocol.messages import AdmitReply, Message, StepRequest, encode_message
+from splittune.protocol.messages import PATH_PREFIX, AdmitReply, Message, StepRequest, encode_message
 from splittune.protocol.shard_url import parse_shard_url
 from tests.end_to_end.manual_phone import ManualPhone, build_admission, build_offer, retry_refused
 from tests.end_to_end.test_fleet_limits import start_limited_harness
@@ -99,7 +99,7 @@ def test_upload_that_the_kernel_still_transmits_is_not_silence(tmp_path):
 
 
 def test_handshake_that_fails_behind_an_upload_is_repeated(monkeypatch):
-    paths, admit_path = [], f"/v4/{bytes(16).hex()}/admit"
+    paths, admit_path = [], f"{PATH_PREFIX}/{bytes(16).hex()}/admit"
 
     class CongestedConnection(Connection):
         idle_seconds = 0.0

@@ -6,7 +6,7 @@ import pytest
 
 from splittune.errors import RefusalCode, RefusalError, ShardUnreachableError, SplittuneError
 from splittune.phone.session.shard_selection import MAX_SEED_URL_COUNT, ShardSelector
-from splittune.protocol.messages import JoinReply, ShardAddress
+from splittune.protocol.messages import PROTOCOL_VERSION, JoinReply, ShardAddress
 from splittune.protocol.replies import decode_reply
 
 URLS = {name: f"https://{name[0]}.test:{name[1]}" for name in ("a1", "a2", "b1", "b2", "c1")}
@@ -95,6 +95,8 @@ def test_shard_that_has_just_refused_is_reported_also_after_a_refusal_of_another
 
 
 def test_shard_of_an_earlier_release_is_named_as_the_cause():
-    with pytest.raises(SplittuneError, match="without wire protocol 4 must be upgraded") as caught:
+    with pytest.raises(
+        SplittuneError, match=f"without wire protocol {PROTOCOL_VERSION} must be upgraded"
+    ) as caught:
         decode_reply(404, b"404: Not Found", JoinReply)
     assert caught.value.is_retryable

@@ -49,7 +49,7 @@ class HttpApi:
             f"{PATH_PREFIX}/runs": self._handle_runs,
             f"{PATH_PREFIX}/withdraw": self._handle_withdraw,
             f"{PATH_PREFIX}/admin": self._handle_admin,
-            "/v{version:[123]}/{path:.*}": self._refuse_old_protocol,
+            f"/v{{version:[1-{PROTOCOL_VERSION - 1}]}}/{{path:.*}}": self._refuse_old_protocol,
         }
         application = web.Application()
         for prefix in {"", self.url_path}:
@@ -92,7 +92,7 @@ class HttpApi:
         return Message()
 
     async def _refuse_old_protocol(self, request: web.Request) -> Message:
-        # Clients of versions 1 to 3 stop on this code and print its detail.
+        # Clients of all earlier versions stop on this code and print its detail.
         raise RefusalError(
             RefusalCode.UNAUTHORIZED,
             f"the client uses wire protocol {request.match_info['version']}, "
