@@ -14,3 +14,4 @@ The first version searched all runs of the store. Another independent tester (a 
 
 **Still open.** If the runs have separate stores, as with the default SQLite file, the new store has no trace of the phone, and the command
 fails until the phone returns. Accepting every ID was rejected: a misspelled one would be confirmed, and the user's token would stay valid.
+Test, expected to fail: `test_phone_of_a_previous_run_with_another_store_can_be_revoked`.

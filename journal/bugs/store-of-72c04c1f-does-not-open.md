@@ -10,6 +10,7 @@ The log's own manifests changed too. One of 72c04c1f lists no unpacked entries, 
 ## Fix
 
 The format is now 6. `ledger/format_5.py` converts the earlier records as they are read. The first leader of this release appends `DeploymentCreated`, which ends them, and stops any aggregator of 72c04c1f.
+The log's own format is now 2, since that commit's `backup` took packed entries for lost ones.
 
 | Option | Why not, or why |
 | --- | --- |

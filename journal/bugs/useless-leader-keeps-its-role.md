@@ -15,4 +15,6 @@ Heartbeats from every leader lost: they would cost an idle bucket 170,000 writes
 
 If the leader and a shard die together, the new leader grants no share until that shard's restarted lease expires, which takes 5 s. A shorter inherited lease would expire the living shards of a large fleet while they reconnect. It was not tried.
 
-Tests: `tests/aggregator/test_useless_leader.py`, with an expected failure for the open case.
+A model as tester found that the cool-down's timeout runs while all shards are down, so the run can be sealed without its cool-down. Shards also scale to zero, and such a run must be sealed too. Waiting only after an expired lease was not tried.
+
+Tests: `tests/aggregator/test_useless_leader.py`, with expected failures for the open cases.

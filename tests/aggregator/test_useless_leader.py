@@ -8,13 +8,17 @@ from unittest import mock
 import pytest
 
 from splittune.aggregator.fleet import Fleet
+from splittune.aggregator.process import bind_committers
 from splittune.aggregator.service import Aggregator
 from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.ledger.client import Ledger
+from splittune.ledger.records import RunState
 from splittune.protocol.aggregation import RunReport, ShardReport
 from tests.aggregator.local_servers import LEASE, create_access, run_with_servers, wait_for_condition
 from tests.aggregator.test_isolated_leader import hold_lease
 from tests.aggregator.test_runs import commit_steps
-from tests.ledger.fixtures import RUN_ID
+from tests.aggregator.test_server import read_status
+from tests.ledger.fixtures import OPTIMIZERS, RUN_ID, TRAINING, quantize
 
 
 @pytest.fixture
@@ -91,3 +95,18 @@ def test_new_leader_grants_shares_within_three_seconds_although_a_shard_died_wit
         fleet.record_report(report, second)
         fleet.expire_leases(second)
     assert fleet.grant_shares(report)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost shard looks like one that was stopped")
+def test_cool_down_waits_for_phones_after_an_outage_of_all_shards(tmp_path):
+    settings = dataclasses.replace(TRAINING, round_timeout_seconds=8.0)
+
+    async def scenario(servers):
+        await servers.start_aggregators(load_run=lambda _: bind_committers(settings, OPTIMIZERS, quantize))
+        await servers.renew_lease()
+        await servers.store.call_ledger(Ledger.finish_run)
+        for _ in range(300):
+            assert (await read_status(servers)).state is RunState.OPEN
+            await asyncio.sleep(0.2)
+
+    run_with_servers(create_access(tmp_path, lease_seconds=5), scenario, 0)

@@ -81,7 +81,7 @@ def test_entry_whose_fsync_failed_is_written_again_before_it_commits(tmp_path, m
 
     def fail_first_sync_of_entry(directory):
         for path in directory.glob("*.entry"):
-            if b"record" in path.read_bytes() and not failed_inodes:
+            if b"payload" in path.read_bytes() and not failed_inodes:
                 failed_inodes[path] = path.stat().st_ino
                 (tmp_path / "failed-file").hardlink_to(path)
                 raise OSError(errno.EIO, "Input/output error")
@@ -92,7 +92,7 @@ def test_entry_whose_fsync_failed_is_written_again_before_it_commits(tmp_path, m
         async with create_log(stores) as leader:
             await leader.publish()
             monkeypatch.setattr(files, "sync_directory", fail_first_sync_of_entry)
-            leader.submit(b"record")
+            leader.submit(b"payload")
             await leader.commit()
             ((path, failed_inode),) = failed_inodes.items()
             assert path.stat().st_ino != failed_inode

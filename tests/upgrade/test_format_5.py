@@ -4,6 +4,7 @@ import contextlib
 import tarfile
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from splittune.config.store import StoreSettings
@@ -57,6 +58,8 @@ def test_run_continues_with_all_that_was_stored(select_store, tmp_path, monkeypa
         assert_stored_values(ledger)
         assert ledger.commit_group("a", [build_update(0, 0, b"retry")])[0].attempt_id == b"a"
         leader = ledger.connection.node.leader
+        # The earlier release refuses this version, instead of taking the packed entries for lost.
+        assert msgspec.msgpack.decode(leader.chain.unpacked_entries[-1])["format_version"] == 2
         wait_until(lambda: len(leader.chain.unpacked_entries) < 10 and not leader.is_snapshot_due)
         ledger.connection.run_coroutine(leader.collect_garbage(immediately=True))
     with open_ledger(settings, RUN_ID) as ledger:

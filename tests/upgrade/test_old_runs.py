@@ -198,3 +198,15 @@ def test_user_who_withdrew_under_0_2_0_may_enrol_in_the_next_run(open_old_run):
     old.execute_script("UPDATE phones SET is_revoked = 1 WHERE rowid = 1")
     with run.open_ledger() as ledger:
         assert not ledger.read_activity().revoked_phone_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's store has no trace of that phone")
+def test_phone_of_a_previous_run_with_another_store_can_be_revoked(open_old_run):
+    old, run = open_old_run("0_3_0")
+    manifest = json.loads(run.manifest_path.read_text()) | {"previous_runs": {"0" * 32: "0" * 64}}
+    run.manifest_path.write_text(json.dumps(manifest))
+    old.execute_script(f"UPDATE runs SET manifest = x'{run.manifest_path.read_bytes().hex()}'")
+    result = run_command("admin", run.path, "revoke-phone", "ab" * 16)
+    if result.returncode and "no such phone" not in result.stderr:
+        pytest.fail(result.stderr)
+    assert result.returncode == 0

@@ -22,7 +22,8 @@ import msgspec
 
 from splittune.errors import ConfigurationError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 had no packs. Its objects are still read."""
 LOG_PREFIX = "log/"
 SNAPSHOT_PREFIX = "snapshots/"
 BLOB_PREFIX = "blobs/"
@@ -107,7 +108,7 @@ Stored = TypeVar("Stored", bound=StoredObject)
 
 def decode_object(name: str, content: bytes, object_type: type[Stored]) -> Stored:
     version = msgspec.msgpack.decode(content, type=StoredObject).format_version
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         raise ConfigurationError(
             f"the object {name} has format version {version}, and this release reads version "
             f"{FORMAT_VERSION}; use the release that wrote the store"

@@ -14,6 +14,7 @@ from splittune.commitlog import quorum, snapshots
 from splittune.commitlog.chain import Chain, ChainReader, create_rollback_error, update_names
 from splittune.commitlog.foreign_epochs import require_own_epoch
 from splittune.commitlog.format import (
+    FORMAT_VERSION,
     LOG_PREFIX,
     EncodedEntry,
     Entry,
@@ -359,6 +360,7 @@ def create_successor(parent: EncodedEntry, epoch: str) -> Entry:
     """Return an entry of `epoch` that follows `parent` and changes nothing."""
     return msgspec.structs.replace(
         parent.entry,
+        format_version=FORMAT_VERSION,
         index=parent.entry.index + 1,
         epoch=epoch,
         parent=parent.position,

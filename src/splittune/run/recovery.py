@@ -89,7 +89,13 @@ def _iterate_lost_rotations(runs: Sequence[RunDirectory], ledger: Ledger) -> Ite
                 f"{next(iter(paths.values()))} is retired, so this directory is an old copy. Use the one in "
                 f"which the secret was rotated, or run `splittune admin {run.path} rotate {kind}`"
             )
-        revived_paths = [retired_paths[value] for value in valid_values if value in retired_paths]
+        # A phone that enrolled with a secret needs it to withdraw, also once it is retired.
+        is_restored = kind is SecretKind.ENROLMENT_SECRET and lost_values
+        forgotten_values = [value for value in retired_paths if is_restored and (kind, value) not in known]
+        yield from ((Rotation(kind, value, True), retired_paths[value]) for value in forgotten_values)
+        revived_paths = [
+            retired_paths[value] for value in valid_values + forgotten_values if value in retired_paths
+        ]
         # Only a rotation that keeps no previous value retires any, so the kept ones follow it again.
         for index, value in enumerate(kept_values + lost_values if revived_paths else lost_values):
             keeps_previous = index > 0 or not revived_paths
