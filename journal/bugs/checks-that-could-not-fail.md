@@ -27,4 +27,6 @@ so it would fail CI at random. The three other timed checks held in those runs, 
 | The rest of `test_guards.py` | Turns of 5 s | 600 s |
 | `test_slow_lookup_*` | 0.1 s to connect | They compare the timeout that the wait receives. The first could not fail before, since a loopback connection is ready at once. |
 | `test_large_unauthenticated_request_frees_*` | 5 s | The connection must be aborted, and not closed. |
+| `test_newcomers_and_commands_do_not_depose_an_idle_leader` | No election in 4 s, with a timeout of 2 s | A follower's clock advances with its renewals. The test fails if an answer does not end the silence. |
+| `test_call_times_out_during_an_outage_*` | 0.5 s for every call | Only for the call that must time out |
 | Stubs that block until the call has returned | 10 and 15 s | 180 s, which only a failing test reaches |

@@ -1,6 +1,7 @@
 """A shard's clients against real aggregators in this process, over TLS."""
 
 import asyncio
+import collections
 import contextlib
 import dataclasses
 import ssl
@@ -14,6 +15,8 @@ import pytest
 
 from splittune.aggregator import api, version_feed
 from splittune.aggregator.combiner import CommitCombiner
+from splittune.aggregator.election import FailureDetector
+from splittune.aggregator.following import RENEWAL_SECONDS, Following
 from splittune.aggregator.leadership import Leadership
 from splittune.commitlog import LogLeader
 from splittune.config.store_url import get_store_directory
@@ -233,7 +236,27 @@ def test_follower_that_takes_over_fills_a_gap_from_its_memory(access):
     assert run_with_servers(access, read_status).update_count == 3
 
 
-def test_newcomers_and_commands_do_not_depose_an_idle_leader(access):
+def test_server_of_the_previous_protocol_is_told_to_upgrade(access):
+    async def scenario(servers):
+        with pytest.raises(FrameError, match="all servers need the same release"):
+            await servers.leader.send_request("/v2/renew-shard", aggregation.encode_message(None))
+
+    run_with_servers(access, scenario)
+
+
+def test_newcomers_and_commands_do_not_depose_an_idle_leader(access, monkeypatch):
+    """A follower's clock advances with each of its renewals that ends, so a slow machine is no silence."""
+    times = collections.defaultdict(float)
+    renew_lease, should_claim = Following._renew_lease, FailureDetector.should_claim
+
+    async def renew_and_advance_time(following, *arguments):
+        with contextlib.suppress(StoreUnavailableError):
+            await renew_lease(following, *arguments)
+        times[following._detector] += RENEWAL_SECONDS
+
+    def should_claim_at_own_time(detector, tip, address, now):
+        return should_claim(detector, tip, address, times[detector])
+
     def run_commands():
         with open_command_ledger(access) as ledger:
             ledger.set_run_state(RunState.PAUSED)
@@ -241,10 +264,13 @@ def test_newcomers_and_commands_do_not_depose_an_idle_leader(access):
 
     async def scenario(servers):
         await servers.renew_lease()
+        monkeypatch.setattr(Following, "_renew_lease", renew_and_advance_time)
+        monkeypatch.setattr(FailureDetector, "should_claim", should_claim_at_own_time)
         await servers.start_aggregators(2)
         status = await asyncio.to_thread(run_commands)
         assert (status.state, status.shards) == (RunState.PAUSED, (LEASE,))
-        await asyncio.sleep(4)
+        end_time = max(times.values()) + 4
+        await wait_for_condition(lambda: min(times.values()) > end_time)
         return [server.collect_metrics()["elections_won_total"] for server in servers.tasks]
 
     assert run_with_servers(access, scenario) == [1, 0, 0]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import random
+from unittest import mock
 
 import pytest
 
@@ -134,10 +135,13 @@ def test_no_result_read_or_refusal_leaves_a_leader_that_was_replaced(objects):
 
 def test_call_times_out_during_an_outage_and_its_retry_sees_its_effect(objects):
     async def run_scenario():
-        node = create_node(objects, timeout_seconds=0.5)
+        node = create_node(objects, timeout_seconds=3600)
         await node.claim_leadership()
         get_store(node).is_reachable = False
-        with pytest.raises(StoreUnavailableError, match="timeout_seconds"):
+        with (
+            mock.patch.object(node, "_timeout_seconds", 0.5),
+            pytest.raises(StoreUnavailableError, match="timeout_seconds"),
+        ):
             await node.call(Ledger.enrol_phone, b"phone", True, run_id=RUN_ID)
         get_store(node).is_reachable = True
         assert (await node.call(Ledger.enrol_phone, b"phone", False, run_id=RUN_ID)).is_evaluating

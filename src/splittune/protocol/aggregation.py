@@ -20,9 +20,9 @@ from splittune.ledger.records import (
 )
 from splittune.ledger.vectors import decode_compact_vector, encode_compact_vector
 
-COMMIT_PATH = "/v2/commit"
-VERSION_PATH = "/v2/version"
-LEDGER_PATH = "/v2/ledger/"
+COMMIT_PATH = "/v3/commit"
+VERSION_PATH = "/v3/version"
+LEDGER_PATH = "/v3/ledger/"
 """The name of an operation of the ledger follows."""
 POSITION_HEADER = "Log-Position"
 """In a request and in its reply, the sender's watermark."""
@@ -151,21 +151,21 @@ class Method(Generic[Request, Reply]):
     reply_type: Any
 
 
-CONFIRM_LEADERSHIP = Method[None, None]("/v2/confirm-leadership", None, None)
-RENEW_SHARD = Method[ShardReport | None, Renewal]("/v2/renew-shard", ShardReport | None, Renewal)
+CONFIRM_LEADERSHIP = Method[None, None]("/v3/confirm-leadership", None, None)
+RENEW_SHARD = Method[ShardReport | None, Renewal]("/v3/renew-shard", ShardReport | None, Renewal)
 """Without a report, it only reads."""
-RELEASE_SHARD = Method[ShardReport, None]("/v2/release-shard", ShardReport, None)
-DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v2/drain-shard", tuple[CommandOrder, str], bytes)
+RELEASE_SHARD = Method[ShardReport, None]("/v3/release-shard", ShardReport, None)
+DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v3/drain-shard", tuple[CommandOrder, str], bytes)
 """Takes a shard's ID, and replies as `run_in_order` does."""
 RENEW_AGGREGATOR = Method[AggregatorContact, AggregatorRenewal](
-    "/v2/renew-aggregator", AggregatorContact, AggregatorRenewal
+    "/v3/renew-aggregator", AggregatorContact, AggregatorRenewal
 )
 CALL_OPERATIONS = Method[list[EncodedCall], list[bytes | None]](
-    "/v2/call-operations", list[EncodedCall], list[bytes | None]
+    "/v3/call-operations", list[EncodedCall], list[bytes | None]
 )
 """A follower answers it too, through the leader. The calls are independent. One that fails has None."""
-READ_BLOBS = Method[list[str], list[bytes]]("/v2/read-blobs", list[str], list[bytes])
-WRITE_BLOBS = Method[list[bytes], list[str]]("/v2/write-blobs", list[bytes], list[str])
+READ_BLOBS = Method[list[str], list[bytes]]("/v3/read-blobs", list[str], list[bytes])
+WRITE_BLOBS = Method[list[bytes], list[str]]("/v3/write-blobs", list[bytes], list[str])
 METHODS: dict[str, Method[Any, Any]] = {
     method.path: method
     for method in (
