@@ -1,5 +1,6 @@
 """Backups are consistent, and `set-store` loses nothing and leaves the run open in one store."""
 
+import contextlib
 import errno
 import itertools
 import shutil
@@ -129,6 +130,21 @@ def test_move_that_crashes_at_any_write_is_repeated(tmp_path, monkeypatch):
                 pass
         stores.move("first", "second")
         assert stores.count_steps("first", "second") == [None, 1]
+    assert write_count > 10
+
+
+def test_return_that_crashes_at_any_write_never_leaves_both_stores_open(tmp_path, monkeypatch):
+    for write_count in itertools.count():
+        stores = Stores(tmp_path / str(write_count))
+        stores.move("first", "second")
+        stores.add_step("second")
+        with monkeypatch.context() as patch, contextlib.suppress(RuntimeError):
+            fail_after_writes(patch, write_count)
+            stores.move("second", "first")
+            break
+        assert None in stores.count_steps("first", "second")
+        stores.move("second", "first")
+        assert stores.count_steps("first", "second") == [2, None]
     assert write_count > 10
 
 
@@ -298,6 +314,41 @@ def test_halted_store_gives_way_to_an_older_backup(stores):
     stores.move("first", "copy", is_source_lost=True)
     with stores.open_ledger("copy") as ledger:
         assert ledger.read_status().state is RunState.OPEN
+
+
+def hold_elections(stores, name, count):
+    for _ in range(count):
+        with stores.open_ledger(name) as ledger:
+            ledger.connection.run_coroutine(ledger.connection.node.claim_leadership())
+
+
+@pytest.mark.parametrize("election_count", [1, 5])
+def test_run_returns_to_a_store_in_which_servers_have_held_elections(stores, election_count):
+    stores.move("first", "second")
+    hold_elections(stores, "first", election_count)
+    stores.add_step("second")
+    stores.move("second", "first")
+    stores.add_step("first")
+    assert stores.count_steps("first", "second") == [3, None]
+
+
+@pytest.mark.parametrize("has_own_step", [False, True])
+@pytest.mark.parametrize("election_count", [0, 5])
+def test_newer_backup_replaces_a_halted_old_copy_unless_that_has_saved_more(
+    stores, election_count, has_own_step
+):
+    stores.back_up("first", "old")
+    for _ in range(3):
+        stores.add_step("first")
+    stores.back_up("first", "newer")
+    if has_own_step:
+        stores.add_step("old")
+    hold_elections(stores, "old", election_count)
+    with stores.open_ledger("old") as ledger:
+        ledger.halt_deployment("it is an old copy")
+    with pytest.raises(ConfigurationError) if has_own_step else contextlib.nullcontext():
+        restore_run(stores.get_access("old"), stores.get_settings("newer"))
+    assert stores.count_steps("old") == [2 if has_own_step else 4]
 
 
 def test_backups_beside_rounds_and_garbage_collection_are_whole(stores):

@@ -4,6 +4,7 @@ import json
 import shutil
 from unittest import mock
 
+import numpy as np
 import pytest
 import torch
 
@@ -23,7 +24,7 @@ from splittune.files import lock_directory
 from splittune.ledger.creation import add_run
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations.routing import apply_in_order
-from splittune.ledger.records import RunState
+from splittune.ledger.records import RunState, Stream
 from splittune.ledger.rotations import SecretKind
 from splittune.run import rotation
 from splittune.run.credentials import hash_secret
@@ -32,8 +33,17 @@ from splittune.run.initialization import initialize_run
 from splittune.run.keyring import Keyring, list_valid_values, prepend_initial_secrets
 from splittune.run.rotation import require_tokens, rotate_secret
 from splittune.run.stored_files import load_run
+from splittune.training.stream_optimizer import StreamOptimizer
 from tests.cluster_harness import list_files
-from tests.ledger.fixtures import copy_store, delete_partial_packs
+from tests.ledger.fixtures import (
+    OPTIMIZERS,
+    PHONE_IDS,
+    TRAINING,
+    build_update,
+    copy_store,
+    delete_partial_packs,
+    propose_round,
+)
 from tests.model.test_tokenizer import create_run
 from tests.polling import wait_until
 from tests.tiny_models import create_tiny_model
@@ -337,6 +347,23 @@ def test_recovery_discards_an_entry_that_the_lost_leader_appends_after_the_log_h
         # After the claim, the entry leaves no gap, and only a watermark shows the rollback.
         assert (ledger.read_status().state is RunState.HALTED) == is_before_claim
         assert ledger.is_phone_enrolled(b"phone 1") and not ledger.is_phone_enrolled(b"phone 2")
+
+
+def test_next_run_continues_from_the_newest_version_that_a_halted_run_still_has(run):
+    with run.open_ledger() as ledger:
+        expected_weights = ledger.read_adapters(0).weights
+        ledger.enrol_phone(PHONE_IDS[0])
+        gradient = np.ones_like(ledger.read_version(Stream.SHARD).weights)
+        ledger.commit_group("a", [build_update(gradient=gradient)])
+        optimizers = {Stream.SHARD: StreamOptimizer(TRAINING, [(1, gradient.size)])}
+        with mock.patch.dict(OPTIMIZERS, optimizers):
+            ledger.commit_round(propose_round(ledger))
+        stream = ledger.connection.node.state.runs[ledger.run_id].run.streams[Stream.SHARD]
+        ledger.halt_run("the store has lost a version")
+    for name in (stream.versions[1].blob_name, stream.optimizer.average_blob_name):
+        (get_store_path(run) / ledger.run_id.hex() / name).unlink()
+    with create_next_run(run, "next").open_ledger() as ledger:
+        assert (ledger.read_adapters(0).weights == expected_weights).all()
 
 
 def test_recovery_stores_a_lost_file_again_so_that_backups_work(run, tmp_path):

@@ -198,7 +198,7 @@ def read_previous_run(
     from splittune.ledger.records import RunState
     from splittune.report.divergence import require_no_divergence
     from splittune.report.verdicts import list_verdict_warnings, list_verdicts, require_no_regression
-    from splittune.report.version_selection import select_version
+    from splittune.report.version_selection import select_surviving_version, select_version
     from splittune.run.directory import RunDirectory
     from splittune.run.phone_files import synchronize_authority
     from splittune.run.previous_run import PreviousRun
@@ -216,7 +216,8 @@ def read_previous_run(
                 "beside it, use --deployment"
             )
         if is_continued and initial_adapter is None:
-            selection = select_version(ledger, run.bundle.manifest.settings.evaluation)
+            select = select_surviving_version if state is RunState.HALTED else select_version
+            selection = select(ledger, run.bundle.manifest.settings.evaluation)
             selection.require_final_evaluation(
                 "pass the result of `export --version latest` as --initial-adapter"
             )

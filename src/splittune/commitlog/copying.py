@@ -20,6 +20,7 @@ from splittune.commitlog.format import (
     PARTIAL_SUFFIX,
     SNAPSHOT_PREFIX,
     Claim,
+    Entry,
     LogPosition,
     format_claim_name,
     format_entry_name,
@@ -46,6 +47,8 @@ MAX_BLOB_ROUND_COUNT = 20
 
 CheckLosses = Callable[[StoreSet, set[str]], Awaitable[None]]
 """Gets the live blobs and packs that a store has lost, and raises unless a copy may lack them."""
+ResumeHistory = Callable[[StoreSet, list[LogPosition]], Awaitable[object]]
+"""Makes a store continue the history that has the positions, if another one hides it."""
 
 
 async def refuse_losses(stores: StoreSet, names: set[str]) -> None:
@@ -57,11 +60,16 @@ async def copy_log(
     destination: StoreSet,
     watermarks: Iterable[LogPosition] = (),
     check_losses: CheckLosses = refuse_losses,
+    *,
+    keeps_position: bool = False,
+    resume_history: ResumeHistory | None = None,
 ) -> LogPosition:
     """Copy all that was committed before the call, read the copy back, and return its last position.
 
     It writes only pins to `source`, whose leader may run, and deletes nothing. `destination` is empty, or has
     an earlier, interrupted or damaged copy, which is completed. One PUT moves it to the new position.
+    With `keeps_position`, the copy ends before that PUT. With `resume_history`, the destination may have
+    entries that the source lacks, which are given up.
     """
     stored_names, last_name = await _list_destination(destination)
     follower, pin = LogFollower(source, None, watermarks), Pin(source)
@@ -88,7 +96,8 @@ async def copy_log(
 
     async with pin.keep_renewed():
         await advance_position()
-        if last_name and not follower.contains_position(parse_position(last_name)):
+        last_position = parse_position(last_name) if last_name and not resume_history else None
+        if last_position and not follower.contains_position(last_position):
             raise LogExistsError(
                 f"the destination has the entry {destination.prefix}{last_name}, which the source lacks; "
                 "use an empty destination"
@@ -98,11 +107,16 @@ async def copy_log(
         lost_names = await _visit_live_blobs(follower, copy_object, advance_position)
     if lost_names:
         await check_losses(source, lost_names)
+    if keeps_position:
+        return follower.position
 
     # Readers ignore the objects of an epoch without a claim. These claims omit the source's addresses.
     for epoch in sorted({follower.position.epoch, *([parse_epoch(manifest.name)] if manifest else [])}):
         if (name := format_claim_name(epoch)) not in stored_names or not await _is_intact(destination, name):
-            await destination.write_object(name, msgspec.msgpack.encode(Claim("", None)))
+            # If the copy ends here, readers could no longer tell that the earlier last entry is committed.
+            is_hidden = last_position is not None and last_position.epoch < epoch
+            claim = Claim("", last_position if is_hidden else None)
+            await destination.write_object(name, msgspec.msgpack.encode(claim))
     # Entries alone would end an interrupted copy at a gap, or at a position whose blobs were not copied.
     chain = follower.chain
     if chain.has_packing_backlog:
@@ -113,6 +127,8 @@ async def copy_log(
         await snapshots.write_manifest(destination, manifest)
     *names, last_name = _list_unpacked_names(follower.chain)
     await _run_concurrently(copy_object, names, ENTRY_PREFETCH_COUNT)
+    if resume_history:
+        await resume_history(destination, [follower.position])
     if missing_names := await read_back_log(destination, follower.position, intact_names | lost_names):
         raise ObjectLostError(
             f"the destination has confirmed {destination.prefix}{min(missing_names)}, but does not return it"
@@ -154,6 +170,13 @@ async def find_last_record(stores: StoreSet) -> LogPosition:
         if positions or not first_index:
             return positions[-1] if positions else follower.position
         first_index = max(2 * first_index - follower.chain.next_index, 0)
+
+
+async def find_last_acknowledgement(stores: StoreSet) -> LogPosition:
+    follower = LogFollower(stores)
+    await _catch_up(follower)
+    entry = msgspec.msgpack.decode(follower.chain.unpacked_entries[-1], type=Entry)
+    return parse_position(follower.chain.get_entry_name(entry.get_acknowledged_index()))
 
 
 async def repair_log(source: StoreSet, destination: StoreSet) -> int:

@@ -1,5 +1,7 @@
 """Which adapters `export`, `evaluate`, `suggest` and the report use."""
 
+import contextlib
+import logging
 from dataclasses import dataclass
 from typing import Literal
 
@@ -13,6 +15,9 @@ from splittune.evaluation.results import (
 )
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import FullAdapters, RunState
+from splittune.ledger.vectors import DamagedWeightsError
+
+logger = logging.getLogger(__name__)
 
 VersionRequest = int | Literal["best", "latest"]
 _PENDING_EVALUATION = "the evaluating phones have not evaluated the last version, which decides the export"
@@ -95,3 +100,16 @@ def select_version(
         awaits_evaluation=awaits_evaluation,
         is_halted=status.state is RunState.HALTED,
     )
+
+
+def select_surviving_version(ledger: Ledger, settings: EvaluationSettings) -> VersionSelection:
+    """Like `select_version`, but fall back to the newest version that the store has not lost."""
+    try:
+        return select_version(ledger, settings)
+    except DamagedWeightsError as error:
+        for number in reversed(ledger.list_exportable_versions()):
+            with contextlib.suppress(DamagedWeightsError):
+                selection = select_version(ledger, settings, number)
+                logger.warning("%s is used, because %s", selection.describe_version(), error)
+                return selection
+        raise
